@@ -10,7 +10,7 @@ Unless we say otherwise, the figures are from a shared machine of 32 cores, with
 
 ## Two designs: prefetch rows, or replicate effects
 
-**Prefetch.** Each replica reads an entry's rows on the reader threads as soon as the entry is appended to its log, and applies the entry when the rows have arrived. [The module](../core/store/src/state/prefetch/mod.rs) explains how it keeps a late read from bringing back an old row.
+**Prefetch.** Each replica reads an entry's rows on the reader threads as soon as the entry is appended to its log, and applies the entry when the rows have arrived. [The module](../core/state/src/prefetch/mod.rs) explains how it keeps a late read from bringing back an old row.
 
 **Replicate effects.** The primary evaluates each command once, over an overlay of the entries in flight, and logs the resulting rows. The secondaries write those rows without reading any. Commit ed199ed implements enough of this to measure it. That commit has no prefetch at the primary and does not handle damage, and the
 simulator did not run it. An object's row is logged once, and serves as its change too. For a list, the log needs both the new head and the logical change, since followers patch their caches with the logical change.

@@ -11,7 +11,7 @@ stream, with the same ids at every follower, kept for a day. It is on by default
 |---|---|
 | Keep the Raft log for longer, and read the feed from it | Not built. [The log holds commands](applying-writes.md), and not their effects. An entry does not say what a merge produced, or whether a delete found anything. |
 | Rows in the Raft log's column family | Not built. They would stay out of the graph's compactions. But that family is uncompressed and tuned for rows that die young, so its compactions would rewrite the whole feed to drop old log entries. Snapshots carry only the graph's family. |
-| A column family of its own | **Kept**, [at the second attempt](#a-column-family-of-its-own) ([feed.rs](../core/store/src/state/feed.rs)). We first avoided it, because snapshots, ingestion, and [the repair of damaged tables](damaged-tables.md) all have to learn of a third family. |
+| A column family of its own | **Kept**, [at the second attempt](#a-column-family-of-its-own) ([feed.rs](../core/state/src/feed.rs)). We first avoided it, because snapshots, ingestion, and [the repair of damaged tables](damaged-tables.md) all have to learn of a third family. |
 | Rows of the state machine, beside the graph | Built first. Crash recovery, snapshots, the scrub and quarantine covered the feed with no new code. |
 
 All the changes of a log entry share one row, and trimming is one range deletion for each sixteenth of the retention. The primary's retention travels in each log entry. A setting
@@ -84,6 +84,6 @@ We first did that by starting the new history above every version that a survivo
 | Put the history in an entry's id | Not possible, since the contract fixes both numbers. |
 | Always start far above the clock | Not built. No distance is certain to be enough, and versions that are ahead of the clock slow the tokens that cover many shards. |
 | Skip 2³² versions if they are already ahead of the clock | **Kept**, for the second case. |
-| A recovered shard accepts only a position at a change, or just before one | **Kept**, for the first case ([feed.rs](../core/store/src/read/feed.rs)). A position far above a current replica's watermark is refused once [a barrier](../core/follower/src/feed/barrier.rs) has shown that the replica is not just behind. |
+| A recovered shard accepts only a position at a change, or just before one | **Kept**, for the first case ([feed.rs](../core/state/src/read/feed.rs)). A position far above a current replica's watermark is refused once [a barrier](../core/follower/src/feed/barrier.rs) has shown that the replica is not just behind. |
 
 A lost position still passes if a new change has its version or the next, to the microsecond, before the consumer asks again. For a shard with 100 changes a second, that is about one such consumer in 5,000.

@@ -26,7 +26,7 @@ each followed by a touch. All 600 sides had the touch's time. A cluster in forma
 - We expected the simulator's fingerprint to stay. It changed, because a shard's queue now releases held writes client by client, where it released all objects before all links. With that one sort order put back,
   seeds 0 to 99 had their old fingerprint. No promise depends on that order.
 
-The compiler cannot tell whether a description is true. [A test](../core/store/src/state/tests/access.rs) applies each of 14 writes after every pair of them, and compares the changes and refusals with the description.
+The compiler cannot tell whether a description is true. [A test](../core/state/src/tests/access.rs) applies each of 14 writes after every pair of them, and compares the changes and refusals with the description.
 
 **The cost.** The description is inlined, and a block's writes are no longer cloned to learn their subjects, their items or the rows to prefetch. We could measure no change in CPU time. These are microseconds for each write,
 as the median and range of ten alternating runs. Each used `liana dev --regions a --survive nothing --followers 1 --threads 1` on four cores of a busy machine, with 1,000 writes in flight and Pareto-distributed keys.

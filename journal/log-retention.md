@@ -21,7 +21,7 @@ clocks do not affect it.
 
 ## Three mechanisms had relied on a short log
 
-- **The log's index in memory** took 16 bytes for each entry, and a node read the whole log at each start to build it. Applied entries are now merged into a few hundred [spans](../core/store/src/raft/log/spans.rs), each of which describes a run of entries, and the spans
+- **The log's index in memory** took 16 bytes for each entry, and a node read the whole log at each start to build it. Applied entries are now merged into a few hundred [spans](../core/log/src/spans.rs), each of which describes a run of entries, and the spans
   are saved with the log's header. At a start, a node reads at most about 1,024 applied entries or 4 MiB of each log. A gap further back in the log is found only when that part is read.
 - **The replica that is catching up** holds its unapplied entries in memory, and it can save entries faster than it applies them. It now withholds its acknowledgments while more than eight full appends of committed entries are waiting to be applied. Only
   committed entries count, so the wait always ends.

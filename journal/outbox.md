@@ -26,7 +26,7 @@ The delivery records are a separate problem, which grows with time. Their memory
 | One outbox for each shard, with a single cursor at the sender | Not built. One destination that is down would stop the shard from trimming its outbox at all. |
 | One delivery for each pair of nodes | Not built. Messages to one node already share packets, and each destination shard would still need its own log entry. |
 | Keep the records on disk, and prefetch them | Not built. It adds a read at the sender for every link. |
-| The sender keeps only the backlogs that are not empty, and the destination's cursor is a prefetched row | **Kept** ([outbox.rs](../core/store/src/state/outbox.rs)). |
+| The sender keeps only the backlogs that are not empty, and the destination's cursor is a prefetched row | **Kept** ([outbox.rs](../core/state/src/outbox.rs)). |
 | Many shards share one Raft group | Not built. It is the only option that would meet the target, and it would change placement, recovery and streams. |
 
 A sender can forget a destination because it numbers a new backlog from above every number that the shard has ever used. The protocol already let a cursor jump forward, for recovery, so the messages did not change. A link now writes three rows of bookkeeping instead of five. The sender also no longer reads an inverse

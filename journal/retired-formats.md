@@ -31,7 +31,7 @@ Three details keep an operator from migrating by accident, or by half:
 
 ## What stays
 
-The state machine keeps its old rules, which [one file](../core/store/src/state/old_rules.rs) lists. Each is a line or two beside the present rule. A frozen copy of the old
+The state machine keeps its old rules, which [one file](../core/state/src/old_rules.rs) lists. Each is a line or two beside the present rule. A frozen copy of the old
 state machine would have put them all in one place, at the cost of thousands of lines. The old decoders and message variants stay too, since format 10 shares their numbering.
 With their tests, the deletions came to about 1,550 lines.
 

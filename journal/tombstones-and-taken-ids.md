@@ -29,7 +29,7 @@ One weakness remains. A mass deletion that is mixed with other writes is noticed
 |---|---|
 | Let every `OBJ.PUT` raise the counter | One large id would push all later ids past 2^53, where JavaScript's numbers lose precision. A ceiling on the counter only moves the run of taken ids to just above the ceiling. |
 | Keep a few intervals that cover the taken ids, and never read the store | With random ids, such as hashes, the intervals grow until they cover every id. |
-| After each taken id, jump twice as far as before | **Kept** ([ids.rs](../core/store/src/state/ids.rs)). It needs no state, and it gets past a run of any length in a few dozen reads. |
+| After each taken id, jump twice as far as before | **Kept** ([ids.rs](../core/state/src/ids.rs)). It needs no state, and it gets past a run of any length in a few dozen reads. |
 
 After `liana import` of 3,000,000 ids from 2^50 on, the first `OBJ.ADD` took 1.6 ms and the second 1.4 ms. The jumps skipped 422,000 free ids.
 

@@ -15,7 +15,7 @@ will get. The destination does know it. The watch, and the kind of outbox row th
 
 The pause remains for the older formats. It lasts 3 s and is renewed each second, and a block that has waited gets `OVERLOADED` and not `UNKNOWN`.
 
-**Tests.** `a_backup_makes_no_block_or_purge_wait_at_any_of_its_steps` holds the tool still at each step while it makes those writes, so it fails for a pause of any length. `backup_cut.rs` and `core/store/src/state/tests/cut.rs`
+**Tests.** `a_backup_makes_no_block_or_purge_wait_at_any_of_its_steps` holds the tool still at each step while it makes those writes, so it fails for a pause of any length. `backup_cut.rs` and `core/state/src/tests/cut.rs`
 stage the races. `backup_random.rs` takes backups under random purges, retypes, blocks and adds, in both ways, and compares each restored graph with all that the promise allows. Each of these was switched off in turn, and a
 test then failed: the marker on deliveries, the redo, the late inverses, and the cut as a whole.
 

@@ -24,7 +24,7 @@ A cursor from a forgotten term [blocked its outbox](forgotten-term-blocks-outbox
 - **Test.** `in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked`, and the planted defect *numbers-used-before-probe*.
 - **Cost.** In those formats, the first link to each shard after a restart waits for a tick or two and a round trip. So does a purge for the shards of its links, and its shard's other purges may wait with it. While a destination is out of reach, a follower's other writes to the shard may wait up to 2 s behind a held one.
 - **A cursor that the numbers have passed.** If the fork's numbers for other shards passed the cursor before it could be reached, the loss went unnoticed (`old_format_fork_passes_unreachable_cursor.py`). A replica now
-  remembers for which shards it has numbered rows (`core/store/src/state/recent_destinations.rs` in d155d02d) since it was opened, and compares any other cursor with the number that it had then. That costs a bit for each shard, and stores nothing.
+  remembers for which shards it has numbered rows (`core/state/src/recent_destinations.rs` in d155d02d) since it was opened, and compares any other cursor with the number that it had then. That costs a bit for each shard, and stores nothing.
   The test is `a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it`.
 - **Still open.** The fork also restarts before it reaches the cursor (`old_format_restarted_fork_passes_cursor.py`). No write is dropped, but the loss goes unnoticed. These formats store only the cursor's number,
   and the source's highest number for any destination. In one execution, the source delivers 1 to 3 to D, and 4 to 10 to E. In the other it delivers 1 to 3 to D, goes back to an old disk, and delivers 1 to 10 to E. After a further restart, it has the number 10 and D has 3 in

@@ -6,7 +6,7 @@
 
 **Cause.** A merge counted as a condition only inside a block.
 
-**Fix.** A recovery also [leaves out a single merge](../../core/store/src/state/objects.rs) into an object that is in doubt.
+**Fix.** A recovery also [leaves out a single merge](../../core/state/src/objects.rs) into an object that is in doubt.
 
 **Test.** `a_merge_that_was_refused_because_of_a_block_is_not_made_once_that_block_cannot_be_decided`, which failed without the fix.
 

@@ -5,7 +5,7 @@ Fixed from format 10 on. Until then it is open, and the test is `state::tests::o
 - **Symptom.** A log ended with a conditional block, another block and a link. The destination had had the two blocks' parts. The recovery [could not decide the first block](undecided-block-misleads-recovery.md), and the link never got its other side (`state::tests::outbox_padding::no_row_that_follows_an_undecided_block_passes_for_a_duplicate`).
 - **Cause.** The end of the log numbers the outbox's rows again, and a refused block took no number. So the link's row got one that the destination's cursor had passed. A trim later in the log deleted such a row too.
   An `IFLINK` on a lost list had the same effect, and so had each step of a purge whose list was lost.
-- **Fix.** The numbers now [depend on the log's commands alone](../../core/store/src/state/outbox_padding.rs). A link or a block that is turned away in the log, for any reason, puts an empty row in the place of each row that it would have made.
+- **Fix.** The numbers now [depend on the log's commands alone](../../core/state/src/outbox_padding.rs). A link or a block that is turned away in the log, for any reason, puts an empty row in the place of each row that it would have made.
   So does each link that a purge's step names and does not delete. Rows, cursors, trims and messages are as they were, and so is what a cursor proves.
 - **Tests.** `no_row_that_follows_an_undecided_block_passes_for_a_duplicate`, `a_block_with_links_takes_the_same_numbers_whether_or_not_it_was_made`, `a_conditional_link_takes_its_number_whether_or_not_it_was_added` and `a_purge_of_a_lost_list_takes_the_numbers_of_its_deletes`.
   All failed without the fix. The simulator's model pads its outboxes too, so every seed compares the numbers.

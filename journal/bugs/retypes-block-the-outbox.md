@@ -6,10 +6,10 @@
 
 **Cause.** Their inverse writes waited in the same outbox, behind the 128 MB that 100 KB of retypes had put there.
 
-**Fix.** The inverse of a retype of over 256 bytes is [a move](../../core/store/src/state/moves.rs): it carries a digest, and the destination takes the data from its own old list. If a recovery has left it with other data or with none, it [asks the
+**Fix.** The inverse of a retype of over 256 bytes is [a move](../../core/state/src/moves.rs): it carries a digest, and the destination takes the data from its own old list. If a recovery has left it with other data or with none, it [asks the
 source for the link](retype-after-loss-ends-unknown.md). A limit on the backlog's bytes would not have been enough, since one legal block moves 64 MB.
 
-**Tests.** `core/store/src/state/tests/moves.rs`. The simulator's model knows moves, and some of its seeds have links that are large enough.
+**Tests.** `core/state/src/tests/moves.rs`. The simulator's model knows moves, and some of its seeds have links that are large enough.
 
 **Cost.** Two kinds of outbox row in format 10. The destination reads the link that it moves. Other clients' inverses still wait while it applies the moves before them.
 

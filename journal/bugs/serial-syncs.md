@@ -14,7 +14,7 @@
 | A pre-vote, and its answer, for the lost primary's last entries | 3 | 0 | A pre-vote promises nothing. |
 | A vote, for the log's sync in progress and for its own | 2 | 2 | |
 | A vote, for the position | 1 | 0 | See below. |
-| The first writes of a term, for the answer to its first append | 3 | 0 | raft-rs probes a peer with one append at a time. The primary now [sends further entries behind that probe](../../core/store/src/raft/progress.rs). |
+| The first writes of a term, for the answer to its first append | 3 | 0 | raft-rs probes a peer with one append at a time. The primary now [sends further entries behind that probe](../../core/consensus/src/raft/progress.rs). |
 
 Two timeouts of the follower did not allow for the syncs that remain.
 

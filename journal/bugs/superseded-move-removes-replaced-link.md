@@ -7,7 +7,7 @@ Until that add reached the other shard, a `FRESH` read of the inverse list was e
 
 **Cause.** [A move without its data](retype-after-loss-ends-unknown.md) was meant to remove only the old link. But it removed the link from the new list too.
 
-**Fix.** Such a move [leaves the new list alone](../../core/store/src/state/moves.rs). The row that has replaced the data sets it right, as before.
+**Fix.** Such a move [leaves the new list alone](../../core/state/src/moves.rs). The row that has replaced the data sets it right, as before.
 
 **Test.** The story `a_retype_whose_data_is_gone_does_not_remove_the_link_that_it_replaces`, which failed without the fix.
 

@@ -9,7 +9,7 @@ A `FRESH` read of the new inverse list is empty until the write that replaced th
 
 **Tried.** Counting from the append closes the case in which either clock runs, and the story still fails with it.
 
-**Fix.** The destination's cursor [records the last move that came without its link](../../core/store/src/state/moves.rs), and every confirmation names it. Whoever holds the reply to a move up to that one answers `UNKNOWN`.
+**Fix.** The destination's cursor [records the last move that came without its link](../../core/state/src/moves.rs), and every confirmation names it. Whoever holds the reply to a move up to that one answers `UNKNOWN`.
 The number alone is not enough, because a retry of the retype has a higher one, and may still lie ahead of the row that sets the link right. So the record also has a version by which the source had replaced the data, and retries up to it get `UNKNOWN` too.
 
 A successor gives a move up at once if the destination has answered in format 11. It waits 5 s only for one that answers in format 10.

@@ -3,9 +3,8 @@
 use liana_model::change::Change;
 use liana_model::scan::ReadViewId;
 use liana_model::{Millis, NodeId, ShardId, Watermark};
-
-use crate::read::ShardView;
-use crate::state::CommandResult;
+use liana_state::CommandResult;
+use liana_state::read::ShardView;
 
 /// Says where a proposal's result must be sent. The store does not look at it, and only hands it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -47,33 +47,30 @@
 //! | `replica` | What Liana adds to Raft: ranked elections, recovering voters, loss detection, idle shards and snapshots. |
 //! | `store` | Runs many replicas together, and shares the node's disk, memory and network among them. |
 
-pub mod engine;
-
 mod assignment;
 mod copies;
 mod event;
-mod large_entries;
-mod raft;
-mod read;
 mod replica;
 mod settings;
-mod state;
 mod store;
-mod timeouts;
+
+pub use liana_consensus::timeouts::{PREDECESSOR_ANSWERS_FOR, TICK};
+pub use liana_engine as engine;
+pub use liana_model::cluster::Members;
+pub use liana_state::large_entries::LargeEntryQueue;
+pub use liana_state::prefetch::{PrefetchRead, PrefetchResults};
+pub use liana_state::read::{FeedView, Reader, ShardView, StoredItem};
+pub use liana_state::{
+    CommandResult, EntryPayload, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
+};
 
 pub use assignment::{ShardSet, WorkerAssignment};
+pub use copies::{CursorHolder, Inventory};
 pub use event::{Event, ReplyAddress};
-pub use large_entries::LargeEntryQueue;
-pub use read::{CursorHolder, FeedView, Reader, ShardView, StoredItem};
 pub use replica::CursorVerdict;
 pub use replica::Replica;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
-pub use state::prefetch::{PrefetchRead, PrefetchResults};
-pub use state::{
-    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
-};
 pub use store::UnsavedEvidence;
 pub use store::{DamageCount, NodeReadWaits, OperatorResult, PendingRecovery, ReadProbe, Store};
-pub use timeouts::{PREDECESSOR_ANSWERS_FOR, TICK};

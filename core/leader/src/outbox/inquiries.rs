@@ -114,7 +114,7 @@ impl CursorRead {
         let begin = |(key, question)| (key, Findings { question, furthest: BTreeMap::new() });
         let mut results = BTreeMap::from_iter(self.questions.into_iter().map(begin));
         for copy in &self.copies {
-            self.reader.cursors(copy, &sources, &mut |source, cursor| {
+            copy.cursors(&self.reader, &sources, &mut |source, cursor| {
                 for (_, findings) in results.range_mut((source, 0)..=(source, NodeId::MAX)) {
                     findings.add(copy, &cursor);
                 }

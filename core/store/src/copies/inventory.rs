@@ -1,12 +1,11 @@
 //! The row that records a replica's history, how far the replica can be trusted, and which copy is which.
 
+use liana_engine::{CopyPrefix, DiskError, Read, ReadableRows, Result, Space, WriteBatch, decode, keys};
 use liana_model::ShardId;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::CopyNumber;
 use serde::{Deserialize, Serialize};
-
-use crate::engine::{CopyPrefix, DiskError, Read, ReadableRows, Result, Space, WriteBatch, decode, keys};
 
 /// What a node knows about its copies of one shard. It is saved as one row, outside all of the copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +41,7 @@ pub struct QuarantinedCopy {
 
 impl Inventory {
     /// A replica that has nothing on disk cannot tell whether it is new or has lost everything.
-    pub fn empty(shard: ShardId) -> Inventory {
+    pub(crate) fn empty(shard: ShardId) -> Inventory {
         Inventory {
             shard,
             history: HistoryId::NONE,
@@ -56,7 +55,7 @@ impl Inventory {
         }
     }
 
-    pub fn load(engine: &dyn Read, shard: ShardId) -> Result<Option<Inventory>> {
+    pub(crate) fn load(engine: &dyn Read, shard: ShardId) -> Result<Option<Inventory>> {
         let Some(bytes) = engine.get(Space::Log, &keys::inventory(shard).start)? else { return Ok(None) };
         let with_borrowed = |(inventory, borrowed)| Inventory { borrowed: Some(borrowed), ..inventory };
         decode(&bytes).map(with_borrowed).or_else(|_| decode(&bytes)).map(Some)
@@ -64,7 +63,7 @@ impl Inventory {
 
     /// Replaces an inventory that cannot be read or trusted. Every prefix that has a row counts as a copy, and is
     /// quarantined. `salvaged` says that the engine may have dropped rows without a trace.
-    pub fn reconstruct(
+    pub(crate) fn reconstruct(
         rows: &ReadableRows,
         shard: ShardId,
         topology: &Topology,
@@ -87,7 +86,7 @@ impl Inventory {
         Ok(inventory)
     }
 
-    pub fn save(&self, batch: &mut WriteBatch) {
+    pub(crate) fn save(&self, batch: &mut WriteBatch) {
         let key = keys::inventory(self.shard).start;
         match self.borrowed {
             Some(borrowed) => batch.save(Space::Log, key, &(self, borrowed)),
@@ -96,35 +95,35 @@ impl Inventory {
     }
 
     /// Saves an inventory whose row may be damaged. Clearing its range first makes the row readable.
-    pub fn overwrite(&self, batch: &mut WriteBatch) {
+    pub(crate) fn overwrite(&self, batch: &mut WriteBatch) {
         batch.clear(Space::Log, keys::inventory(self.shard));
         self.save(batch);
     }
 
-    pub fn shard(&self) -> ShardId {
+    pub(crate) fn shard(&self) -> ShardId {
         self.shard
     }
 
-    pub fn prefix_of(&self, copy: CopyNumber) -> CopyPrefix {
+    pub(crate) fn prefix_of(&self, copy: CopyNumber) -> CopyPrefix {
         CopyPrefix { shard: self.shard, copy }
     }
 
-    pub fn live(&self) -> CopyPrefix {
+    pub(crate) fn live(&self) -> CopyPrefix {
         self.prefix_of(self.live)
     }
 
-    pub fn spare(&self) -> CopyPrefix {
+    pub(crate) fn spare(&self) -> CopyPrefix {
         self.prefix_of(self.spare)
     }
 
-    pub fn quarantined(&self) -> &[QuarantinedCopy] {
+    pub(crate) fn quarantined(&self) -> &[QuarantinedCopy] {
         &self.quarantined
     }
 
     /// Deletes the spare copy, and takes a fresh number for it, after all that are in use. A number must not be reused:
     /// a salvage of the engine's files treats a snapshot's table files as older than all other writes, so an earlier
     /// deletion of the same prefix would hide their rows.
-    pub fn renew_spare(&mut self, batch: &mut WriteBatch) {
+    pub(crate) fn renew_spare(&mut self, batch: &mut WriteBatch) {
         self.clear_spare(batch);
         self.spare = self.fresh_number().unwrap_or(self.spare);
         batch.clear(Space::Log, self.spare().all());
@@ -133,7 +132,7 @@ impl Inventory {
 
     /// Takes a fresh number for a [scratch copy](super::replay). It counts as quarantined, so that nothing else uses the
     /// number, and a crash leaves no rows that the inventory does not list.
-    pub fn add_scratch_copy(&mut self, source: CopyNumber) -> Result<CopyPrefix> {
+    pub(crate) fn add_scratch_copy(&mut self, source: CopyNumber) -> Result<CopyPrefix> {
         let number = self.fresh_number().filter(|&it| it != self.spare).ok_or_else(|| self.full_error())?;
         let position = self.scratch_position(source);
         self.quarantined.push(QuarantinedCopy { number, position, unverified: true });
@@ -141,25 +140,25 @@ impl Inventory {
     }
 
     /// What an unfinished replay of the copy `source` has left behind.
-    pub fn scratch_copy_of(&self, source: CopyNumber) -> Option<CopyPrefix> {
+    pub(crate) fn scratch_copy_of(&self, source: CopyNumber) -> Option<CopyPrefix> {
         let position = self.scratch_position(source);
         self.quarantined.iter().find(|copy| copy.position == position).map(|copy| self.prefix_of(copy.number))
     }
 
     /// Makes the spare copy, which holds a whole snapshot, the live one.
-    pub fn switch_to_spare(&mut self) {
+    pub(crate) fn switch_to_spare(&mut self) {
         std::mem::swap(&mut self.live, &mut self.spare);
     }
 
     /// Deletes what is left of a snapshot that was never installed. If those rows outlived their history, a
     /// [reconstructed](Inventory::reconstruct) inventory would take them for a superseded copy, and keep them.
-    pub fn clear_spare(&self, batch: &mut WriteBatch) {
+    pub(crate) fn clear_spare(&self, batch: &mut WriteBatch) {
         batch.clear_copy(self.spare());
     }
 
     /// Quarantines the live copy, which had reached `position`, and takes another number for the new live copy. A live
     /// copy that is empty has no position, and is simply used again.
-    pub fn quarantine_live_copy(&mut self, position: Option<ShardPosition>) -> Result<()> {
+    pub(crate) fn quarantine_live_copy(&mut self, position: Option<ShardPosition>) -> Result<()> {
         self.rebuilding = true;
         if let Some(position) = position {
             self.quarantined.push(QuarantinedCopy { number: self.live, position, unverified: false });
@@ -169,17 +168,17 @@ impl Inventory {
     }
 
     /// Records that a quarantined copy may have stale rows, or lack rows, outside its unreadable ranges.
-    pub fn mark_unverified(&mut self, number: CopyNumber) {
+    pub(crate) fn mark_unverified(&mut self, number: CopyNumber) {
         let copies = self.quarantined.iter_mut().filter(|copy| copy.number == number);
         copies.for_each(|copy| copy.unverified = true);
     }
 
-    pub fn is_unverified(&self, number: CopyNumber) -> bool {
+    pub(crate) fn is_unverified(&self, number: CopyNumber) -> bool {
         self.quarantined.iter().any(|copy| copy.number == number && copy.unverified)
     }
 
     /// Quarantines the copy that a snapshot has just replaced, which had reached `position`.
-    pub fn quarantine_spare(&mut self, position: ShardPosition) -> Result<QuarantinedCopy> {
+    pub(crate) fn quarantine_spare(&mut self, position: ShardPosition) -> Result<QuarantinedCopy> {
         let copy = QuarantinedCopy { number: self.spare, position, unverified: false };
         self.quarantined.push(copy);
         self.spare = self.unused_number(Some(self.live))?;
@@ -187,19 +186,19 @@ impl Inventory {
     }
 
     /// Makes a quarantined copy the live one. The former live copy must have been quarantined first.
-    pub fn reinstate(&mut self, number: CopyNumber) {
+    pub(crate) fn reinstate(&mut self, number: CopyNumber) {
         self.quarantined.retain(|copy| copy.number != number);
         self.live = number;
     }
 
-    pub fn delete_copy(&mut self, number: CopyNumber, batch: &mut WriteBatch) {
+    pub(crate) fn delete_copy(&mut self, number: CopyNumber, batch: &mut WriteBatch) {
         assert!(number != self.live, "only a quarantined copy may be deleted");
         self.quarantined.retain(|copy| copy.number != number);
         batch.clear_copy(self.prefix_of(number));
     }
 
     /// The furthest position in the present history that a quarantined copy had reached.
-    pub fn furthest_quarantined(&self) -> Option<ShardPosition> {
+    pub(crate) fn furthest_quarantined(&self) -> Option<ShardPosition> {
         let positions = self.quarantined.iter().map(|copy| copy.position);
         positions.filter(|position| position.history == self.history).max_by_key(|position| position.version)
     }
@@ -240,7 +239,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::engine::MemoryEngine;
+    use liana_engine::MemoryEngine;
 
     #[test]
     fn each_snapshot_arrives_under_a_prefix_that_has_never_been_deleted() {

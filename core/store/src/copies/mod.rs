@@ -1,6 +1,6 @@
 //! The copies of a shard that one node keeps: how damage is quarantined, and how a new history is started.
 //!
-//! A *copy* is a shard's rows together with its Raft log, under one [key prefix](crate::engine::CopyPrefix). A replica
+//! A *copy* is a shard's rows together with its Raft log, under one [key prefix](liana_engine::CopyPrefix). A replica
 //! works on its *live* copy, and receives snapshots into a *spare* copy. One row, the [`Inventory`], says which is
 //! which.
 //!
@@ -31,6 +31,7 @@
 //!
 //! A superseded copy may hold writes that the new history lacks, so only the operator deletes it.
 
+mod cursors;
 mod inventory;
 mod promote;
 mod replay;
@@ -38,7 +39,8 @@ mod report;
 mod set_aside;
 mod traces;
 
-pub(crate) use inventory::{Inventory, QuarantinedCopy};
+pub use cursors::CursorHolder;
+pub use inventory::{Inventory, QuarantinedCopy};
 pub(crate) use promote::RepairedCopy;
 pub(crate) use replay::{can_replay_whole_log, needs_scratch_copy};
 pub(crate) use report::{report, unreadable_parts};

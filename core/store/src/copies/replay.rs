@@ -3,12 +3,11 @@
 //! A short log is replayed in the promotion's one batch. A long one is replayed in pieces, into a *scratch copy* under
 //! another prefix, which takes the damaged copy's place in that batch. So the damaged copy does not change before then.
 
+use liana_engine::{CopyPrefix, MemoryEngine, Read, ReadableRows, Result, Space, WriteBatch};
+use liana_log::{self as log, LogEntry};
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::history::ShardPosition;
-
-use crate::engine::{CopyPrefix, MemoryEngine, Read, ReadableRows, Result, Space, WriteBatch};
-use crate::raft::{LogEntry, log};
-use crate::state::{EntryPayload, StateMachine};
+use liana_state::{EntryPayload, StateMachine};
 
 /// A replay in pieces holds about this much of the log in memory, and as much of the rows that it writes.
 const PIECE_BYTES: usize = 4 << 20;

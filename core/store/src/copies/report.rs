@@ -1,17 +1,17 @@
 //! Describes a node's copies of a shard, so that an operator can choose among them.
 
+use liana_engine::{CopyPrefix, Read, ReadableRows, Result, Space};
+use liana_log::{self as log, LogEntry};
 use liana_model::Key;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::command::Command;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Doubt, Unreadable};
+use liana_state::{EntryPayload, StateMachine};
 
 use super::set_aside::{count_entries_with_writes, doubt};
 use super::{Inventory, can_replay_whole_log, read_position};
-use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space};
-use crate::raft::{LogEntry, log};
-use crate::state::{EntryPayload, StateMachine};
 
 /// Describes the live copy, and then each quarantined copy.
 pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -> Result<Vec<CopyReport>> {

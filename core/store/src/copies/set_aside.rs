@@ -5,18 +5,18 @@
 //! rows, and **none of its log is run**. The promotion clears that log, so its writes are listed first.
 //!
 //! The copy may also have forgotten what it has done. Its `ONCE` keys are then outlived, by keeping the shard stopped until no
-//! retry can come. Its cursors are [moved past](crate::state::StateMachine::skip_backlogs) all that other shards hold for
+//! retry can come. Its cursors are [moved past](liana_state::StateMachine::skip_backlogs) all that other shards hold for
 //! it, and those rows are listed too.
 
+use liana_engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, decode, keys};
+use liana_log as log;
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
 use liana_model::command::Command;
 use liana_model::recovery::{BacklogEnd, Doubt, UnappliedWrite};
+use liana_state::EntryPayload;
 
 use super::{can_replay_whole_log, read_position};
-use crate::engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, decode, keys};
-use crate::raft::log;
-use crate::state::EntryPayload;
 
 /// Whether a recovery may apply the copy's log: it has all of its rows, or a verified log that restores them.
 pub fn runs_log(rows: &ReadableRows, (prefix, is_unverified): (CopyPrefix, bool)) -> Result<bool> {

@@ -8,15 +8,15 @@
 //! - The last write in the log. It may never have been committed, so it shows no loss, but the copy is deleted only if the
 //!   rebuilt replica has that very entry.
 
+use liana_engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, WriteBatch, decode};
+use liana_log::{self as log, LogEntry};
 use liana_model::Version;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::feed::FeedId;
 use liana_model::history::{FailoverLog, ShardPosition};
+use liana_state::{EntryPayload, StateMachine};
 
 use super::QuarantinedCopy;
-use crate::engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, WriteBatch, decode};
-use crate::raft::{LogEntry, log};
-use crate::state::{EntryPayload, Purges, StateMachine};
 
 /// What a quarantined copy shows besides its position.
 pub struct Traces {
@@ -87,9 +87,8 @@ impl Traces {
                 last_change = Some(CommittedChange { version, nonces });
             }
             let is_complete = has_position || (is_log_whole && last_write.is_some());
-            let (feed_end, failover_log) = StateMachine::read_feed_end_and_terms(rows, prefix)?;
-            let last_purge = Purges::read(rows, prefix)?.unfinished.into_keys().next_back();
-            let last_applied_write = feed_end.version.max(last_purge.unwrap_or(0));
+            let (feed_end, last_applied_write, failover_log) =
+                StateMachine::read_ends_and_terms(rows, prefix)?;
             let is_damaged = copy.unverified
                 || Space::ALL.into_iter().any(|space| !rows.skipped_in(space, &prefix.all()).is_empty());
             Ok(Traces {

@@ -4,16 +4,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use liana_engine::{Result, Space, keys};
 use liana_model::command::Digest;
 use liana_model::feed::FeedId;
 use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, TypeId, Version};
+use liana_state::once_periods::periods_remembered;
+use liana_state::read::Reader;
+use liana_state::{EntryPayload, OutboxCursor};
 
 use super::Replica;
-use crate::engine::{Result, Space, keys};
-use crate::read::Reader;
-use crate::state::once_periods::periods_remembered;
-use crate::state::{EntryPayload, OutboxCursor};
 
 impl Replica {
     /// The latest term that the replica has heard of, whether or not it has saved that yet.

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use liana_consensus::recovery::quorum::RecoveringPeers;
+use liana_consensus::timeouts::{MIN_TIME_AS_PRIMARY, PREDECESSOR_ANSWERS_FOR};
+use liana_model::cluster::Members;
 use liana_model::{Millis, NodeId, Now};
 
 use super::Replica;
 use super::election::handover::Handover;
 use super::election::quorum_check::QuorumCheck;
-use super::recovery::quorum::RecoveringPeers;
 use super::replication::catch_up_window::CatchUpWindow;
 use super::replication::idle::HeartbeatRounds;
 use super::snapshot::orders::SnapshotOrders;
-use crate::state::Members;
-use crate::timeouts::{MIN_TIME_AS_PRIMARY, PREDECESSOR_ANSWERS_FOR};
 
 /// A peer counts as caught up if it has what was committed this many heartbeat ticks ago, which is about a second.
 const COMMIT_INDEXES_KEPT: usize = 4;

@@ -4,12 +4,12 @@
 //! The store records the format before it acts on any of them. So an older program, which looks only at that record,
 //! never opens a disk that it would misread.
 
+use liana_engine::{DiskError, Result};
 use liana_model::format::Format;
 use liana_protocol::peer::raft::GroupMessage;
+use liana_state::EntryPayload;
 
 use super::Store;
-use crate::engine::{DiskError, Result};
-use crate::state::EntryPayload;
 
 impl Store {
     /// Prepares the disk for data of this format. It fails if the node does not know the format, which stops the node.

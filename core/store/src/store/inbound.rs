@@ -1,5 +1,6 @@
 //! Passes what peers and followers send to the replica that it concerns.
 
+use liana_engine::Result;
 use liana_model::cluster::Role;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now, ShardId};
@@ -7,7 +8,6 @@ use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
 use super::Store;
-use crate::engine::Result;
 use crate::replica::recovery::siblings::HistoryVerdict;
 use crate::replica::{Context, Replica};
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use liana_engine::{DiskError, RawKey, Result, Space, decode, keys};
 use liana_model::NodeId;
 use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
 
 use super::Store;
-use crate::engine::{DiskError, RawKey, Result, Space, decode, keys};
 
 impl Store {
     /// What all of the node's workers have saved. If that is damaged, the node's peers tell it again before it stops

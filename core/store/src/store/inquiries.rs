@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_consensus::timeouts::OUTSIDER_WARNING_TICKS;
+use liana_engine::Result;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
 
 use super::Store;
-use crate::engine::Result;
-use crate::timeouts::OUTSIDER_WARNING_TICKS;
 
 impl Store {
     /// The questions that must now be sent to each leader, which may be this one. It must be called on each tick.

@@ -40,12 +40,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_engine::{DiskError, Engine, Result, WriteBatch};
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, LinkAssignment, Operation, OutboxWrite, Refusal};
 use liana_model::format::Format;
 use liana_model::{Key, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
+use liana_state::PrefetchQueue;
+use liana_state::large_entries::{LargeEntryQueue, LargeEntryTurn};
+use liana_state::read::Reader;
 
 pub use self::damage::DamageCount;
 use self::disk_space::DiskSpace;
@@ -56,14 +60,10 @@ pub use self::read_waits::{NodeReadWaits, ReadProbe};
 pub use self::recover::PendingRecovery;
 pub use self::unsaved_evidence::UnsavedEvidence;
 use crate::assignment::ShardSet;
-use crate::engine::{DiskError, Engine, Result, WriteBatch};
 use crate::event::{Event, ReplyAddress};
-use crate::large_entries::{LargeEntryQueue, LargeEntryTurn};
-use crate::read::Reader;
 use crate::replica::election::slow_disk::Wait;
 use crate::replica::{Context, LocalNode, Replica};
 use crate::settings::{Settings, StartMode};
-use crate::state::PrefetchQueue;
 
 /// Once a flush has written this many rows or bytes, the other replicas wait for the next flush. Cache misses are answered
 /// between flushes, so catching up with a long log must not make one flush long.
@@ -320,7 +320,7 @@ impl Store {
         let next_sync = self.sync + 1;
         // A replica that is still busy afterwards is marked again, and comes last.
         for _ in 0..self.needs_flush.len() {
-            if self.batch.len() > ROWS_PER_FLUSH || self.batch.bytes_put() > BYTES_PER_FLUSH {
+            if self.batch.pending_keys() > ROWS_PER_FLUSH || self.batch.bytes_put() > BYTES_PER_FLUSH {
                 break;
             }
             let next = self.needs_flush.range(self.resume_at..).next().or(self.needs_flush.first());

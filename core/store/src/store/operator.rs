@@ -1,12 +1,12 @@
 //! The commands that only an operator may give. Each writes to the engine at once, and is durable after the next sync.
 
+use liana_engine::{ReadableRows, Result};
 use liana_model::ShardId;
 use liana_model::history::HistoryId;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined};
 
 use super::Store;
 use crate::copies;
-use crate::engine::{ReadableRows, Result};
 use crate::replica::Replica;
 
 /// The outer error is the disk's, and ends the store. The inner error declines the command, which then loses nothing.
@@ -115,8 +115,8 @@ mod tests {
     use liana_model::{Key, Now};
 
     use super::*;
-    use crate::engine::{Batch, Engine, MemoryEngine, RawKey, Read, Space, Visit};
     use crate::settings::Settings;
+    use liana_engine::{Batch, Engine, MemoryEngine, RawKey, Read, Space, Visit};
 
     impl Store {
         fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {

@@ -1,11 +1,11 @@
 //! Keeps track of the leaders that can serve as [outsiders](crate::replica::recovery), and dials them if need be.
 
+use liana_consensus::timeouts::OUTSIDER_WARNING_TICKS;
 use liana_model::NodeId;
 use liana_protocol::peer::Connections;
 
 use super::Store;
 use crate::replica::Replica;
-use crate::timeouts::OUTSIDER_WARNING_TICKS;
 
 impl Store {
     /// Says whether a leader is connected, and is known to have no later cluster config than this node has.

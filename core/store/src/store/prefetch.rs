@@ -1,7 +1,8 @@
 //! The reads that the store's caller runs for it, so that entries are applied from memory.
 
+use liana_state::prefetch::{PrefetchRead, PrefetchResults};
+
 use super::Store;
-use crate::state::prefetch::{PrefetchRead, PrefetchResults};
 
 impl Store {
     /// Must be called after each flush. The reads may run on any thread and finish in any order, but entries wait

@@ -4,8 +4,9 @@
 
 use std::sync::{Arc, Mutex};
 
+use liana_engine::Engine;
+
 use super::Store;
-use crate::engine::Engine;
 use crate::replica::election::slow_disk::Wait;
 
 /// For each worker of a node, how many ticks it has waited for its prefetches or its probe.

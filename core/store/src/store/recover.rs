@@ -13,18 +13,18 @@ mod tests;
 use std::ops::Range;
 use std::sync::Arc;
 
+use liana_consensus::raft::MAX_COUNTER;
+use liana_engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
 use liana_model::cluster::Topology;
 use liana_model::recovery::{BacklogEnd, CopyNumber, Declined, Doubt, Recovery, UnappliedWrite, Unreadable};
 use liana_model::{Now, ShardId};
 use liana_protocol::peer::Health;
+use liana_state::once_periods::LOST_KEYS_OUTLIVED_AFTER;
 
 use super::operator::has_quarantined;
 use super::{OperatorResult, Store};
 use crate::copies::{self, Inventory, RepairedCopy};
-use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
-use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
-use crate::timeouts::LOST_KEYS_OUTLIVED_AFTER;
 
 /// A recovery that has begun. It must be given to [`Store::finish_recovery`], unless the store is dropped.
 pub struct PendingRecovery {

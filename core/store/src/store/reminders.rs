@@ -1,11 +1,11 @@
 //! Takes followers' reminders, and keeps the key by which true ones are
 //! [recognised](liana_model::seal).
 
+use liana_engine::{DiskError, Result, Space, decode, keys};
 use liana_model::ShardId;
 use liana_model::seal::{SealKey, SealedPosition};
 
 use super::Store;
-use crate::engine::{DiskError, Result, Space, decode, keys};
 
 impl Store {
     /// Takes a follower's reminder that the replica had reported this position before it restarted. A replica that

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
 use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
 use crate::copies::{self, Inventory};
-use crate::engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use crate::replica::{LocalNode, Replica};
 use crate::settings::StartMode;
 

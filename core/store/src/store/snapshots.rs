@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use liana_engine::Result;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 
 use super::Store;
-use crate::engine::Result;
 use crate::replica::Context;
 use crate::replica::snapshot::CHUNK_WINDOW;
 use crate::replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};

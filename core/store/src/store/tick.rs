@@ -1,13 +1,13 @@
 //! What the store does as time passes: it ticks its replicas, renews the shared limits, and tests its disk.
 
+use liana_consensus::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
+use liana_engine::{Space, keys};
 use liana_model::Now;
 use liana_protocol::peer::{Connections, Health};
 
 use super::Store;
-use crate::engine::{Space, keys};
 use crate::replica::replication::retention::fair_share;
 use crate::replica::{Context, Replica};
-use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
 
 const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
 

@@ -4,13 +4,13 @@
 //! evidence outside the engine, and gives it back when the store is opened again. The disk may take no write at all, so the
 //! store also tells its peers, and [its followers](crate::Replica::unsaved_witness).
 
+use liana_engine::Result;
 use liana_model::ShardId;
 use liana_model::history::ShardPosition;
 use liana_protocol::peer::Connections;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
-use crate::engine::Result;
 
 /// One piece of evidence about a shard's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

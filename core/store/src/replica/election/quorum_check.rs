@@ -10,13 +10,13 @@
 
 use std::collections::BTreeSet;
 
+use liana_consensus::timeouts::{QUORUM_LOST_TICKS, TICK};
+use liana_model::cluster::Members;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
 use crate::replica::Replica;
-use crate::state::Members;
-use crate::timeouts::{QUORUM_LOST_TICKS, TICK};
 
 /// Counts the ticks since a majority last responded.
 #[derive(Default)]

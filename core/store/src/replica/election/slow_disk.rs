@@ -14,13 +14,13 @@
 //!
 //! Waits are counted in ticks, so that a pause of the process is not blamed on its disk.
 
+use liana_consensus::timeouts::{
+    DISK_WAIT_MEMORY_TICKS, READ_HANGS_AFTER_TICKS, STALLED_AFTER_TICKS, TICKS_PER_HEARTBEAT,
+};
 use liana_model::NodeId;
 use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
 use crate::replica::{Context, Replica};
-use crate::timeouts::{
-    DISK_WAIT_MEMORY_TICKS, READ_HANGS_AFTER_TICKS, STALLED_AFTER_TICKS, TICKS_PER_HEARTBEAT,
-};
 
 /// A voter takes over only from a primary that has waited this many times as long as the voter itself lately has.
 const SLOWER_BY: u64 = 5;

@@ -1,14 +1,14 @@
-//! How a primary applies the [rules for recovering voters](super::quorum) to their acknowledgments.
+//! How a primary applies the [rules for recovering voters](liana_consensus::recovery::quorum) to their acknowledgments.
 //!
 //! The primary first hides such an acknowledgment from Raft, and records it in its
-//! [`RecoveringPeers`](super::quorum::RecoveringPeers). After every step it then tells Raft of as much as counts.
+//! [`RecoveringPeers`](liana_consensus::recovery::quorum::RecoveringPeers). After every step it then tells Raft of as much as counts.
 
+use liana_consensus::raft::PeerProgress;
 use liana_model::NodeId;
+use liana_model::cluster::Members;
 use liana_protocol::peer::raft::RaftMessage;
 
-use crate::raft::PeerProgress;
 use crate::replica::Replica;
-use crate::state::Members;
 
 impl Replica {
     /// Makes a recovering peer's response acknowledge nothing. Raft would then send the same entries a second time, so

@@ -14,12 +14,12 @@
 //! Only one of three voters may borrow, and only if it knows that its own disk is not old. The entries were then committed
 //! by both of the others, so no second voter can borrow them and seem to have them.
 
+use liana_consensus::timeouts::{LOST_WITHOUT_ELECTION_TICKS, TICK};
+use liana_engine::WriteBatch;
 use liana_model::cluster::LogPosition;
 use liana_model::{NodeId, Now};
 
-use crate::engine::WriteBatch;
 use crate::replica::Replica;
-use crate::timeouts::{LOST_WITHOUT_ELECTION_TICKS, TICK};
 
 impl Replica {
     /// Whether the node is a voter, or is to become one.

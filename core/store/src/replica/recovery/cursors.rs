@@ -1,9 +1,10 @@
-//! Judges what another shard's [outbox cursor](crate::state::OutboxCursor) says of this shard, which may show a
+//! Judges what another shard's [outbox cursor](liana_state::OutboxCursor) says of this shard, which may show a
 //! [loss](super::loss).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
+use liana_lineage::CursorAhead;
 use liana_model::cluster::LogPosition;
 use liana_model::command::Lineage;
 use liana_model::format::Format;
@@ -11,7 +12,6 @@ use liana_model::history::{Relation, ShardPosition};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Health, SeenCursor};
 
-use super::evidence::CursorAhead;
 use super::inquiry::Inquiry;
 use crate::replica::Replica;
 

@@ -13,14 +13,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_consensus::raft::Role;
 use liana_model::cluster::{Role as Tier, Topology};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
 
-use crate::raft::Role;
-use crate::read::CursorHolder;
+use crate::copies::CursorHolder;
 use crate::replica::Replica;
 
 /// A leader that takes this long to answer is named in the log.

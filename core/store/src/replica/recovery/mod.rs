@@ -27,13 +27,11 @@
 mod acknowledgments;
 mod borrowed;
 pub mod cursors;
-pub mod evidence;
 mod forks;
 pub mod inquiry;
 mod loss;
 mod outsiders;
 pub mod own_proposals;
 pub mod quarantined;
-pub mod quorum;
 mod restart;
 pub mod siblings;

@@ -1,6 +1,6 @@
 //! Keeps voters that have been replaced from carrying on unanimously.
 //!
-//! [Unanimity](super::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
+//! [Unanimity](liana_consensus::recovery::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
 //! from before their shard moved, with nothing on them that tells of the move, and so may any number of other leaders.
 //! The shard may have moved to any leader, and that may be the only one that knows. So unanimity counts only while every
 //! [staying leader](liana_model::cluster::Topology::staying_leaders) is connected, with no later cluster config than
@@ -14,9 +14,9 @@
 //! [listen for a moment](crate::replica::election::campaign), in case the cluster has grown.
 
 use liana_model::NodeId;
+use liana_model::cluster::Members;
 
 use crate::replica::{LocalNode, Replica};
-use crate::state::Members;
 
 impl LocalNode {
     /// The leaders that may know of a move which this node does not.

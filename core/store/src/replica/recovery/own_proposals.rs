@@ -10,15 +10,15 @@
 
 use std::collections::BTreeMap;
 
+use liana_engine::{WriteBatch, decode};
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{Comparison, GroupMessage, ProposalHashes, RaftMessage, RaftMessageKind};
+use liana_state::EntryPayload;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::engine::{WriteBatch, decode};
 use crate::replica::Replica;
-use crate::state::EntryPayload;
 
 /// The doubt about the entries that the replica has proposed in one term.
 #[derive(Default)]

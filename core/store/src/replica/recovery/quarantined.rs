@@ -1,12 +1,12 @@
 //! Compares a rebuilt replica with the [quarantined copies](crate::copies) of its node. Each copy is then deleted, or
 //! shows a [loss](super::loss), or stays until an operator discards it.
 
+use liana_engine::{Result, Space};
 use liana_model::feed::FeedId;
 use liana_model::history::{HistoryId, Relation, ShardPosition};
 use liana_model::{Now, Version};
 
 use crate::copies::{CommittedChange, LoggedWrite, QuarantinedCopy, Traces};
-use crate::engine::{Result, Space};
 use crate::replica::{Context, Replica};
 
 impl Replica {

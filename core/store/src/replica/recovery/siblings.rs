@@ -8,13 +8,13 @@
 //!
 //! A history answers nothing until a majority of its voters have joined it. Until then it has nothing to lose, and gives way.
 
+use liana_engine::decode;
 use liana_model::cluster::TERMS_PER_ERA;
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
+use liana_state::EntryPayload;
 
-use crate::engine::decode;
 use crate::replica::Replica;
-use crate::state::EntryPayload;
 
 /// What a replica makes of a history that a peer has named.
 #[derive(Clone, Copy)]

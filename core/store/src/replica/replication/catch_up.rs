@@ -11,15 +11,15 @@
 //! The request is a [`SnapshotOrder`] that its receiver gives for itself, in no
 //! term. The log comes in an append that has a `commit_term`, as no primary's has.
 
+use liana_consensus::raft::Role;
+use liana_consensus::timeouts::{CATCH_UP_AFTER, MEMBER_SILENT_AFTER};
 use liana_model::cluster::LogPosition;
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind, SnapshotOrder};
 
-use crate::raft::Role;
 use crate::replica::{Context, Replica};
-use crate::timeouts::{CATCH_UP_AFTER, MEMBER_SILENT_AFTER};
 
 /// How much of the log answers one request. The next request waits while this much is still to be applied.
 const BYTES_PER_REQUEST: usize = 256 << 10;

@@ -5,13 +5,13 @@
 //! it. A replica that saw the move through has that from its own log. Any other sends its status to the holders, as every
 //! replica does that is not current, and a holder that is current answers with its own.
 
+use liana_consensus::timeouts::LEASE_TICKS;
 use liana_model::history::Relation;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Health;
 use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
 use crate::replica::{Context, Replica};
-use crate::timeouts::LEASE_TICKS;
 
 /// What a replica has lately seen of the group that would outlive it.
 #[derive(Default)]

@@ -10,12 +10,12 @@
 //! than it applies it. So it withholds the acknowledgment of entries that are committed anyway, until it has nearly
 //! applied them.
 
+use liana_consensus::raft::MAX_APPENDS_IN_FLIGHT;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 
 use super::catch_up_window::Progress;
-use crate::raft::MAX_APPENDS_IN_FLIGHT;
 use crate::replica::Replica;
 use crate::replica::flush::Messages;
 

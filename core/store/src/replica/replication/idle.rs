@@ -23,20 +23,20 @@
 //! No replica sleeps, so none has to be woken: every timer runs as it does for a busy shard, and a primary that fails
 //! is replaced just as soon. The primary decides afresh on each heartbeat tick, and commits an empty entry instead if,
 //! for example, its log or its group is changing, or a member is silent. A member asks for that entry by declining the
-//! request. A [recovering](crate::replica::recovery::quorum) voter always declines, since it may have forgotten a later
+//! request. A [recovering](liana_consensus::recovery::quorum) voter always declines, since it may have forgotten a later
 //! term.
 
 use std::collections::BTreeMap;
 
+use liana_consensus::raft::{PeerProgress, Role};
+use liana_consensus::timeouts::{MAX_TIME_WITHOUT_ENTRY, MEMBER_SILENT_AFTER};
 use liana_model::cluster::LogPosition;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::HeartbeatRound;
 
 use crate::event::Event;
-use crate::raft::{PeerProgress, Role};
 use crate::replica::Replica;
-use crate::timeouts::{MAX_TIME_WITHOUT_ENTRY, MEMBER_SILENT_AFTER};
 
 /// A primary's state for the heartbeat rounds of one term. A round is identified by the time at which it began.
 #[derive(Default)]

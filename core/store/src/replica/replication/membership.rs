@@ -14,12 +14,12 @@
 //! The primary keeps no plan. On each heartbeat tick it compares the members with the target and works out the next
 //! step, so a new primary simply carries on.
 
-use liana_model::cluster::LogPosition;
+use liana_engine::{Result, decode};
+use liana_model::cluster::{LogPosition, Members};
 use liana_model::{NodeId, Now};
+use liana_state::EntryPayload;
 
-use crate::engine::{Result, decode};
 use crate::replica::Replica;
-use crate::state::{EntryPayload, Members};
 
 impl Replica {
     /// On a primary, schedules the next membership change, if one is due. Must be called on each heartbeat tick.

@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use liana_consensus::timeouts::{LEASE_TICKS, MEMBER_SILENT_AFTER};
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now};
 
 use crate::replica::Replica;
-use crate::timeouts::{LEASE_TICKS, MEMBER_SILENT_AFTER};
 
 /// What each peer has last reported.
 #[derive(Default)]

@@ -12,8 +12,9 @@
 //!
 //! A replica that has diverged leaves its log as it is, for the operator.
 
-use crate::raft::PeerProgress;
-use crate::raft::log::LogLimits;
+use liana_consensus::raft::PeerProgress;
+use liana_log::LogLimits;
+
 use crate::replica::{Context, Replica};
 use crate::settings::Settings;
 

@@ -4,10 +4,9 @@
 
 use std::sync::Arc;
 
+use liana_engine::{CopyPrefix, DiskError, RawKey, Read, Result, Space};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::raft::PackedRows;
-
-use crate::engine::{CopyPrefix, DiskError, RawKey, Read, Result, Space};
 
 /// A read of a snapshot's next chunks, which may run on any thread.
 pub struct ChunkRead {

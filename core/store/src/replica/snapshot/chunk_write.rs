@@ -6,10 +6,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_engine::{CopyPrefix, DiskError, Engine, RawKey, Read, Result, Space, Table, TableWriter, keys};
 use liana_model::ShardId;
 use liana_protocol::peer::raft::PackedRows;
-
-use crate::engine::{CopyPrefix, DiskError, Engine, RawKey, Read, Result, Space, Table, TableWriter, keys};
 
 /// The table that is being filled. It passes from one [`ChunkWrite`] to the next.
 #[derive(Default)]

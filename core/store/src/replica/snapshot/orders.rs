@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 
+use liana_consensus::raft::PeerProgress;
+use liana_consensus::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
 
-use crate::raft::PeerProgress;
 use crate::replica::Replica;
-use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
 
 /// A peer reports the size of a snapshot, and the size is added to a limit of the log, which must not overflow.
 const MAX_REPORTED_BYTES: usize = usize::MAX / 4;

@@ -5,21 +5,21 @@
 
 use std::sync::Arc;
 
+use liana_consensus::raft::MAX_COUNTER;
+use liana_consensus::timeouts::{SNAPSHOT_RESUME_WITHIN, SNAPSHOT_SENDER_TIMEOUT};
+use liana_engine::{Engine, Result, Space};
 use liana_model::cluster::{LogPosition, Role};
 use liana_model::history::Relation;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, PackedRows, SnapshotChunk};
+use liana_state::StateMachine;
 
 use super::CHUNK_WINDOW;
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
 use crate::copies::Traces;
-use crate::engine::{Engine, Result, Space};
 use crate::event::Event;
-use crate::raft::MAX_COUNTER;
 use crate::replica::{Context, Replica};
-use crate::state::StateMachine;
-use crate::timeouts::{SNAPSHOT_RESUME_WITHIN, SNAPSHOT_SENDER_TIMEOUT};
 
 /// A snapshot that is arriving.
 pub struct IncomingSnapshot {
@@ -225,9 +225,9 @@ impl Replica {
             return Ok(());
         }
         if primary != self.node.id {
-            self.raft.offer_snapshot(primary, term, &snapshot);
+            self.raft.offer_snapshot(primary, term, position, snapshot.members());
         } else if self.may_take_from(sender, position, context.now) && !self.is_fork(&snapshot.position()) {
-            self.raft.restore_committed(term, &snapshot);
+            self.raft.restore_committed(term, position, snapshot.members());
             if self.raft.has_pending_snapshot() {
                 self.note_taken_from(sender, position, context.batch);
             }

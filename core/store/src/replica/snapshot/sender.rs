@@ -8,13 +8,13 @@
 //! A replica that is [catching up](crate::replica::replication::catch_up) without a primary gives the order itself. It
 //! tells nobody what it has, so any state will do.
 
+use liana_engine::Engine;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
 use liana_protocol::peer::{Connections, Message};
 
 use super::chunk_read::{ChunkRead, ChunkReadResult};
 use super::transfer::OutgoingSnapshot;
-use crate::engine::Engine;
 use crate::replica::{Context, Replica};
 
 impl Replica {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_consensus::timeouts::{SNAPSHOT_ORDER_LEASE, SNAPSHOT_RESUME_WITHIN};
+use liana_engine::{CopyPrefix, Engine, MemoryEngine, Read, Space, WriteBatch};
 use liana_model::history::HistoryId;
 use liana_model::{Key, Millis, Now};
 use liana_protocol::peer::raft::{SnapshotChunk, SnapshotOrder};
 
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
 use super::transfer::OutgoingSnapshot;
-use crate::engine::{CopyPrefix, Engine, MemoryEngine, Read, Space, WriteBatch};
-use crate::timeouts::{SNAPSHOT_ORDER_LEASE, SNAPSHOT_RESUME_WITHIN};
 
 const LIVE: CopyPrefix = CopyPrefix { shard: 3, copy: 0 };
 const SPARE: CopyPrefix = CopyPrefix { shard: 3, copy: 5 };

@@ -6,13 +6,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use liana_consensus::timeouts::{SNAPSHOT_ORDER_LEASE, SNAPSHOT_RECEIVER_TIMEOUT, SNAPSHOT_RESUME_WITHIN};
+use liana_engine::{CopyPrefix, Engine, RawKey, Read};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::{PackedRows, SnapshotChunk, SnapshotOrder};
 
 use super::chunk_read::{ChunkRead, ChunkRows, ReadId};
-use crate::engine::{CopyPrefix, Engine, RawKey, Read};
-use crate::timeouts::{SNAPSHOT_ORDER_LEASE, SNAPSHOT_RECEIVER_TIMEOUT, SNAPSHOT_RESUME_WITHIN};
 
 /// A snapshot that this replica is sending, has paused, or has just finished.
 pub struct OutgoingSnapshot {

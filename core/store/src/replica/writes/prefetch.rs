@@ -1,9 +1,9 @@
-//! Keeps the state machine's lookahead in step with the log. [`crate::state::prefetch`] explains the method.
+//! Keeps the state machine's lookahead in step with the log. [`liana_state::prefetch`] explains the method.
 
 use liana_model::cluster::LogPosition;
+use liana_state::{FetchedRows, PrefetchQueue};
 
 use crate::replica::Replica;
-use crate::state::{FetchedRows, PrefetchQueue};
 
 /// A replica may prepare this much of its log even if the shared memory is used up. Otherwise it would apply only one
 /// small entry for each read of the disk.

@@ -1,15 +1,15 @@
 //! Accepts commands on the primary, and turns them into log entries.
 
+use liana_engine::{Result, decode};
 use liana_model::Now;
 use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::format::Format;
+use liana_state::EntryPayload;
 
 use super::proposals::ProposalBatch;
-use crate::engine::{Result, decode};
 use crate::event::{Event, ReplyAddress};
 use crate::replica::{Context, Replica};
-use crate::state::EntryPayload;
 
 impl Replica {
     /// Queues a command for the next entry, if this replica is the primary, and in `term` if that is given.

@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use liana_engine::{MemoryEngine, Read, StoreDamage, keys};
+use liana_log as log;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
@@ -17,12 +19,10 @@ use liana_model::once::{Once, Placement, strong_digest};
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::Remedies;
 use liana_model::{Id, Key, Millis};
+use liana_state::{CommandResult, EntryPayload, StateMachine};
 
 use super::*;
-use crate::engine::{MemoryEngine, Read, StoreDamage, keys};
-use crate::raft::log;
 use crate::settings::Settings;
-use crate::state::{CommandResult, EntryPayload, StateMachine};
 
 const COPY: CopyPrefix = CopyPrefix { shard: 0, copy: 0 };
 const OTHER: ShardId = 1;

@@ -3,6 +3,8 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
+use liana_engine::{Batch, MemoryEngine, Read, StoreDamage, Visit};
+use liana_log as log;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
 use liana_model::command::{Command, ObjectEdit, Operation, Write};
@@ -11,12 +13,10 @@ use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::object::Object;
 use liana_model::recovery::Remedies;
 use liana_model::{Id, Key, Millis};
+use liana_state::{EntryPayload, StateMachine};
 
 use super::*;
-use crate::engine::{Batch, MemoryEngine, Read, StoreDamage, Visit};
-use crate::raft::log;
 use crate::settings::Settings;
-use crate::state::{EntryPayload, StateMachine};
 
 const SALVAGED: CopyPrefix = CopyPrefix { shard: 0, copy: 0 };
 const HISTORY: HistoryId = HistoryId(7);

@@ -1,0 +1,187 @@
+//! The writes of one event-loop iteration, which can be read back before they reach the engine. A key that is written
+//! many times in an iteration, such as the head of a hot list, reaches the engine once.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_model::ShardId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::batch::{Batch, Space};
+use super::error::{DiskError, Result};
+use super::keys::{self, CopyPrefix, RawKey};
+use super::traits::Engine;
+
+/// The rows of a large entry's feed go to the engine in batches of this size.
+const FEED_AHEAD_BYTES: usize = 2 << 20;
+/// Once an entry has written this much, each piece of its feed waits for the one before.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+/// A [`Batch`] that is being filled, and the engine that it is for. All of a store's replicas share one.
+pub struct WriteBatch {
+    engine: Arc<dyn Engine>,
+    pending: Batch,
+    /// The size of the values that have been put since the last write, including those that were replaced.
+    bytes_put: usize,
+    /// During [`WriteBatch::with_feed_ahead`], the size of the feed's pending rows.
+    feed_ahead: Option<usize>,
+    /// Where a record is encoded, so that it then takes one allocation of the right size.
+    scratch: Vec<u8>,
+    engine_reads: Cell<u64>,
+}
+
+impl WriteBatch {
+    pub fn new(engine: Arc<dyn Engine>) -> WriteBatch {
+        WriteBatch {
+            engine,
+            pending: Batch::default(),
+            bytes_put: 0,
+            feed_ahead: None,
+            scratch: Vec::new(),
+            engine_reads: Cell::new(0),
+        }
+    }
+
+    pub fn engine(&self) -> &Arc<dyn Engine> {
+        &self.engine
+    }
+
+    /// Reads a key of the graph space as it will be after the batch.
+    pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
+        let key = (Space::Graph, key);
+        if let Some(value) = self.pending.find(&key) {
+            return Ok(value);
+        }
+        self.engine_reads.update(|count| count + 1);
+        self.engine.get(key.0, &key.1)
+    }
+
+    /// How many reads the batch has had to pass on to the engine.
+    pub fn engine_reads(&self) -> u64 {
+        self.engine_reads.get()
+    }
+
+    /// Reads and decodes a record of the graph space.
+    pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
+        self.get(key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub fn put(&mut self, space: Space, key: RawKey, value: impl Into<Bytes>) {
+        let value = value.into();
+        self.bytes_put += value.len();
+        if let (Space::Feed, Some(bytes)) = (space, &mut self.feed_ahead) {
+            *bytes += value.len();
+        }
+        self.pending.values.insert((space, key), Some(value));
+    }
+
+    /// Encodes and puts a record.
+    pub fn save(&mut self, space: Space, key: RawKey, value: &impl Serialize) {
+        let value = self.encode(value);
+        self.put(space, key, value);
+    }
+
+    pub fn encode(&mut self, value: &impl Serialize) -> Bytes {
+        self.scratch.clear();
+        self.scratch =
+            postcard::to_io(value, std::mem::take(&mut self.scratch)).expect("a record always encodes");
+        Bytes::copy_from_slice(&self.scratch)
+    }
+
+    pub fn delete(&mut self, space: Space, key: RawKey) {
+        self.pending.values.insert((space, key), None);
+    }
+
+    /// Deletes a range of keys, including those that the batch has set so far.
+    pub fn clear(&mut self, space: Space, range: Range<RawKey>) {
+        self.discard_pending(space, &range);
+        self.pending.cleared.push((space, range));
+    }
+
+    pub fn clear_copy(&mut self, prefix: CopyPrefix) {
+        Space::ALL.into_iter().for_each(|space| self.clear(space, prefix.all()));
+    }
+
+    pub fn clear_shard(&mut self, shard: ShardId) {
+        Space::ALL.into_iter().for_each(|space| self.clear(space, keys::replica(shard)));
+    }
+
+    /// Drops the pending puts and deletes in the range, so that the engine keeps what it has.
+    pub fn discard_pending(&mut self, space: Space, range: &Range<RawKey>) {
+        self.pending.values.retain(|(other, key), _| *other != space || !range.contains(key));
+    }
+
+    /// How many keys the batch sets or deletes, apart from ranges.
+    pub fn pending_keys(&self) -> usize {
+        self.pending.values.len()
+    }
+
+    pub fn cleared(&self) -> &[(Space, Range<RawKey>)] {
+        &self.pending.cleared
+    }
+
+    pub fn bytes_put(&self) -> usize {
+        self.bytes_put
+    }
+
+    /// Writes the pending changes, and applies one committed entry, whose feed may reach the engine before its other rows.
+    ///
+    /// An engine holds several copies of a batch, and the feed is half of a large one. No reader looks past the end of the
+    /// feed, which moves only with the other rows. After a crash in between, the entry writes the same feed again.
+    ///
+    /// If the entry has written much, its changes to the graph then go in a batch of their own, which an engine can write
+    /// without copying it. Only the trimming of the feed, and anything else that a crash may lose, is left pending.
+    pub fn with_feed_ahead<T>(&mut self, apply: impl FnOnce(&mut WriteBatch) -> Result<T>) -> Result<T> {
+        self.write()?;
+        self.feed_ahead = Some(0);
+        let result = apply(self);
+        self.feed_ahead = None;
+        if result.is_ok() && self.bytes_put >= FEED_AHEAD_BYTES {
+            self.write_pending_feed()?;
+            self.engine.write(Arc::new(Batch {
+                cleared: self.pending.cleared.extract_if(.., |(space, _)| *space == Space::Graph).collect(),
+                values: self.pending.values.extract_if(|(space, _), _| *space == Space::Graph).collect(),
+            }))?;
+        }
+        result
+    }
+
+    /// Gives the feed's pending rows to the engine, if they may go ahead and are many.
+    pub fn write_feed_ahead(&mut self) -> Result<()> {
+        if self.feed_ahead.is_none_or(|bytes| bytes < FEED_AHEAD_BYTES) {
+            return Ok(());
+        }
+        self.feed_ahead = Some(0);
+        // The pieces are made faster than they are written, and would otherwise all wait in memory.
+        if self.bytes_put > MAX_QUEUED_BYTES {
+            self.engine.catch_up()?;
+        }
+        self.write_pending_feed()
+    }
+
+    fn write_pending_feed(&mut self) -> Result<()> {
+        let values = self.pending.values.extract_if(|(space, _), _| *space == Space::Feed).collect();
+        self.engine.write(Arc::new(Batch { cleared: Vec::new(), values }))
+    }
+
+    /// Gives the pending changes to the engine. They are durable only after the next sync.
+    pub fn write(&mut self) -> Result<()> {
+        self.bytes_put = 0;
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        // The next iteration is likely to be of the same size.
+        let mut next = Batch::default();
+        next.values.reserve(self.pending_keys());
+        self.engine.write(Arc::new(std::mem::replace(&mut self.pending, next)))
+    }
+}
+
+/// Decodes a record that has passed the engine's checksum, so a failure is not damage.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let what = std::any::type_name::<T>();
+    postcard::from_bytes(bytes).map_err(|error| DiskError::Invalid(format!("a record of {what}: {error}")))
+}

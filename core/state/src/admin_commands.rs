@@ -1,0 +1,71 @@
+//! The commands that an operator's tools send to a shard. None of them changes an item.
+
+use bytes::Bytes;
+use liana_engine::Result;
+use liana_model::cluster::Topology;
+use liana_model::command::{AdminCommand, InverseWrite, Outcome};
+
+use super::applier::Applier;
+use super::entry::CommandResult;
+
+impl Applier<'_> {
+    /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two
+    /// operators who change the same config, only one succeeds.
+    pub fn reconfigure(&mut self, config: Bytes) -> Outcome {
+        match Topology::decode(&config) {
+            Err(error) => Outcome::Invalid(error.to_string()),
+            Ok(next) if next.fingerprint() != self.topology.fingerprint() => {
+                Outcome::Invalid("the cluster config is another cluster's".into())
+            }
+            Ok(next) if next.epoch() != self.applied.config_epoch + 1 => {
+                Outcome::Conflict(self.applied.config_epoch)
+            }
+            Ok(next) => {
+                self.applied.config_epoch = next.epoch();
+                self.rows.put(self.prefix.cluster_config(), config);
+                Outcome::Done(self.receipt(next.epoch(), 0))
+            }
+        }
+    }
+
+    /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.
+    pub fn admin_command(&mut self, admin_command: AdminCommand) -> Result<CommandResult> {
+        let version = self.applied.watermark.version;
+        Ok(match admin_command {
+            AdminCommand::OpenReadView => {
+                self.receipt(self.applied.index, self.applied.feed.info.last.version).into()
+            }
+            AdminCommand::OpenCut(number) => self.report_cut(number),
+            AdminCommand::ReadCut { view, page } => self.read_cut(view, page)?.into(),
+            AdminCommand::History => self.receipt(self.applied.history.0, version).into(),
+            AdminCommand::Pause(duration) => self.pause(duration),
+            AdminCommand::RaiseFence(fence) => self.raise_fence(fence)?,
+            AdminCommand::WatchLink(list, id2) => self.watch_link(list, id2).into(),
+            AdminCommand::CheckArrived(epoch) if self.has_arrived(epoch) => {
+                self.receipt(self.applied.index, self.applied.term).into()
+            }
+            AdminCommand::CheckArrived(_) => self.receipt(0, 0).into(),
+            AdminCommand::DrainOutbox(to)
+                if to == self.prefix.shard || !self.topology.shards().contains(&to) =>
+            {
+                Outcome::Invalid("there is no such other shard".into()).into()
+            }
+            AdminCommand::ReserveIds(id) if id > AdminCommand::MAX_RESERVED => {
+                Outcome::Invalid("ids are reserved up to 2^62 at most".into()).into()
+            }
+            AdminCommand::DrainOutbox(to) => {
+                self.add_to_outbox(to, InverseWrite::default(), self.receipt(0, version))
+            }
+            AdminCommand::ReserveIds(id) => {
+                self.applied.last_id = self.applied.last_id.max(id);
+                self.receipt(self.applied.last_id, version).into()
+            }
+        })
+    }
+
+    /// Whether the group has reached the target of the cluster config with this epoch.
+    fn has_arrived(&self, epoch: u64) -> bool {
+        fail::fail_point!("arrival-reported-early", |_| epoch > 0);
+        self.members.arrived && self.members.epoch == epoch
+    }
+}

@@ -1,0 +1,160 @@
+//! Decides a block on its coordinator, and applies a block's part on any shard. [`liana_model::block`] has the design.
+
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
+use liana_engine::Result;
+use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
+use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
+use liana_model::{Id, ShardId};
+
+use super::applier::Applier;
+use super::conditions::{Verdict, ids_with_conditions};
+use super::entry::{CommandResult, PendingBlock};
+
+impl Applier<'_> {
+    /// Executes a block on its own coordinator.
+    pub fn decide_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        fail::fail_point!("delegate-ignored", |_| self.decide(block.clone(), once, once));
+        if let Some(digest) = once
+            && let Some(delegate) = self.renew_delegation(digest)?
+        {
+            return Ok(Outcome::Delegated(delegate).into());
+        }
+        self.decide(block, once, once)
+    }
+
+    pub fn decide_delegated_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        let key = once.map(block::digest_at_delegate);
+        if let Some(digest) = key
+            && let Some(shards) = self.renew_placement(digest)?
+        {
+            return Ok(Outcome::Placed(shards).into());
+        }
+        self.decide(block, once, key)
+    }
+
+    /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox. The
+    /// decision is remembered under `key`.
+    fn decide(&mut self, block: Block, once: Option<Digest>, key: Option<Digest>) -> Result<CommandResult> {
+        if !self.is_well_formed(&block) {
+            return Ok(Outcome::Invalid("the block is malformed".into()).into());
+        }
+        let is_local = block.shards(self.topology) == [self.prefix.shard];
+        if !is_local && !self.admit_multi_shard_write() {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
+        }
+        let is_retry = match key {
+            Some(digest) => self.find_once_key(digest)?.is_some(),
+            None => false,
+        };
+        let mut parts = block.into_parts(self.topology);
+        let own_writes = parts.remove(&self.prefix.shard).unwrap_or_default();
+
+        let mut pending = PendingBlock::default();
+        if is_retry {
+            pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
+        } else {
+            let avoid = self.ids_with_conditions(&own_writes);
+            let checked = match self.check_conditions(own_writes)? {
+                Verdict::Accepted(writes) => writes,
+                Verdict::Refused(outcome) => return Ok(outcome.into()),
+            };
+            for (index, write) in checked {
+                pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
+            }
+            self.save_once_key(key, 0, 0);
+        }
+        for (to, writes) in parts {
+            pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));
+        }
+        Ok(CommandResult::AwaitsBlock(pending))
+    }
+
+    /// The conditions are checked before the block's new objects have ids, so those must not get one of these.
+    fn ids_with_conditions(&self, writes: &[(WriteIndex, BlockWrite)]) -> Vec<Id> {
+        let is_in_force = !self.applied.has_old_rules();
+        ids_with_conditions(writes).filter(|_| is_in_force).collect()
+    }
+
+    /// Puts the part in the outbox, in the same batch as the coordinator's own writes. Returns its sequence number.
+    fn send_part(&mut self, to: ShardId, part: BlockPart) -> u64 {
+        fail::fail_point!("half-a-block", |_| {
+            let writes = part.writes[..part.writes.len().div_ceil(2)].to_vec();
+            self.push_to_outbox(to, OutboxPayload::BlockPart(BlockPart { writes, ..part.clone() }))
+        });
+        self.push_to_outbox(to, OutboxPayload::BlockPart(part))
+    }
+
+    /// Makes the part's writes. Nothing here may refuse one, because the coordinator has already committed the block.
+    pub fn apply_block_part(&mut self, part: BlockPart) -> Result<PendingBlock> {
+        let mut pending = PendingBlock::default();
+        for (index, write) in part.writes {
+            let once = digest_of(part.once, index);
+            let shard = write.shards(self.topology).0;
+            let result = if shard != self.prefix.shard || !self.holds_ids(shard) {
+                // Only a faulty peer sends such a write.
+                Outcome::Unknown.into()
+            } else if part.is_retry {
+                self.repeat_reply(&write, once)?
+            } else if write.is_conditional() {
+                Outcome::Unknown.into()
+            } else {
+                self.apply_block_write(Some(write), once, &[])?
+            };
+            pending.writes.push((index, result));
+        }
+        Ok(pending)
+    }
+
+    /// A follower sends no other kind of block, but a shard must survive whatever a peer puts in its log.
+    fn is_well_formed(&self, block: &Block) -> bool {
+        (1..=block::MAX_WRITES).contains(&block.0.len())
+            && block.0.iter().all(|write| self.holds_ids(write.shards(self.topology).0))
+            && block.has_conditions_on_one_shard(self.topology)
+    }
+
+    pub fn holds_ids(&self, shard: ShardId) -> bool {
+        self.topology.shards().contains(&shard) && shard != self.topology.catalog_shard()
+    }
+
+    /// `None` stands for a write that is known to find nothing.
+    fn apply_block_write(
+        &mut self,
+        write: Option<BlockWrite>,
+        once: Option<Digest>,
+        avoid: &[Id],
+    ) -> Result<CommandResult> {
+        let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
+        let result = match write {
+            None => self.receipt(0, 0).into(),
+            Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, avoid)?.into(),
+            Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
+            Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),
+            Some(BlockWrite::Link { id1, kind, id2, edit }) => {
+                self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
+            }
+        };
+        self.remember_reply(once, &result);
+        self.rows.write_feed_ahead()?;
+        Ok(result)
+    }
+
+    /// Never makes the write, even if its key has expired: the coordinator knows that the first attempt was committed.
+    fn repeat_reply(&mut self, write: &BlockWrite, once: Option<Digest>) -> Result<CommandResult> {
+        fail::fail_point!("retried-block-applied-again", !write.is_conditional(), |_| self
+            .apply_block_write(Some(write.clone()), once, &[]));
+        let Some(digest) = once else { return Ok(Outcome::Unknown.into()) };
+        let inverse_shard = write.shards(self.topology).1;
+        let Some(first) = self.find_once_key(digest)? else {
+            inverse_shard.into_iter().for_each(|to| self.pad_outbox(to));
+            return Ok(Outcome::Unknown.into());
+        };
+        let receipt = self.receipt(first.result, first.version);
+        self.answer_retry(receipt, &write.to_operation(), inverse_shard, digest)
+    }
+}
+
+fn digest_of(block_digest: Option<Digest>, index: WriteIndex) -> Option<Digest> {
+    block_digest.map(|digest| block::digest_of_write(digest, index))
+}

@@ -1,0 +1,157 @@
+//! Writes the [change feed](liana_model::feed), and trims it.
+//!
+//! The feed is rows of the state machine, in a key space of their own. Its entries go into the same atomic batch as the writes
+//! that they describe, so none can be missing or repeated after a crash, and a snapshot carries them along. All the
+//! changes of one log entry share a row, unless they are large, so a busy shard adds few keys to the engine. A row's
+//! key is the id of its last entry, so the first key above a position is the row that holds the position's successor.
+//!
+//! As in Kafka, the rows are grouped into *segments*, and only whole segments are dropped:
+//!
+//! ```text
+//!   trimmed_through                                            last
+//!          v                                                    v
+//!   ... gone | closed segment | closed segment | open segment ...|
+//! ```
+//!
+//! The open segment is closed when it holds a sixteenth of the retention's bytes, or is a sixteenth of its age old. So
+//! a shard has few segments, and trimming is one range deletion that needs no read.
+//!
+//! Each log entry carries the retention of the primary that proposed it, and time is the shard's age. Every replica
+//! therefore trims at the same log entry, whatever its own settings and its own clock say.
+
+use liana_engine::{Space, WriteBatch};
+use liana_model::Version;
+use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
+
+use super::StateMachine;
+use super::applier::Applier;
+use super::feed_row;
+use super::feed_state::{FeedCounters, FeedWriter, Segment};
+
+const SEGMENTS_PER_RETENTION: u64 = 16;
+/// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.
+const ROW_BYTES: usize = 32 << 10;
+
+impl Applier<'_> {
+    /// Must come before the commands of a log entry.
+    pub fn begin_feed_entries(&mut self, retention: FeedRetention) {
+        self.feed.retention = Some(retention);
+    }
+
+    /// Appends a change to the feed. `version` is the version that the change has given its item.
+    pub fn record_in_feed(&mut self, version: Version, change: FeedChange) {
+        let Some(retention) = self.feed.retention else { return };
+        let info = &mut self.applied.feed.info;
+        debug_assert!(version >= info.last.version, "a shard's changes come in the order of their versions");
+        let sequence = if version == info.last.version { info.last.sequence + 1 } else { 0 };
+        info.last = FeedId { version, sequence };
+        info.entries_added += 1;
+        if !retention.keeps_entries() {
+            return;
+        }
+        let entry = FeedEntry { id: info.last, change };
+        self.feed.unsaved_bytes += entry.size();
+        self.feed.unsaved.push(entry);
+        if self.feed.unsaved_bytes >= ROW_BYTES {
+            self.save_feed_row();
+        }
+    }
+
+    /// Must come after the commands of a log entry. Saves their changes, and drops what the retention no longer covers.
+    pub fn end_feed_entries(&mut self) {
+        let retention = self.feed.retention.take().expect("the log entry's changes have been begun");
+        self.save_feed_row();
+        let has_closed = self.close_segment_if_due(retention);
+        let has_dropped = self.drop_old_segments(retention);
+        if has_closed || has_dropped {
+            self.rows.save(self.prefix.feed_segments(), &self.feed.closed);
+        }
+        if !retention.keeps_entries() {
+            let info = &mut self.applied.feed.info;
+            info.trimmed_through = info.last;
+        }
+    }
+
+    fn save_feed_row(&mut self) {
+        let Some(last) = self.feed.unsaved.last().map(|entry| entry.id) else { return };
+        let key = self.prefix.feed_row(last);
+        let key_bytes = key.len();
+        let format = self.applied.format;
+        let bytes = (key_bytes
+            + self.rows.append_to_feed(key, &feed_row::encode(&mut self.feed.unsaved, format)))
+            as u64;
+        let entries = self.feed.unsaved.len() as u64;
+        self.feed.unsaved.clear();
+        self.feed.unsaved_bytes = 0;
+
+        let age = self.applied.watermark.age;
+        let counters = &mut self.applied.feed;
+        if counters.open.entries == 0 {
+            counters.opened_at = age;
+        }
+        counters.open = Segment {
+            last,
+            written_at: age,
+            entries: counters.open.entries + entries,
+            bytes: counters.open.bytes + bytes,
+        };
+        counters.info.length += entries;
+        counters.bytes += bytes;
+    }
+
+    /// Returns whether it closed the open segment.
+    fn close_segment_if_due(&mut self, retention: FeedRetention) -> bool {
+        let counters = &mut self.applied.feed;
+        let is_full = counters.open.bytes >= retention.bytes / SEGMENTS_PER_RETENTION;
+        let is_old =
+            self.applied.watermark.age - counters.opened_at >= retention.age / SEGMENTS_PER_RETENTION;
+        if counters.open.entries == 0 || !(is_full || is_old) {
+            return false;
+        }
+        self.feed.closed.push_back(std::mem::take(&mut counters.open));
+        true
+    }
+
+    /// Returns whether it dropped any segment.
+    fn drop_old_segments(&mut self, retention: FeedRetention) -> bool {
+        let counters = &mut self.applied.feed;
+        let trimmed_before = counters.info.trimmed_through;
+        while let Some(oldest) = self.feed.closed.front() {
+            let has_expired = self.applied.watermark.age - oldest.written_at >= retention.age;
+            if !has_expired && counters.bytes <= retention.bytes {
+                break;
+            }
+            counters.bytes -= oldest.bytes;
+            counters.info.length -= oldest.entries;
+            counters.info.trimmed_through = oldest.last;
+            self.feed.closed.pop_front();
+        }
+        let trimmed_through = counters.info.trimmed_through;
+        if trimmed_through == trimmed_before {
+            return false;
+        }
+        // A crash may have kept a large entry, and lost its deletion of the rows that it trimmed.
+        let is_first = !std::mem::replace(&mut self.feed.has_trimmed, true);
+        let after = if is_first { FeedId::default() } else { trimmed_before };
+        self.rows.trim_feed(self.prefix.feed_rows(after, trimmed_through));
+        true
+    }
+}
+
+impl StateMachine {
+    /// The extent of the feed, as of the last entry applied.
+    pub fn feed_info(&self) -> FeedInfo {
+        self.applied.feed.info
+    }
+
+    /// Empties the feed, and makes every position before the present version invalid. A new history may lack changes
+    /// that consumers have already handled, and no surviving copy can tell whether it does.
+    pub(super) fn restart_feed(&mut self, batch: &mut WriteBatch) {
+        let start = FeedId { version: self.applied.watermark.version, sequence: 0 };
+        let info = FeedInfo { trimmed_through: start, last: start, length: 0, ..self.feed_info() };
+        self.applied.feed = FeedCounters { info, ..FeedCounters::default() };
+        self.feed = FeedWriter::default();
+        batch.delete(Space::Graph, self.prefix.feed_segments());
+        batch.clear(Space::Feed, self.prefix.all());
+    }
+}

@@ -1,0 +1,399 @@
+//! A shard's state machine, which turns committed log entries into rows, changes and results.
+//!
+//! It depends on nothing but the log: even the time comes from the entries. So every replica gives each write the same
+//! version and the same result. All of its state is rows of the engine, including the index of the last entry applied,
+//! and an entry's rows go into one atomic batch. So applying needs no sync of its own: after a crash, the replica
+//! applies the log again from wherever the rows say that it was. For the same reason, a snapshot is just a copy of the
+//! rows.
+//!
+//! - [`entry`]: the payload of a log entry, and the result of a command. [`applier`] executes the commands.
+//! - [`objects`], [`ids`], [`links`], [`lists`], [`list_rows`]: the writes to the graph.
+//! - [`outbox`]: carries a link's inverse, or a block's part, to another shard. [`moves`] keeps a retype's inverse small.
+//!   [`outbox_padding`] keeps its numbers the same whatever a command finds.
+//! - [`blocks`], [`conditions`]: several writes that take effect together.
+//! - [`pipeline`]: keeps a connection's writes in order, and relays those that follow a block.
+//! - [`purges`]: deletes whole lists in the background.
+//! - [`cut`]: makes a backup's read views consistent. A [`pause`] holds blocks and purges back.
+//! - [`once`]: recognizes a retried write.
+//! - [`fences`], [`link_watches`]: keep a tool's write from overwriting a later one.
+//! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
+//! - [`admin_commands`]: the operator's commands.
+//! - [`read`]: reads items and scans shards, on any thread.
+//! - [`ended_terms`]: lets a position of any age be compared with the history.
+//! - [`old_rules`]: how the entries of formats 8 and 9 differ.
+//! - [`prefetch`]: reads an entry's rows before it is applied.
+//! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
+
+#![expect(missing_docs, reason = "only the store uses this crate, and many names say all")]
+
+mod admin_commands;
+mod applier;
+mod assignments;
+mod blocks;
+mod conditions;
+mod cut;
+pub(crate) mod ended_terms;
+mod entry;
+pub(crate) mod feed;
+pub(crate) mod feed_row;
+mod feed_state;
+mod fences;
+mod ids;
+pub mod large_entries;
+mod link_watches;
+mod links;
+mod list_repair;
+pub(crate) mod list_rows;
+pub(crate) mod lists;
+mod moves;
+mod new_history;
+mod objects;
+mod old_rules;
+mod once;
+pub mod once_periods;
+mod outbox;
+mod outbox_backlog;
+mod outbox_cursor;
+mod outbox_padding;
+mod pause;
+mod pipeline;
+pub mod prefetch;
+pub(crate) mod purges;
+pub mod read;
+mod salvage;
+#[cfg(test)]
+mod tests;
+mod type_numbers;
+mod unfinished_purges;
+mod upcoming_ids;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
+use liana_model::change::Change;
+use liana_model::cluster::{LogPosition, Members, TERMS_PER_ERA, Topology};
+use liana_model::feed::FeedId;
+use liana_model::format::Format;
+use liana_model::gaps::VersionGaps;
+use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
+use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark, lanes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use self::applier::Applier;
+pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
+use self::feed_state::{FeedCounters, FeedWriter};
+pub use self::new_history::NewHistory;
+pub use self::outbox_backlog::OutboxBacklog;
+pub use self::outbox_cursor::OutboxCursor;
+use self::pause::Pause;
+pub use self::prefetch::{FetchedRows, PrefetchQueue};
+use self::prefetch::{Lookahead, Rows};
+pub use self::unfinished_purges::Purges;
+use self::upcoming_ids::UpcomingIds;
+
+/// A command of a few bytes, such as a merge, can rewrite a megabyte, so the *cost* of an entry is counted in bytes of
+/// stored data. Once an entry has cost this much, its other expensive commands are refused, and their followers send
+/// them again. Once a flush has cost this much, its other entries wait for the next flush.
+pub const MAX_COST: usize = 512 << 10;
+
+/// The state machine's counters. They are one row, which every entry rewrites.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct AppliedState {
+    /// The newest format of any entry applied. It alone decides what the state machine writes.
+    format: Format,
+    history: HistoryId,
+    /// The nonce of the primary that proposed the last entry with a payload.
+    nonce: u32,
+    /// The index and the term of the last entry applied.
+    index: u64,
+    term: u64,
+    watermark: Watermark,
+    /// The last id that `OBJ.ADD` handed out.
+    last_id: Id,
+    /// On the catalog's shard, the epoch of the last cluster config that was committed.
+    config_epoch: u64,
+    /// In this history, the sequence numbers of inverse writes start after this number. It is 0 in a shard's first
+    /// history.
+    outbox_start: u64,
+    /// The highest sequence number that an inverse write has had.
+    last_sequence: u64,
+    /// The highest number that any of this shard's outbox cursors has reached.
+    highest_cursor: u64,
+    feed: FeedCounters,
+    pause: Pause,
+    /// On the catalog's shard, the catalog's last version of format 10 or later. It follows the other fields in the row.
+    #[serde(skip)]
+    catalog_version: Version,
+    /// From format 10 on, the [checksum](outbox_backlog::checksum) of the backlogs. It follows `catalog_version`, and the row
+    /// leaves out whichever of the two would end it with 0.
+    #[serde(skip)]
+    backlog_checksum: u64,
+}
+
+impl AppliedState {
+    fn load(engine: &dyn Read, prefix: CopyPrefix) -> Result<AppliedState> {
+        let Some(row) = engine.get(Space::Graph, &prefix.applied_state())? else {
+            return Ok(Self::default());
+        };
+        if let Ok((state, catalog_version, backlog_checksum)) = decode(&row) {
+            return Ok(AppliedState { catalog_version, backlog_checksum, ..state });
+        }
+        match decode(&row) {
+            Ok((state, catalog_version)) => Ok(AppliedState { catalog_version, ..state }),
+            Err(_) => decode(&row),
+        }
+    }
+
+    fn save(&self, prefix: CopyPrefix, batch: &mut WriteBatch) {
+        match (self.catalog_version, self.backlog_checksum) {
+            (0, 0) => batch.save(Space::Graph, prefix.applied_state(), self),
+            (version, 0) => batch.save(Space::Graph, prefix.applied_state(), &(self, version)),
+            (version, checksum) => {
+                batch.save(Space::Graph, prefix.applied_state(), &(self, version, checksum))
+            }
+        }
+    }
+}
+
+/// The state of one copy of a shard. Its fields cache the few rows that every entry needs.
+pub struct StateMachine {
+    prefix: CopyPrefix,
+    applied: AppliedState,
+    members: Members,
+    failover_log: FailoverLog,
+    gaps: Arc<VersionGaps>,
+    backlogs: BTreeMap<ShardId, OutboxBacklog>,
+    /// Their [checksum](outbox_backlog::checksum). It follows each change, since there may be a backlog for every shard.
+    backlog_checksum: u64,
+    /// See [`type_numbers`]. It is read when it is first needed.
+    highest_type: Option<TypeId>,
+    /// See [`link_watches`]. No link is watched once the shard has this age.
+    watches_until: Millis,
+    /// On the catalog's shard, the last history in which every shard has reported its highest type.
+    types_reserved_in: HistoryId,
+    purges: Purges,
+    cut: cut::Cut,
+    ids: UpcomingIds,
+    feed: FeedWriter,
+    pub lookahead: Lookahead,
+    last_entry_cost: usize,
+}
+
+impl StateMachine {
+    /// A prefix with no rows opens as an empty shard, whose members are those of the first cluster config.
+    pub fn open(engine: &dyn Read, prefix: CopyPrefix, topology: &Topology) -> Result<StateMachine> {
+        let members = load(engine, &prefix.members())?;
+        let backlogs = outbox_backlog::read_backlogs(engine, prefix)?;
+        Ok(StateMachine {
+            prefix,
+            members: members.unwrap_or_else(|| Members::first(topology.first_group(prefix.shard))),
+            applied: AppliedState::load(engine, prefix)?,
+            failover_log: load(engine, &prefix.failover_log())?.unwrap_or_default(),
+            gaps: Arc::new(load(engine, &prefix.version_gaps())?.unwrap_or_default()),
+            backlog_checksum: outbox_backlog::checksum(&backlogs),
+            backlogs,
+            highest_type: None,
+            watches_until: load(engine, &prefix.watches_until())?.unwrap_or(0),
+            types_reserved_in: type_numbers::read_reserved_in(engine, prefix, topology)?,
+            purges: Purges::read(engine, prefix)?,
+            cut: load(engine, &prefix.cut())?.unwrap_or_default(),
+            ids: UpcomingIds::new(prefix.shard),
+            feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),
+            lookahead: Lookahead::default(),
+            last_entry_cost: 0,
+        })
+    }
+
+    /// Where a copy's feed ends, the version of its last write, and its failover log. It reads less than [`StateMachine::open`].
+    pub fn read_ends_and_terms(
+        engine: &dyn Read,
+        prefix: CopyPrefix,
+    ) -> Result<(FeedId, Version, FailoverLog)> {
+        let applied: AppliedState = load(engine, &prefix.applied_state())?.unwrap_or_default();
+        let feed_end = applied.feed.info.last;
+        let last_purge = Purges::read(engine, prefix)?.unfinished.into_keys().next_back();
+        let last_write = feed_end.version.max(last_purge.unwrap_or(0));
+        Ok((feed_end, last_write, load(engine, &prefix.failover_log())?.unwrap_or_default()))
+    }
+
+    pub fn prefix(&self) -> CopyPrefix {
+        self.prefix
+    }
+
+    /// The last entry applied.
+    pub fn applied(&self) -> LogPosition {
+        LogPosition { term: self.applied.term, index: self.applied.index }
+    }
+
+    pub fn position(&self) -> ShardPosition {
+        let AppliedState { history, nonce, watermark, .. } = self.applied;
+        ShardPosition { history, nonce, entry: self.applied(), version: watermark.version }
+    }
+
+    /// The rows record their history too, so that a copy can be identified without its inventory.
+    pub fn set_history(&mut self, history: HistoryId) {
+        self.applied.history = history;
+    }
+
+    pub fn format(&self) -> Format {
+        self.applied.format
+    }
+
+    pub fn failover_log(&self) -> &FailoverLog {
+        &self.failover_log
+    }
+
+    pub fn version_gaps(&self) -> &Arc<VersionGaps> {
+        &self.gaps
+    }
+
+    /// Whether the entry was proposed on top of the last entry that this state machine has applied.
+    pub fn is_followed_by(&self, payload: &EntryPayload) -> bool {
+        payload.previous_nonce == self.applied.nonce
+    }
+
+    pub fn watermark(&self) -> Watermark {
+        self.applied.watermark
+    }
+
+    pub fn last_id(&self) -> Id {
+        self.applied.last_id
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    /// Only the catalog's shard holds a cluster config.
+    pub fn config_epoch(&self) -> u64 {
+        self.applied.config_epoch
+    }
+
+    /// See [`MAX_COST`].
+    pub fn last_entry_cost(&self) -> usize {
+        self.last_entry_cost
+    }
+
+    /// Applies the next entry, and returns a result for each of its commands. The entry with which Raft opens a term
+    /// has no payload. After an error the state machine must be dropped, since the entry may be half applied.
+    pub fn apply(
+        &mut self,
+        position: LogPosition,
+        payload: Option<EntryPayload>,
+        topology: &Topology,
+        batch: &mut WriteBatch,
+        changes: &mut Vec<Change>,
+    ) -> Result<Vec<CommandResult>> {
+        if position.term != self.applied.term {
+            self.record_end_of_term(batch);
+        }
+        self.applied.index = position.index;
+        self.applied.term = position.term;
+        self.last_entry_cost = 0;
+        let mut results = Vec::new();
+        if let Some(mut payload) = payload {
+            self.applied.format = self.applied.format.max(payload.format);
+            if let Some(members) = payload.members.take() {
+                batch.save(Space::Graph, self.prefix.members(), &members);
+                self.members = members;
+            }
+            if !self.applied.has_old_rules() {
+                self.record_term(&payload, batch);
+            }
+            if payload.nonce != self.applied.nonce {
+                self.failover_log.end_term(
+                    self.applied.nonce,
+                    self.applied.watermark.version,
+                    self.applied.format,
+                );
+                self.applied.watermark.version = self.version_after_leap(&payload);
+                self.applied.nonce = payload.nonce;
+                batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
+            }
+            let begun_cut = self.cut_begun_by(&payload);
+            let mut applier = self.applier(topology, batch, changes);
+            applier.advance_clocks(&payload);
+            applier.begin_or_expire_cut(begun_cut);
+            applier.begin_feed_entries(payload.feed_retention);
+            for command in payload.commands {
+                results.push(applier.execute(command)?);
+            }
+            applier.end_feed_entries();
+        }
+        // This row is in the same batch as the data, so that a crash keeps both or neither.
+        self.save_applied_state(batch);
+        self.lookahead.advance();
+        Ok(results)
+    }
+
+    fn save_applied_state(&mut self, batch: &mut WriteBatch) {
+        if !self.applied.has_old_rules() {
+            self.applied.backlog_checksum = self.backlog_checksum;
+        }
+        self.applied.save(self.prefix, batch);
+    }
+
+    /// Records the versions that a new primary's first entry skips, and whether most voters have restarted.
+    fn record_term(&mut self, payload: &EntryPayload, batch: &mut WriteBatch) {
+        fail::fail_point!("skipped-versions-forgotten", |_| ());
+        let is_new = self.gaps.last_nonce() != Some(payload.nonce);
+        if is_new {
+            let is_first_of_history = self.failover_log == FailoverLog::default();
+            let before = if is_first_of_history { 0 } else { self.applied.watermark.version };
+            let first = payload.wall_us.max(self.version_after_leap(payload).saturating_add(1));
+            Arc::make_mut(&mut self.gaps).begin_term(payload.nonce, before, first);
+        }
+        // A primary lists only its peers as recovering, but a sole voter needs a new term only when it restarts.
+        let voters = self.members.voters.len();
+        let have_most_restarted = 2 * payload.recovery_nonces.len() >= voters || (is_new && voters == 1);
+        // Once the voters have changed, the former ones may restart on their own, and this history would never know.
+        let has_former_voters =
+            self.applied.term >= TERMS_PER_ERA && !self.gaps.has_restart_before(Version::MAX);
+        let follows_restart = (have_most_restarted || has_former_voters) && self.gaps.lacks_restart();
+        if follows_restart {
+            Arc::make_mut(&mut self.gaps).note_restart();
+        }
+        if is_new || follows_restart {
+            batch.save(Space::Graph, self.prefix.version_gaps(), &*self.gaps);
+        }
+    }
+
+    /// The version from which the entry continues. See [`lanes`].
+    fn version_after_leap(&self, payload: &EntryPayload) -> Version {
+        let version = self.applied.watermark.version;
+        let leaps = !self.applied.has_old_rules() && payload.nonce != self.applied.nonce;
+        version.saturating_add(if leaps { lanes::leap(version, payload.wall_us, payload.nonce) } else { 0 })
+    }
+
+    fn applier<'a>(
+        &'a mut self,
+        topology: &'a Topology,
+        batch: &'a mut WriteBatch,
+        changes: &'a mut Vec<Change>,
+    ) -> Applier<'a> {
+        Applier {
+            prefix: self.prefix,
+            applied: &mut self.applied,
+            members: &self.members,
+            backlogs: &mut self.backlogs,
+            backlog_checksum: &mut self.backlog_checksum,
+            highest_type: &mut self.highest_type,
+            watches_until: &mut self.watches_until,
+            types_reserved_in: &mut self.types_reserved_in,
+            purges: &mut self.purges,
+            cut: &mut self.cut,
+            topology,
+            rows: Rows::new(batch, &mut self.lookahead.rows),
+            ids: &mut self.ids,
+            changes,
+            feed: &mut self.feed,
+            cost: &mut self.last_entry_cost,
+        }
+    }
+}
+
+fn load<T: DeserializeOwned>(engine: &dyn Read, key: &RawKey) -> Result<Option<T>> {
+    engine.get(Space::Graph, key)?.map(|bytes| decode(&bytes)).transpose()
+}

@@ -1,0 +1,68 @@
+//! Lets a repair make sure that nobody has written a link since it looked.
+//!
+//! The link itself cannot show that: a delete changes nothing on the side that lacks the link, and an add may write the
+//! same value again. So the repair first sets a *watch*, which is a row that any write to that side deletes. Watches are
+//! filed with the [`ONCE` keys](super::once), and are dropped with them.
+
+use liana_engine::Result;
+use liana_model::command::{InverseWrite, Outcome};
+use liana_model::{Id, Key, Millis, Version};
+use serde::{Deserialize, Serialize};
+
+use super::applier::Applier;
+use super::once_periods::{period_of, periods_remembered};
+
+/// How long a watch lasts, by the shard's age. While any does, each write to a link costs two more deletions.
+const WATCH_DURATION: Millis = 30_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Watch {
+    number: u64,
+    until: Millis,
+}
+
+impl Applier<'_> {
+    /// Executes [`AdminCommand::WatchLink`](liana_model::command::AdminCommand::WatchLink).
+    pub fn watch_link(&mut self, list: Key, id2: Id) -> Outcome {
+        let age = self.applied.watermark.age;
+        // Digests are even, so a condition can hold either.
+        let number = self.next_version().saturating_mul(2) | 1;
+        let until = age.saturating_add(WATCH_DURATION);
+        self.rows.save(self.prefix.link_watch(period_of(age), list, id2), &Watch { number, until });
+        self.rows.save(self.prefix.watches_until(), &until);
+        *self.watches_until = until;
+        Outcome::Done(self.receipt(number, 0))
+    }
+
+    /// Whether this side of the link still has the watch with this number.
+    pub fn is_watched(&self, list: Key, id2: Id, number: u64) -> Result<bool> {
+        let age = self.applied.watermark.age;
+        for period in periods_remembered(age) {
+            let watch: Option<Watch> = self.rows.load(self.prefix.link_watch(period, list, id2))?;
+            if watch.is_some_and(|watch| watch.number == number && age < watch.until.min(*self.watches_until))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Applies the inverse write of a repair, and returns the version that it asks for, or 0.
+    pub fn apply_repair(&mut self, mut write: InverseWrite) -> Result<Version> {
+        let version = self.next_version();
+        for assignment in std::mem::take(&mut write.assignments) {
+            self.repair_link(assignment, version)?;
+        }
+        Ok(self.apply_inverse_write(write)?.unwrap_or(0))
+    }
+
+    /// Must be called for each write to a side of a link, even if it changes nothing.
+    pub fn end_watch(&mut self, list: Key, id2: Id) {
+        let age = self.applied.watermark.age;
+        if age < *self.watches_until {
+            for period in periods_remembered(age) {
+                self.rows.delete(self.prefix.link_watch(period, list, id2));
+            }
+        }
+    }
+}

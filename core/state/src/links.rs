@@ -1,0 +1,160 @@
+//! Writes to links.
+//!
+//! Each write becomes a few *assignments*, each of which sets or removes one link in one list. The assignments for this
+//! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse
+//! write.
+
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
+use liana_engine::Result;
+use liana_model::command::{
+    Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, Outcome, Receipt, VersionRequest, link_digest,
+};
+use liana_model::{Id, Key, ShardId};
+
+use super::applier::Applier;
+use super::assignments::{Assignments, LinkId, both_directions};
+use super::entry::{CommandResult, PendingInverse};
+
+impl Applier<'_> {
+    /// `inverse_shard` is the shard of the link's other list, if that is not this shard. The list that the client named
+    /// may be either of the two.
+    pub fn edit_link(
+        &mut self,
+        link: LinkId,
+        edit: LinkEdit,
+        inverse_shard: Option<ShardId>,
+        once: Option<Digest>,
+    ) -> Result<CommandResult> {
+        let (id1, kind, _) = link;
+        let named_list = Key::list(id1, kind.id);
+        let (is_add, is_retype) = match edit {
+            LinkEdit::Add { .. } | LinkEdit::AddIf { .. } => (true, false),
+            LinkEdit::Retype(_) => (false, true),
+            LinkEdit::Delete => (false, false),
+        };
+        let is_repair = edit.is_repair();
+        let may_be_one_sided = self.deletes_either_side(&edit);
+        let (local, mut remote): (Assignments, Assignments) = self
+            .assignments_for(link, edit)?
+            .into_iter()
+            .partition(|assignment| self.is_local(assignment.list.id));
+
+        // A link and its inverse normally exist together, so the list on this shard can answer for both.
+        let write_version = self.next_version();
+        let mut existed = false;
+        for assignment in local {
+            *self.cost += assignment.value.as_ref().map_or(0, |(_, data)| data.len());
+            let write = if is_repair { Self::repair_link } else { Self::set_or_remove_link };
+            existed |= write(self, assignment, write_version)?;
+        }
+        // A delete may have left the named list unchanged, so it reads the version. That can happen even if the link
+        // existed: after a recovery from a damaged copy, the link may be in its inverse list alone.
+        let version =
+            if is_add || !self.is_local(id1) { write_version } else { self.list_version(named_list)? };
+        // An add replies 1 if the link is new. The other edits reply 1 if it was there.
+        let reply = if is_add { !existed } else { existed };
+        let receipt = self.receipt(reply.into(), version);
+
+        let Some(inverse_shard) = inverse_shard else { return Ok(receipt.into()) };
+        if !is_add && !may_be_one_sided && !existed {
+            // The reply still waits for an empty inverse write, since an earlier write to the link may be in the
+            // outbox.
+            remote.clear();
+        }
+        let version_request = if self.is_local(id1) {
+            (may_be_one_sided && !existed).then_some(VersionRequest::Found(once))
+        } else {
+            Some(VersionRequest::Version { list: named_list, once })
+        };
+        let inverse = InverseWrite {
+            assignments: remote.into_iter().collect(),
+            version_request,
+            source_version: write_version,
+        };
+        if is_repair {
+            let sequence = self.push_to_outbox(inverse_shard, OutboxPayload::Repair(inverse.clone()));
+            let pending =
+                PendingInverse { receipt, to: inverse_shard, sequence, write: inverse, is_whole_row: false };
+            return Ok(CommandResult::AwaitsInverse(pending));
+        }
+        if is_retype {
+            return Ok(self.add_retype_to_outbox(inverse_shard, inverse, receipt));
+        }
+        Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
+    }
+
+    /// Returns the conflict, if the edit has a condition that a side of the link on this shard does not meet.
+    pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
+        let expected = match *edit {
+            LinkEdit::AddIf { expected, .. } => expected,
+            LinkEdit::Add { .. } | LinkEdit::Delete | LinkEdit::Retype(_) => return Ok(None),
+        };
+        for (side, expected) in both_directions(link, None).iter().zip(expected) {
+            if self.is_local(side.list.id) && !self.is_as_expected(side.list, side.id2, expected)? {
+                return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_as_expected(&self, list: Key, id2: Id, expected: u64) -> Result<bool> {
+        if expected % 2 == 1 {
+            return self.is_watched(list, id2, expected);
+        }
+        let found = self.find_link(list, id2)?;
+        Ok(link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) == expected)
+    }
+
+    /// Answers the retry of a write that has been applied. The first attempt's inverse write may not have arrived yet,
+    /// so the retry queues an empty inverse write behind it, and waits for that.
+    pub fn answer_retry(
+        &mut self,
+        receipt: Receipt,
+        operation: &Operation,
+        inverse_shard: Option<ShardId>,
+        digest: Digest,
+    ) -> Result<CommandResult> {
+        let (Some(inverse_shard), Operation::Link { id1, edit, .. }) = (inverse_shard, operation) else {
+            return Ok(receipt.into());
+        };
+        let version_request = if self.is_local(*id1) {
+            (self.deletes_either_side(edit) && receipt.result == 0)
+                .then_some(VersionRequest::RetryFound(digest))
+        } else {
+            Some(VersionRequest::Retry(digest))
+        };
+        let empty = InverseWrite { version_request, ..InverseWrite::default() };
+        Ok(self.add_to_outbox(inverse_shard, empty, receipt))
+    }
+
+    /// A recovery may have left the link on the other shard alone, where a delete must still find and remove it.
+    fn deletes_either_side(&self, edit: &LinkEdit) -> bool {
+        *edit == LinkEdit::Delete && !self.applied.has_old_rules()
+    }
+
+    /// The entry's time, in Unix milliseconds.
+    pub fn default_link_time(&self) -> u64 {
+        self.applied.watermark.wall_us / 1000
+    }
+
+    fn assignments_for(&self, link: LinkId, edit: LinkEdit) -> Result<Assignments> {
+        match edit {
+            LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
+                Ok(both_directions(link, Some((time.unwrap_or(self.default_link_time()), data))))
+            }
+            LinkEdit::Delete => Ok(both_directions(link, None)),
+            LinkEdit::Retype(new_kind) => {
+                let (id1, _, id2) = link;
+                let mut assignments = both_directions(link, None);
+                if let Some(local) = assignments.iter().find(|assignment| self.is_local(assignment.list.id))
+                    && let Some(value) = self.find_link(local.list, local.id2)?
+                {
+                    assignments.extend(both_directions((id1, new_kind, id2), Some(value)));
+                }
+                Ok(assignments)
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The first state of a history that an operator starts from a surviving copy.
+//!
+//! The lost part of the old history handed out versions, ids and sequence numbers, and clients and other shards
+//! still hold them. No survivor knows how far those counters had come. Versions follow the clock in microseconds, which
+//! rises faster than ids and sequence numbers do, so all three continue from the new history's first version.
+//!
+//! A clock that was once ahead can have taken a lost history's sequence numbers past the present time. Other shards' outbox
+//! cursors then still hold such numbers, and would take all lower ones for duplicates. So the sequence numbers also start above
+//! every cursor in the cluster.
+
+use liana_engine::{Result, Space, WriteBatch};
+use liana_model::cluster::{Members, Topology};
+use liana_model::command::OutboxWrite;
+use liana_model::history::{FailoverLog, HistoryId};
+use liana_model::recovery::BacklogEnd;
+use liana_model::{NodeId, TypeId, Version, new_ids};
+
+use super::{OutboxBacklog, OutboxCursor, StateMachine, outbox_backlog};
+
+/// A replica that could not be reached may have a slightly higher outbox cursor than any that was reported.
+const CURSOR_MARGIN: u64 = 1 << 20;
+
+/// What an operator's recovery has chosen for the new history.
+pub struct NewHistory {
+    pub history: HistoryId,
+    /// It is above every term of the old history.
+    pub term: u64,
+    /// It is above every version of the old history.
+    pub version: Version,
+    /// The highest outbox cursor that any shard is known to have.
+    pub highest_cursor: u64,
+    /// The highest link type that any shard is known to have stored.
+    pub highest_type: TypeId,
+    /// The only voter, until the others have rejoined.
+    pub voter: NodeId,
+}
+
+impl StateMachine {
+    /// Whether the shard has had another history before this one.
+    pub fn has_had_earlier_history(&self) -> bool {
+        self.applied.outbox_start > 0
+    }
+
+    /// Whether the shard has been recovered, or has been restored from another cluster's backup.
+    pub fn follows_lost_history(&self) -> bool {
+        self.has_had_earlier_history() || new_ids::follows_lost_history(self.applied.last_id)
+    }
+
+    /// Moves the counters past the old history's, and saves the state as if an entry of the new term had been applied.
+    pub fn begin_history(
+        &mut self,
+        new: NewHistory,
+        topology: &Topology,
+        batch: &mut WriteBatch,
+    ) -> Result<()> {
+        let applied = &mut self.applied;
+        applied.history = new.history;
+        applied.index += 1;
+        applied.term = new.term;
+        let old_version = applied.watermark.version;
+        applied.watermark.version = new.version.max(old_version.saturating_add(1));
+        applied.last_id =
+            new_ids::above_lost_history(applied.last_id, old_version, applied.watermark.version);
+        // The waiting inverse writes are renumbered in place, so their new numbers must also be above their old ones.
+        let highest_number = new.highest_cursor.max(applied.last_sequence);
+        applied.outbox_start = outbox_start(applied.watermark.version, highest_number);
+        self.renumber_outboxes(batch)?;
+        self.restart_feed(batch);
+        if self.prefix.shard == topology.catalog_shard() {
+            self.keep_latest_config(topology, batch)?;
+            self.reserve_type_numbers(new.highest_type, batch)?;
+        }
+        self.failover_log = FailoverLog::default();
+        batch.clear(Space::Graph, self.prefix.ended_terms_from(0));
+        self.gaps = Default::default();
+        batch.delete(Space::Graph, self.prefix.version_gaps());
+        self.members = Members::sole_voter(new.voter, topology.epoch());
+        batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
+        batch.save(Space::Graph, self.prefix.members(), &self.members);
+        self.save_applied_state(batch);
+        Ok(())
+    }
+
+    /// Moves the cursors past these backlogs, whose rows a copy with older cursors would apply again.
+    pub fn skip_backlogs(&mut self, ends: &[BacklogEnd], batch: &mut WriteBatch) -> Result<()> {
+        fail::fail_point!("doubtful-cursor-trusted", |_| Ok(()));
+        for end in ends.iter().filter(|end| end.to == self.prefix.shard) {
+            let key = self.prefix.outbox_cursor(end.from);
+            let mut cursor = OutboxCursor::decode(batch.get(key.clone())?)?;
+            // A cursor from an earlier history of the source says nothing of the present numbers.
+            if cursor.source.is_some_and(|source| source.history < end.history) {
+                cursor = OutboxCursor::default();
+            }
+            if cursor.received < end.sequence {
+                let skipped = OutboxCursor { received: end.sequence, follows_first_numbers: false, ..cursor };
+                batch.put(Space::Graph, key, skipped.encode());
+                self.applied.highest_cursor = self.applied.highest_cursor.max(end.sequence);
+            }
+        }
+        Ok(())
+    }
+
+    /// A destination would take a reused sequence number for a duplicate, and drop the inverse write. Each waiting
+    /// write also keeps its first number, so that the destination can still recognize a real duplicate.
+    fn renumber_outboxes(&mut self, batch: &mut WriteBatch) -> Result<()> {
+        let prefix = self.prefix;
+        let start = self.applied.outbox_start;
+        self.applied.last_sequence = start;
+        for (to, backlog) in std::mem::take(&mut self.backlogs) {
+            let mut issued = start;
+            for number in backlog.settled + 1..=backlog.issued {
+                if let Some(mut write) = batch.load::<OutboxWrite>(prefix.outbox_write(to, number))? {
+                    write.first_number.get_or_insert(number);
+                    issued += 1;
+                    batch.delete(Space::Graph, prefix.outbox_write(to, number));
+                    batch.save(Space::Graph, prefix.outbox_write(to, issued), &write);
+                }
+            }
+            if issued > start {
+                self.backlogs.insert(to, OutboxBacklog { settled: start, issued });
+                self.applied.last_sequence = self.applied.last_sequence.max(issued);
+            }
+        }
+        self.backlog_checksum = outbox_backlog::checksum(&self.backlogs);
+        Ok(())
+    }
+
+    /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must return to
+    /// it.
+    fn keep_latest_config(&mut self, topology: &Topology, batch: &mut WriteBatch) -> Result<()> {
+        if self.applied.config_epoch <= topology.epoch() || batch.get(self.prefix.cluster_config())?.is_none()
+        {
+            self.applied.config_epoch = topology.epoch();
+            batch.put(Space::Graph, self.prefix.cluster_config(), topology.encode());
+        }
+        Ok(())
+    }
+}
+
+/// The number after which a new history's inverse writes are numbered.
+fn outbox_start(first_version: Version, highest_cursor: u64) -> u64 {
+    first_version.max(highest_cursor + CURSOR_MARGIN)
+}

@@ -1,0 +1,263 @@
+//! The transactional outbox, which carries the inverse of a link to the shard of the link's other end.
+//!
+//! # A write with an inverse
+//!
+//! "Alice follows Bob" changes two lists: Alice's `follows` and Bob's `followed_by`. They usually lie on two shards,
+//! with two Raft logs. Liana uses no two-phase commit. Instead, one of the two shards is the *source* for that pair of
+//! ids, whichever direction a client writes, so all writes to the link have one order. The other shard is the
+//! *destination*.
+//!
+//! ```text
+//!   source shard                                     destination shard
+//!   1. entry: write its own list, and save the
+//!      inverse write as row N of the outbox
+//!   2. the primary delivers row N  --------------->  3. entry: if N is the next after the cursor,
+//!                                                       write the other list, and set the cursor to N
+//!   4. the primary replies to the client  <--------     "applied through N"
+//!   5. a later entry trims the outbox through N
+//! ```
+//!
+//! Step 1 is atomic, so a committed write always has its inverse write on disk, and step 3 cannot refuse it. If the
+//! source's primary fails, the next primary finds the row and delivers it again. The destination keeps a *cursor* for
+//! each source, so it applies the inverse writes in order, and each exactly once. The client is answered only after
+//! step 3, so an acknowledged write is in both lists. This module has steps 1, 3 and 5, and `liana-leader` has the
+//! other two.
+//!
+//! The outbox carries the parts of a [block](liana_model::block) and the deletes of a [purge](liana_model::purge) in the
+//! same way, and numbers them together with the inverse writes.
+//!
+//! # Sequence numbers
+//!
+//! Thousands of shards make millions of pairs, so a pair with nothing on its way must cost no memory and no work:
+//!
+//! - A source keeps only an [`OutboxBacklog`] for each destination that has rows, and finds those at a start by
+//!   scanning the outbox. It forgets a backlog that is empty, and so it also forgets the last number that it used for
+//!   that destination. A new backlog is therefore numbered from above every number that the shard has used for any
+//!   destination.
+//! - So numbers rise, and are consecutive within a backlog, but jump between backlogs. Each delivery says which number
+//!   is the last confirmed, and the cursor jumps there.
+//! - A cursor is a row like any other, and is prefetched when a delivery needs it.
+//!
+//! # Numbers that are used again
+//!
+//! A source whose voters have all gone back to old disks would use its numbers again, and so may one that was recovered
+//! without knowledge of every cursor. Its new writes would pass for duplicates. So a cursor also keeps the source's
+//! position, and a delivery is applied only if its [`Lineage`] follows from that position. A new history moves the
+//! cursor back if it must. Any other delivery is answered with the position, which the source then judges as it would a
+//! follower's report.
+
+use std::collections::BTreeMap;
+
+use liana_engine::Result;
+use liana_model::command::{
+    Delivered, InverseWrite, Lineage, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest,
+};
+use liana_model::format::Format;
+use liana_model::history::ShardPosition;
+use liana_model::{ShardId, Version};
+
+use super::StateMachine;
+use super::applier::Applier;
+use super::entry::{CommandResult, PendingInverse};
+use super::once::FirstAttempt;
+use super::outbox_backlog::OutboxBacklog;
+use super::outbox_cursor::OutboxCursor;
+
+/// How many of its ended terms a delivery names. After more elections than this, the first delivery takes two attempts.
+const TERMS_IN_LINEAGE: usize = 4;
+
+impl StateMachine {
+    /// The backlogs that are not empty, by destination.
+    pub fn outbox_backlogs(&self) -> &BTreeMap<ShardId, OutboxBacklog> {
+        &self.backlogs
+    }
+
+    pub fn outbox_backlog(&self, to: ShardId) -> OutboxBacklog {
+        self.backlogs.get(&to).copied().unwrap_or(OutboxBacklog::empty_at(self.applied.last_sequence))
+    }
+
+    /// The highest number that any source's writes have reached on this shard.
+    pub fn highest_cursor(&self) -> u64 {
+        self.applied.highest_cursor
+    }
+
+    pub fn last_sequence(&self) -> u64 {
+        self.applied.last_sequence
+    }
+
+    /// What a delivery from this copy says of its history.
+    pub fn lineage(&self, to: ShardId, accepted: Option<ShardPosition>) -> Lineage {
+        Lineage {
+            position: self.position(),
+            ended_terms: self.failover_log.last_terms(TERMS_IN_LINEAGE),
+            accepted,
+            cut: self.cut_marker(to),
+        }
+    }
+}
+
+impl Applier<'_> {
+    /// Saves an inverse write for the shard `to`. `receipt` is the write's result, which the client is sent only once
+    /// that shard has applied the inverse write.
+    pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
+        let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_whole_row: true })
+    }
+
+    /// Saves a row for the shard `to`, and returns its sequence number.
+    pub fn push_to_outbox(&mut self, to: ShardId, payload: OutboxPayload) -> u64 {
+        let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.applied.last_sequence));
+        let others = self.backlog_checksum.wrapping_sub(backlog.hash_of_end(to));
+        backlog.issued = backlog.issued.saturating_add(1);
+        *self.backlog_checksum = others.wrapping_add(backlog.hash_of_end(to));
+        let sequence = backlog.issued;
+        self.note_sequence_used(sequence);
+        self.rows.save(self.prefix.outbox_write(to, sequence), &OutboxWrite::new(payload));
+        sequence
+    }
+
+    /// Deletes the inverse writes up to the number `through`, which the destination has confirmed.
+    pub fn trim_outbox(&mut self, to: ShardId, through: u64) {
+        let Some(backlog) = self.backlogs.get_mut(&to) else { return };
+        let others = self.backlog_checksum.wrapping_sub(backlog.hash_of_end(to));
+        while backlog.settled < through.min(backlog.issued) {
+            backlog.settled += 1;
+            self.rows.delete(self.prefix.outbox_write(to, backlog.settled));
+        }
+        if backlog.count() == 0 {
+            self.backlogs.remove(&to);
+            *self.backlog_checksum = others;
+        }
+    }
+
+    fn note_sequence_used(&mut self, sequence: u64) {
+        fail::fail_point!("backlog-reuses-numbers", |_| ());
+        self.applied.last_sequence = self.applied.last_sequence.max(sequence);
+    }
+
+    /// Applies a delivery from the shard `from`, whose writes are numbered from `first`. `confirmed` is the last number
+    /// that the source no longer needs to deliver. Writes that were applied before are skipped. If some writes before
+    /// `first` are missing, none is applied, and the outcome tells the source where to start again.
+    pub fn receive_outbox_writes(
+        &mut self,
+        from: ShardId,
+        confirmed: u64,
+        first: u64,
+        writes: Vec<OutboxWrite>,
+        lineage: Option<&Lineage>,
+    ) -> Result<CommandResult> {
+        let mut cursor = OutboxCursor::decode(self.rows.get(self.prefix.outbox_cursor(from))?)?;
+        if let Err(position) = cursor.begin_delivery(confirmed, lineage) {
+            return Ok(Outcome::LineageUnproven(position).into());
+        }
+        let mut versions = Vec::new();
+        let mut parts = Vec::new();
+        let mut late = Vec::new();
+        let mut needs_data = false;
+        let marker = lineage.map(|lineage| lineage.cut).unwrap_or_default();
+        let next_expected = cursor.received.saturating_add(1);
+        if first <= next_expected {
+            let duplicates = (next_expected - first) as usize;
+            for mut write in writes.into_iter().skip(duplicates) {
+                cursor.received = cursor.received.saturating_add(1);
+                // A source that was recovered from an old copy does not know which of its writes have arrived. To apply
+                // one again would undo the later writes to the link, of which this shard may have the last copy.
+                if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
+                    continue;
+                }
+                if !self.complete_move(&mut write.payload)? {
+                    cursor.received -= 1;
+                    needs_data = true;
+                    break;
+                }
+                cursor.note_applied(write.first_number);
+                let is_late = self.is_late(marker, cursor.received);
+                if is_late
+                    && let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } =
+                        &write.payload
+                {
+                    late.extend(self.late_inverse(inverse));
+                }
+                match write.payload {
+                    OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
+                    OutboxPayload::Inverse(inverse) => {
+                        cursor.source_version = cursor.source_version.max(inverse.source_version);
+                        if let Some(version) = self.apply_inverse_write(inverse)? {
+                            versions.push((cursor.received, version));
+                        }
+                    }
+                    OutboxPayload::Repair(inverse) => {
+                        cursor.source_version = cursor.source_version.max(inverse.source_version);
+                        versions.push((cursor.received, self.apply_repair(inverse)?));
+                    }
+                    OutboxPayload::Move { inverse, .. } => {
+                        self.record_if_bare(&inverse, lineage, &mut cursor);
+                        cursor.source_version = cursor.source_version.max(inverse.source_version);
+                        versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
+                        self.rows.write_feed_ahead()?;
+                    }
+                    OutboxPayload::Relayed(write) => {
+                        parts.push((cursor.received, self.apply_relayed(*write)?))
+                    }
+                    OutboxPayload::BlockPart(part) if is_late => {
+                        parts.push((cursor.received, self.apply_late_part(part, &mut late)?))
+                    }
+                    OutboxPayload::BlockPart(part) => {
+                        parts.push((cursor.received, self.apply_block_part(part)?))
+                    }
+                }
+            }
+            self.save_late_writes(late);
+            self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
+            self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
+        }
+        let outcome = self.confirmation(&cursor, versions, needs_data);
+        Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
+    }
+
+    fn confirmation(
+        &self,
+        cursor: &OutboxCursor,
+        versions: Vec<(u64, Version)>,
+        needs_data: bool,
+    ) -> Outcome {
+        let (through, watermark) = (cursor.received, self.applied.watermark.version);
+        match needs_data {
+            _ if self.applied.format >= Format::FLEET => Outcome::Delivered(Delivered {
+                through,
+                watermark,
+                versions,
+                needs_data,
+                bare_move: cursor.bare_move,
+            }),
+            true => Outcome::OutboxNeedsData { through, watermark, versions },
+            false => Outcome::OutboxApplied { through, watermark, versions },
+        }
+    }
+
+    /// Makes the inverse write's assignments, each of which sets or removes one link. Returns a version if the write
+    /// asks for one. It does when the list that the client named is on this shard, because the client's reply carries
+    /// that list's version. The version also says whether a link was [found](VersionRequest::FOUND) here.
+    pub fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
+        let version = self.next_version();
+        let mut has_removed = false;
+        for assignment in write.assignments {
+            let is_add = assignment.value.is_some();
+            has_removed |= self.set_or_remove_link(assignment, version)? && !is_add;
+        }
+        let result = u64::from(has_removed && !self.applied.has_old_rules());
+        let answer = |FirstAttempt { result, version }| version | (result.min(1) * VersionRequest::FOUND);
+        let (once, version) = match write.version_request {
+            None => return Ok(None),
+            Some(VersionRequest::Retry(digest)) => return Ok(self.find_once_key(digest)?.map(answer)),
+            // A first attempt from before the upgrade has not asked.
+            Some(VersionRequest::RetryFound(digest)) => {
+                return Ok(Some(self.find_once_key(digest)?.map_or(0, answer)));
+            }
+            Some(VersionRequest::Version { list, once }) => (once, self.list_version(list)?),
+            Some(VersionRequest::Found(once)) => (once, version),
+        };
+        self.save_once_key(once, result, version);
+        Ok(Some(answer(FirstAttempt { result, version })))
+    }
+}

@@ -1,0 +1,99 @@
+//! A destination's record of what it has had from one source's [outbox](super::outbox).
+
+use std::ops::Deref;
+
+use liana_engine::{Result, decode};
+use liana_model::Version;
+use liana_model::command::{BareMove, Lineage};
+use liana_model::history::ShardPosition;
+use serde::{Deserialize, Serialize};
+
+/// How far a destination has applied the inverse writes of one source.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct OutboxCursor {
+    /// Every inverse write up to this number has been applied.
+    pub received: u64,
+    /// What `received` was before the last gap in the source's sequence numbers. A source that has started a new
+    /// history renumbers its outbox, and this tells which of those inverse writes had already arrived under their first
+    /// numbers.
+    pub received_before_jump: u64,
+    /// Every inverse write that had this version or a lower one on the source has been applied.
+    pub source_version: Version,
+    /// The source's position in the last delivery, if that had a lineage. In the row, it follows the other fields.
+    #[serde(skip)]
+    pub source: Option<ShardPosition>,
+    /// Only renumbered writes have come since the jump, and `received_before_jump` has followed their first numbers. The
+    /// rest of them may be renumbered again, so the next jump keeps it. If this is set, it follows `source` in the row.
+    #[serde(skip)]
+    pub follows_first_numbers: bool,
+    /// The last move of the source's present history that came without its link. If there is one, it ends the row.
+    #[serde(skip)]
+    pub bare_move: Option<BareMove>,
+}
+
+impl OutboxCursor {
+    /// An absent row gives the cursor of a source that has delivered nothing.
+    pub fn decode(row: Option<impl Deref<Target = [u8]>>) -> Result<OutboxCursor> {
+        let Some(row) = row else { return Ok(OutboxCursor::default()) };
+        match postcard::take_from_bytes(&row) {
+            Ok(((cursor, position), rest)) => {
+                let follows_first_numbers = rest.first() == Some(&1);
+                let bare_move = rest.get(1..).filter(|rest| !rest.is_empty()).map(decode).transpose()?;
+                Ok(OutboxCursor { source: Some(position), follows_first_numbers, bare_move, ..cursor })
+            }
+            Err(_) => decode(&row),
+        }
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let row = match (self.source, self.bare_move) {
+            (Some(position), Some(bare_move)) => {
+                postcard::to_stdvec(&(self, position, self.follows_first_numbers, bare_move))
+            }
+            (Some(position), None) if self.follows_first_numbers => {
+                postcard::to_stdvec(&(self, position, true))
+            }
+            (Some(position), None) => postcard::to_stdvec(&(self, position)),
+            (None, _) => postcard::to_stdvec(self),
+        };
+        row.expect("a cursor always encodes")
+    }
+
+    /// Moves the cursor to where a delivery's numbers begin. If the delivery must not be applied, returns the position
+    /// that its lineage lacks.
+    pub(super) fn begin_delivery(
+        &mut self,
+        confirmed: u64,
+        lineage: Option<&Lineage>,
+    ) -> std::result::Result<(), ShardPosition> {
+        let mut must_jump = confirmed > self.received;
+        if let (Some(lineage), Some(earlier)) = (lineage, self.source) {
+            if !lineage.follows(&earlier) {
+                return Err(earlier);
+            }
+            self.bare_move.take_if(|_| lineage.position.history != earlier.history);
+            if lineage.position.history != earlier.history && confirmed < self.received {
+                // The numbers follow the versions, so the new history's versions may be lower too.
+                self.source_version = 0;
+                must_jump = true;
+            }
+        }
+        if must_jump {
+            let received = std::mem::replace(&mut self.received, confirmed);
+            // After a jump backwards, the numbers from before it say nothing of the history that has followed.
+            let kept = if self.follows_first_numbers { self.received_before_jump } else { received };
+            self.received_before_jump = kept.min(received);
+            self.follows_first_numbers = true;
+        }
+        self.source = lineage.map(|lineage| lineage.furthest(self.source));
+        Ok(())
+    }
+
+    /// Must be called for each write that is applied. A cursor of the older formats has no `source`, and does not change.
+    pub(super) fn note_applied(&mut self, first_number: Option<u64>) {
+        self.follows_first_numbers = first_number.is_some();
+        if let (Some(number), Some(_)) = (first_number, self.source) {
+            self.received_before_jump = number;
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! The prefetches of all of a store's replicas: their queue, their memory, and the reads themselves.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_engine::{DiskError, Engine, RawKey, Read, Result, Space};
+use liana_model::list::List;
+use liana_model::{Map, ShardId};
+use smallvec::{SmallVec, smallvec};
+
+use super::rows::RowHandle;
+
+/// One reader thread takes this many lookups at a time.
+const LOOKUPS_PER_READ: usize = 64;
+/// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
+const MAX_IN_FLIGHT: usize = 2048;
+/// An object may have a megabyte, and its size is not known before it has been read. So its lookup counts as this many.
+const OBJECT_WEIGHT: usize = 16;
+/// A worker prepares no more bytes of entries than this. The entries of a longer backlog would leave the processor's
+/// cache before they were applied.
+const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
+
+/// One lookup that a log entry waits for.
+pub struct Request {
+    pub shard: ShardId,
+    /// The number of the prepared entry that waits for it.
+    pub entry: u64,
+    pub wanted: WantedRows,
+}
+
+/// A row's key, and the place in the replica's cache that is reserved for its value.
+pub struct ReservedRow {
+    pub key: RawKey,
+    pub handle: RowHandle,
+}
+
+pub enum WantedRows {
+    Row(ReservedRow),
+    Object(ReservedRow),
+    /// The link time is read only if the list turns out to be too long for its head.
+    Link {
+        head: ReservedRow,
+        time: ReservedRow,
+    },
+}
+
+impl WantedRows {
+    fn first_key(&self) -> &RawKey {
+        match self {
+            WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::Link { head: row, .. } => &row.key,
+        }
+    }
+
+    fn weight(&self) -> usize {
+        if matches!(self, WantedRows::Object(_)) { OBJECT_WEIGHT } else { 1 }
+    }
+}
+
+/// The answer to one request. It has no rows if they could not be read.
+pub struct FetchedRows {
+    pub shard: ShardId,
+    pub entry: u64,
+    pub rows: SmallVec<[(RowHandle, Option<Bytes>); 2]>,
+}
+
+/// The bytes that prepared entries hold.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct PrefetchMemory {
+    /// The decoded entries and the keys of their rows.
+    pub entries: usize,
+    /// The rows' values.
+    pub values: usize,
+}
+
+/// The lookups that a store's replicas wait for, and the memory that they hold.
+///
+/// As memory runs short, replicas first stop looking more than a little ahead. Then reads go one batch at a time. Only
+/// at the limit are values dropped, since each must then be read again while the store waits.
+pub struct PrefetchQueue {
+    waiting: RequestQueues,
+    /// The weight of the lookups that have been started and not finished.
+    in_flight: usize,
+    /// The numbers of the reads that have been started and not finished, in rising order.
+    unfinished: VecDeque<u64>,
+    reads_numbered: u64,
+    entries_numbered: u64,
+    max_in_flight: usize,
+    /// The memory of each replica that has prepared any entries, and the sum.
+    held: Map<ShardId, PrefetchMemory>,
+    total: PrefetchMemory,
+    limit: usize,
+}
+
+impl PrefetchQueue {
+    /// `limit` is in bytes, for all of the node's `workers`.
+    pub fn new(limit: usize, workers: usize) -> PrefetchQueue {
+        PrefetchQueue {
+            waiting: RequestQueues::default(),
+            in_flight: 0,
+            unfinished: VecDeque::new(),
+            reads_numbered: 0,
+            entries_numbered: 0,
+            max_in_flight: MAX_IN_FLIGHT / workers,
+            held: Map::default(),
+            total: PrefetchMemory::default(),
+            limit: limit / workers,
+        }
+    }
+
+    /// Whether a replica may prepare entries beyond its small reserve.
+    pub fn has_room_for_entries(&self) -> bool {
+        self.total.entries < MAX_LOOKAHEAD_BYTES && self.total.entries + self.total.values < self.limit / 4
+    }
+
+    pub fn has_room_for_rows(&self) -> bool {
+        self.total.values < self.limit
+    }
+
+    /// Records how much a replica holds now.
+    pub fn note_memory(&mut self, shard: ShardId, memory: PrefetchMemory) {
+        let before = if memory == PrefetchMemory::default() {
+            self.held.remove(&shard)
+        } else {
+            self.held.insert(shard, memory)
+        };
+        let before = before.unwrap_or_default();
+        self.total.entries = self.total.entries - before.entries + memory.entries;
+        self.total.values = self.total.values - before.values + memory.values;
+    }
+
+    pub(super) fn next_entry_number(&mut self) -> u64 {
+        self.entries_numbered += 1;
+        self.entries_numbered
+    }
+
+    pub(super) fn push(&mut self, request: Request) {
+        self.waiting.push(request);
+    }
+
+    /// The engine must have been given every write of the entries applied so far.
+    pub fn start(&mut self, engine: &dyn Engine) -> Vec<PrefetchRead> {
+        let mut reads = Vec::new();
+        let mut snapshot = None;
+        // The comparison includes equality, so that a queue which holds no values is not slowed by a limit of 0.
+        let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
+        while !self.waiting.is_empty() && self.in_flight < max_in_flight {
+            let (requests, weight) = self.waiting.next_batch(self.max_in_flight - self.in_flight);
+            self.in_flight += weight;
+            let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
+            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, weight });
+            self.unfinished.push_back(self.reads_numbered);
+            self.reads_numbered += 1;
+        }
+        reads
+    }
+
+    pub fn finish(&mut self, results: PrefetchResults) -> Vec<FetchedRows> {
+        self.in_flight -= results.weight;
+        self.unfinished.retain(|&number| number != results.number);
+        results.rows
+    }
+
+    /// The numbers from that of the oldest unfinished read to that of the next read.
+    pub fn unfinished_reads(&self) -> Range<u64> {
+        self.unfinished.front().copied().unwrap_or(self.reads_numbered)..self.reads_numbered
+    }
+}
+
+/// The requests that have not been started. Shards are served round-robin, so that one entry with thousands of lookups
+/// does not hold up the entries of every other shard.
+#[derive(Default)]
+struct RequestQueues {
+    /// Each request is for an entry that a replica holds, which bounds these queues. An empty queue is removed.
+    by_shard: Map<ShardId, VecDeque<Request>>,
+    /// The shards that have a queue, in the order in which they will be served.
+    rotation: VecDeque<ShardId>,
+}
+
+impl RequestQueues {
+    fn is_empty(&self) -> bool {
+        self.rotation.is_empty()
+    }
+
+    fn push(&mut self, request: Request) {
+        let queue = self.by_shard.entry(request.shard).or_default();
+        if queue.is_empty() {
+            self.rotation.push_back(request.shard);
+        }
+        queue.push_back(request);
+    }
+
+    /// Returns requests and their weight, which exceeds `room` only by the last of them.
+    fn next_batch(&mut self, room: usize) -> (Vec<Request>, usize) {
+        let mut batch = Vec::new();
+        let mut weight = 0;
+        let has_room = |batch: &Vec<Request>, weight| batch.len() < LOOKUPS_PER_READ && weight < room;
+        while has_room(&batch, weight)
+            && let Some(shard) = self.rotation.pop_front()
+        {
+            let queue = self.by_shard.get_mut(&shard).expect("a shard in the rotation has a queue");
+            while has_room(&batch, weight)
+                && let Some(request) = queue.pop_front()
+            {
+                weight += request.wanted.weight();
+                batch.push(request);
+            }
+            if queue.is_empty() {
+                self.by_shard.remove(&shard);
+            } else {
+                self.rotation.push_back(shard);
+            }
+        }
+        (batch, weight)
+    }
+}
+
+/// A batch of prefetches, to be run on any thread.
+pub struct PrefetchRead {
+    number: u64,
+    snapshot: Arc<dyn Read>,
+    requests: Vec<Request>,
+    weight: usize,
+}
+
+/// The rows that a [`PrefetchRead`] has read, for `Store::finish_prefetch`.
+pub struct PrefetchResults {
+    number: u64,
+    rows: Vec<FetchedRows>,
+    weight: usize,
+}
+
+impl PrefetchRead {
+    /// How many lookups the batch has, as a measure of its work.
+    pub fn lookups(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// Reads from the engine, and may block. Damage is no error here: the rows are just left unread.
+    pub fn run(self) -> Result<PrefetchResults> {
+        let values = match self.read() {
+            // Each replica then reads its rows for itself, and the replica whose copy is damaged is quarantined.
+            Err(DiskError::Damaged(_)) => Vec::new(),
+            values => values?,
+        };
+        let mut values = values.into_iter();
+        let answer = |Request { shard, entry, wanted }| {
+            let rows = match (wanted, values.next()) {
+                (_, None) => SmallVec::new(),
+                (WantedRows::Row(row) | WantedRows::Object(row), Some([value, _])) => {
+                    smallvec![(row.handle, value)]
+                }
+                (WantedRows::Link { head, time }, Some([first, second])) => {
+                    smallvec![(head.handle, first), (time.handle, second)]
+                }
+            };
+            FetchedRows { shard, entry, rows }
+        };
+        let rows = self.requests.into_iter().map(answer).collect();
+        Ok(PrefetchResults { number: self.number, rows, weight: self.weight })
+    }
+
+    /// For each request, its row or its list's head, and then its link's time.
+    fn read(&self) -> Result<Vec<[Option<Bytes>; 2]>> {
+        // Several links of one list often come together.
+        let runs = || self.requests.chunk_by(|a, b| a.wanted.first_key() == b.wanted.first_key());
+        let keys: Vec<_> = runs().map(|run| RawKey::from_slice(run[0].wanted.first_key())).collect();
+        let mut values = Vec::with_capacity(self.requests.len());
+        for (run, first) in runs().zip(self.snapshot.get_many(Space::Graph, &keys)?) {
+            values.extend(std::iter::repeat_n([first, None], run.len()));
+        }
+
+        let mut time_keys = Vec::new();
+        let mut times = Vec::new();
+        for (request, [first, second]) in self.requests.iter().zip(&mut values) {
+            if let (WantedRows::Link { time, .. }, Some(head)) = (&request.wanted, first)
+                && !List::decode(head).is_whole()
+            {
+                time_keys.push(time.key.clone());
+                times.push(second);
+            }
+        }
+        if !time_keys.is_empty() {
+            for (slot, time) in times.into_iter().zip(self.snapshot.get_many(Space::Graph, &time_keys)?) {
+                *slot = time;
+            }
+        }
+        Ok(values)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::RowCache;
+    use super::*;
+
+    #[test]
+    fn a_node_reads_no_more_than_128_objects_at_a_time() {
+        let (handle, _) = RowCache::default().reserve(&RawKey::default());
+        let mut queue = PrefetchQueue::new(1 << 20, 4);
+        for _ in 0..1000 {
+            let wanted = WantedRows::Object(ReservedRow { key: RawKey::default(), handle });
+            queue.push(Request { shard: 1, entry: 1, wanted });
+        }
+        let reads = queue.start(&liana_engine::MemoryEngine::default());
+        assert_eq!(reads.iter().map(PrefetchRead::lookups).sum::<usize>(), 128 / 4);
+    }
+
+    #[test]
+    fn a_small_entry_does_not_wait_for_all_the_lookups_of_another_shard() {
+        let (handle, _) = RowCache::default().reserve(&RawKey::default());
+        let request = |shard, entry| Request {
+            shard,
+            entry,
+            wanted: WantedRows::Row(ReservedRow { key: RawKey::default(), handle }),
+        };
+        let mut waiting = RequestQueues::default();
+        (0..10 * LOOKUPS_PER_READ).for_each(|_| waiting.push(request(1, 1)));
+        waiting.push(request(2, 2));
+
+        let mut served = waiting.next_batch(MAX_IN_FLIGHT).0;
+        served.extend(waiting.next_batch(MAX_IN_FLIGHT).0);
+        assert!(served.iter().any(|request| request.shard == 2));
+
+        while !waiting.is_empty() {
+            served.extend(waiting.next_batch(MAX_IN_FLIGHT).0);
+        }
+        assert_eq!(served.len(), 10 * LOOKUPS_PER_READ + 1);
+    }
+}

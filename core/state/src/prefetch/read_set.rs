@@ -1,0 +1,205 @@
+//! Predicts which rows an entry's commands will read. A wrong prediction costs time, but changes no result.
+
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
+use std::collections::BTreeSet;
+
+use liana_engine::{CopyPrefix, RawKey};
+use liana_model::access::{Access, Target};
+use liana_model::block::{digest_at_delegate, digest_of_write};
+use liana_model::catalog::LinkType;
+use liana_model::cluster::Topology;
+use liana_model::command::{
+    AdminCommand, Command, Digest, InverseWrite, Operation, OutboxPayload, OutboxWrite, VersionRequest, Write,
+};
+use liana_model::once::strong_digest;
+use liana_model::pipeline::{Handling, Pipelining};
+use liana_model::purge::PurgeStep;
+use liana_model::{Id, Key, Millis};
+
+use crate::{StateMachine, assignments, once_periods};
+
+pub enum Lookup {
+    Row(RawKey),
+    /// An object's row, which may be far larger than any other.
+    Object(RawKey),
+    /// A list's head, and the time of one of its links. The time exists only if the list is too long for its head.
+    Link {
+        head: RawKey,
+        time: RawKey,
+    },
+}
+
+struct ReadSet<'a> {
+    prefix: CopyPrefix,
+    topology: &'a Topology,
+    age: Millis,
+    lookups: Vec<Lookup>,
+    new_objects: usize,
+}
+
+impl StateMachine {
+    /// Returns the lookups, and how many ids the commands will hand out.
+    pub(super) fn read_set(&mut self, commands: &[Command], topology: &Topology) -> (Vec<Lookup>, usize) {
+        let prefix = self.prefix;
+        let age = self.applied.watermark.age;
+        let lookups = Vec::with_capacity(commands.len());
+        let mut set = ReadSet { prefix, topology, age, lookups, new_objects: 0 };
+        for command in commands {
+            match command {
+                Command::Write(write) => set.add_write(write),
+                Command::Pipelined(write, pipelining) => set.add_pipelined(write, *pipelining),
+                Command::OutboxWrites { from, writes, .. } | Command::Delivery { from, writes, .. } => {
+                    set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
+                    writes.iter().for_each(|write| set.add_outbox_write(write));
+                }
+                Command::PurgeSteps(steps) => steps.iter().for_each(|step| set.add_purge_step(step)),
+                Command::HighestType => set.lookups.push(Lookup::Row(prefix.highest_type())),
+                Command::ReserveTypes(_) => set.add_item(Key::CATALOG),
+                Command::Barrier | Command::TrimOutbox { .. } => {}
+            }
+        }
+        if set.new_objects > 0 {
+            let ids = self.ids.upcoming(self.applied.last_id, topology).skip(self.lookahead.new_objects);
+            ids.take(set.new_objects).for_each(|id| set.add_item(Key::object(id)));
+        }
+        (set.lookups, set.new_objects)
+    }
+}
+
+impl ReadSet<'_> {
+    fn add_write(&mut self, write: &Write) {
+        if let Operation::Fenced { fence, write: inner } = &write.operation {
+            self.lookups.push(Lookup::Row(self.prefix.fence(fence.name)));
+            return self.add_write(&Write { operation: inner.to_operation(), ..write.clone() });
+        }
+        if let Some(once) = write.once {
+            self.add_once(&once.digest);
+            self.add_once(&strong_digest(once, &write.operation));
+        }
+        match write.operation.access() {
+            Access::Single(write) => self.add_target(write.target),
+            Access::Block(block) => {
+                for write in &block.0 {
+                    if write.shards(self.topology).0 == self.prefix.shard {
+                        self.add_target(write.access().target);
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_pipelined(&mut self, write: &Write, Pipelining { run, handling }: Pipelining) {
+        if !run.is_first {
+            self.add_once(&run.digest());
+        }
+        match handling {
+            Handling::Own => self.add_write(write),
+            Handling::Delegated => self.add_passed_on(write),
+            Handling::Relayed { .. } => {}
+        }
+    }
+
+    /// Adds a write that has been relayed or delegated to this shard.
+    fn add_passed_on(&mut self, write: &Write) {
+        if let (Some(once), Operation::Block(_)) = (write.once, &write.operation) {
+            self.add_once(&digest_at_delegate(strong_digest(once, &write.operation)));
+        }
+        self.add_write(write);
+    }
+
+    fn add_outbox_write(&mut self, write: &OutboxWrite) {
+        match &write.payload {
+            OutboxPayload::Inverse(inverse)
+            | OutboxPayload::Repair(inverse)
+            | OutboxPayload::Move { inverse, .. } => self.add_inverse_write(inverse),
+            OutboxPayload::Relayed(write) => self.add_passed_on(write),
+            OutboxPayload::PurgeDelete(delete) => {
+                self.add_local_directions((delete.id1, delete.kind, delete.id2))
+            }
+            OutboxPayload::BlockPart(part) => {
+                for (index, write) in &part.writes {
+                    let retried = part.once.filter(|_| part.is_retry);
+                    if let Some(digest) = retried {
+                        self.add_once(&digest_of_write(digest, *index));
+                    }
+                    let write = write.access();
+                    if retried.is_none() || write.cost.retypes > 0 {
+                        self.add_target(write.target);
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_target(&mut self, target: Target) {
+        match target {
+            // No id lies on the catalog's shard.
+            Target::NewObject(_) | Target::NewId(_) if self.prefix.shard == self.topology.catalog_shard() => {
+            }
+            Target::NewObject(_) | Target::NewId(_) => self.new_objects += 1,
+            Target::Object(id) => self.add_item(Key::object(id)),
+            Target::Purge(target) => self.add_item(target.key()),
+            Target::LinkTypes => self.add_item(Key::CATALOG),
+            Target::Link { id1, kind, id2, new_kind } => {
+                for kind in std::iter::once(kind).chain(new_kind) {
+                    self.add_local_directions((id1, kind, id2));
+                }
+            }
+            Target::Shard(_, AdminCommand::ReadCut { page, .. }) => {
+                self.lookups.push(Lookup::Row(self.prefix.late_writes(page)))
+            }
+            Target::Shard(..) | Target::ClusterConfig | Target::Placement(_) => {}
+        }
+    }
+
+    fn add_purge_step(&mut self, step: &PurgeStep) {
+        let mut ordering_shards = BTreeSet::new();
+        for &(kind, ref ids) in &step.links {
+            for &id2 in ids {
+                self.add_local_directions((step.id, kind, id2));
+                ordering_shards.insert(self.topology.shards_for_link(step.id, kind, id2).0);
+            }
+        }
+        ordering_shards.remove(&self.prefix.shard);
+        let cursors = ordering_shards.into_iter().map(|shard| Lookup::Row(self.prefix.outbox_cursor(shard)));
+        self.lookups.extend(cursors);
+    }
+
+    fn add_inverse_write(&mut self, write: &InverseWrite) {
+        for assignment in &write.assignments {
+            self.add_link(assignment.list, assignment.id2);
+        }
+        match &write.version_request {
+            Some(VersionRequest::Version { list, .. }) => self.add_item(*list),
+            Some(VersionRequest::Retry(digest) | VersionRequest::RetryFound(digest)) => self.add_once(digest),
+            Some(VersionRequest::Found(_)) => {}
+            None => {}
+        }
+    }
+
+    fn add_local_directions(&mut self, link: (Id, LinkType, Id)) {
+        for direction in assignments::both_directions(link, None) {
+            if self.topology.shard_of(direction.list.id) == self.prefix.shard {
+                self.add_link(direction.list, direction.id2);
+            }
+        }
+    }
+
+    fn add_link(&mut self, list: Key, id2: Id) {
+        self.lookups
+            .push(Lookup::Link { head: self.prefix.item(list), time: self.prefix.link_time(list, id2) });
+    }
+
+    fn add_item(&mut self, key: Key) {
+        let row = self.prefix.item(key);
+        self.lookups.push(if key.is_object() { Lookup::Object(row) } else { Lookup::Row(row) });
+    }
+
+    fn add_once(&mut self, digest: &Digest) {
+        let rows = once_periods::periods_remembered(self.age)
+            .map(|period| Lookup::Row(self.prefix.once(period, digest)));
+        self.lookups.extend(rows);
+    }
+}

@@ -1,0 +1,191 @@
+//! The prefetched rows of one replica, and [`Rows`], through which the state machine makes every read and write, so
+//! that the prefetched rows stay up to date.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use liana_engine::{RawKey, Result, Space, WriteBatch, decode};
+use liana_model::SeededState;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use slab::Slab;
+
+/// A cache that has grown past this many rows is freed when it empties.
+const FEW_ROWS: usize = 64;
+
+/// Where a row is kept, from its reservation to its release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct RowHandle(u32);
+
+/// The rows that a replica's prepared entries need.
+///
+/// Under a bulk load the cache has tens of thousands of rows, and a search by key then waits for main memory. So the
+/// rows lie in about the order in which they are used, and only reserving a row and applying an entry search by key.
+#[derive(Default)]
+pub struct RowCache {
+    rows: Slab<Row>,
+    index: HashTable<RowHandle>,
+    value_bytes: usize,
+}
+
+struct Row {
+    key: RawKey,
+    hash: u64,
+    /// The outer `None` means that the row has been neither read nor written yet.
+    value: Option<Option<Bytes>>,
+    /// How many reservations have not been released.
+    reservations: u32,
+}
+
+impl Row {
+    fn value_bytes(&self) -> usize {
+        self.value.iter().flatten().map(Bytes::len).sum()
+    }
+}
+
+fn hash_of(key: &RawKey) -> u64 {
+    SeededState::default().hash_one(&key[..])
+}
+
+impl RowCache {
+    pub(super) fn table_bytes(&self) -> usize {
+        self.rows.len() * (size_of::<Row>() + size_of::<RowHandle>())
+    }
+
+    pub(super) fn value_bytes(&self) -> usize {
+        self.value_bytes
+    }
+
+    /// Keeps the row until the handle is released. Also returns whether the row is new, and so must be read.
+    pub(super) fn reserve(&mut self, key: &RawKey) -> (RowHandle, bool) {
+        if let Some(handle) = self.find(key) {
+            self.rows[handle.0 as usize].reservations += 1;
+            return (handle, false);
+        }
+        let hash = hash_of(key);
+        let row = Row { key: RawKey::from_slice(key), hash, value: None, reservations: 1 };
+        let handle = RowHandle(self.rows.insert(row) as u32);
+        self.index.insert_unique(hash, handle, |other| self.rows[other.0 as usize].hash);
+        (handle, true)
+    }
+
+    pub(super) fn release(&mut self, handle: RowHandle) {
+        let row = &mut self.rows[handle.0 as usize];
+        row.reservations -= 1;
+        if row.reservations > 0 {
+            return;
+        }
+        let row = self.rows.remove(handle.0 as usize);
+        self.value_bytes -= row.value_bytes();
+        self.index.find_entry(row.hash, |other| *other == handle).ok().expect("each row is indexed").remove();
+        if self.rows.is_empty() && self.rows.capacity() > FEW_ROWS {
+            *self = RowCache::default();
+        }
+    }
+
+    /// Takes the result of a read, unless a write has overtaken it.
+    pub(super) fn fill(&mut self, handle: RowHandle, value: Option<Bytes>) {
+        if self.value(handle).is_none() {
+            self.set(handle, value);
+        }
+    }
+
+    /// `None` if the row has been neither read nor written yet.
+    pub(super) fn value(&self, handle: RowHandle) -> Option<&Option<Bytes>> {
+        self.rows[handle.0 as usize].value.as_ref()
+    }
+
+    fn find(&self, key: &RawKey) -> Option<RowHandle> {
+        self.index.find(hash_of(key), |handle| self.rows[handle.0 as usize].key == *key).copied()
+    }
+
+    fn get(&self, key: &RawKey) -> Option<&Option<Bytes>> {
+        self.value(self.find(key)?)
+    }
+
+    fn note_put(&mut self, key: &RawKey, value: &Bytes) {
+        fail::fail_point!("stale-prefetch", |_| ());
+        self.update(key, || Some(value.clone()));
+    }
+
+    /// Passes a write on to the row, if the cache has the row.
+    fn update(&mut self, key: &RawKey, value: impl FnOnce() -> Option<Bytes>) {
+        if let Some(handle) = self.find(key) {
+            self.set(handle, value());
+        }
+    }
+
+    fn set(&mut self, handle: RowHandle, value: Option<Bytes>) {
+        let row = &mut self.rows[handle.0 as usize];
+        self.value_bytes -= row.value_bytes();
+        row.value = Some(value);
+        self.value_bytes += row.value_bytes();
+    }
+}
+
+/// A replica's rows in the graph space, including the writes that have not reached the engine yet.
+pub struct Rows<'a> {
+    batch: &'a mut WriteBatch,
+    cache: &'a mut RowCache,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(batch: &'a mut WriteBatch, cache: &'a mut RowCache) -> Rows<'a> {
+        Rows { batch, cache }
+    }
+
+    pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
+        match self.cache.get(&key) {
+            Some(value) => Ok(value.clone()),
+            None => self.batch.get(key),
+        }
+    }
+
+    pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
+        self.get(key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub fn put(&mut self, key: RawKey, value: impl Into<Bytes>) {
+        let value = value.into();
+        self.cache.note_put(&key, &value);
+        self.batch.put(Space::Graph, key, value);
+    }
+
+    pub fn save(&mut self, key: RawKey, value: &impl Serialize) {
+        let value = self.batch.encode(value);
+        self.put(key, value);
+    }
+
+    /// Saves a row of the feed, and returns its encoded size. No command reads the feed, so the cache has none of it.
+    pub fn append_to_feed(&mut self, key: RawKey, value: &impl Serialize) -> usize {
+        let value = self.batch.encode(value);
+        let bytes = value.len();
+        self.batch.put(Space::Feed, key, value);
+        bytes
+    }
+
+    /// See [`WriteBatch::with_feed_ahead`].
+    pub fn write_feed_ahead(&mut self) -> Result<()> {
+        self.batch.write_feed_ahead()
+    }
+
+    pub fn trim_feed(&mut self, range: Range<RawKey>) {
+        self.batch.clear(Space::Feed, range);
+    }
+
+    pub fn delete(&mut self, key: RawKey) {
+        self.cache.update(&key, || None);
+        self.batch.delete(Space::Graph, key);
+    }
+
+    pub fn clear(&mut self, range: Range<RawKey>) {
+        let rows = self.cache.rows.iter().filter(|(_, row)| range.contains(&row.key));
+        let cleared: Vec<_> = rows.map(|(at, _)| RowHandle(at as u32)).collect();
+        for handle in cleared {
+            self.cache.set(handle, None);
+        }
+        self.batch.clear(Space::Graph, range);
+    }
+}

@@ -1,0 +1,183 @@
+//! Starts purges, and applies their steps and their deletes. [`liana_model::purge`] has the design.
+
+use liana_engine::Result;
+use liana_model::command::{InverseWrite, ObjectEdit, OutboxPayload, Outcome, Refusal};
+use liana_model::purge::{Purge, PurgeCursor, PurgeDelete, PurgeStep, PurgeTarget};
+use liana_model::{Key, ShardId, Version};
+
+use super::applier::Applier;
+use super::assignments::{LinkId, both_directions};
+use super::unfinished_purges::Purges;
+use super::{OutboxCursor, StateMachine};
+
+/// A shard with this many unfinished purges refuses further ones. Every replica holds them all in memory.
+pub const MAX_PURGES: usize = 16_384;
+/// Deleting a link rewrites its list's head, so it counts for this much of an entry's cost.
+const COST_PER_LINK: usize = 1 << 10;
+
+impl StateMachine {
+    pub fn purges(&self) -> &Purges {
+        &self.purges
+    }
+}
+
+impl Applier<'_> {
+    /// Executes `LINK.CLEAR` or `OBJ.PURGE`.
+    pub fn start_purge(&mut self, target: PurgeTarget) -> Result<Outcome> {
+        if self.purges.unfinished.len() >= MAX_PURGES || !self.admit_multi_shard_write() {
+            return Ok(Outcome::Refused(Refusal::Overloaded));
+        }
+        let Some(kind) = target.kind else {
+            let receipt = self.edit_object_unconditionally(target.id, ObjectEdit::Delete)?;
+            self.add_purge(target, 0);
+            return Ok(Outcome::Done(self.receipt(receipt.result, receipt.version)));
+        };
+        let list = Key::list(target.id, kind);
+        if list.is_object() {
+            return Ok(Outcome::Invalid("there is no such link type".into()));
+        }
+        let length = self.list_length(list)?;
+        if length > 0 {
+            self.add_purge(target, length);
+        }
+        Ok(Outcome::Done(self.receipt(length, self.list_version(list)?)))
+    }
+
+    fn add_purge(&mut self, target: PurgeTarget, links_left: u64) {
+        let version = self.next_version();
+        let cursor = PurgeCursor::default();
+        self.save_purge(
+            version,
+            Purge { target, cursor, has_sent_deletes: false, is_checking: false, links_left },
+        );
+    }
+
+    fn save_purge(&mut self, version: Version, purge: Purge) {
+        self.purges.unfinished.insert(version, purge);
+        fail::fail_point!("purge-not-saved", |_| ());
+        self.rows.save(self.prefix.purge(version), &purge);
+    }
+
+    pub fn apply_purge_steps(&mut self, steps: Vec<PurgeStep>) -> Result<()> {
+        self.purges.commands_applied += 1;
+        if !self.admit_multi_shard_write() {
+            return Ok(());
+        }
+        steps.into_iter().try_for_each(|step| self.apply_purge_step(step))
+    }
+
+    fn apply_purge_step(&mut self, step: PurgeStep) -> Result<()> {
+        let is_next = |purge: &Purge| purge.cursor == step.from && purge.target.id == step.id;
+        let Some(mut purge) = self.purges.unfinished.get(&step.purge).copied().filter(is_next) else {
+            for (kind, ids) in step.links {
+                ids.into_iter().for_each(|id2| self.spare_link((step.id, kind, id2)));
+            }
+            return Ok(());
+        };
+        for (kind, ids) in step.links {
+            // Only a faulty peer names another list, or type 0, which is the object.
+            let is_target = purge.target.kind.is_none_or(|target| target == kind.id);
+            if !is_target || kind.id == 0 || kind.inverse == Some(0) {
+                continue;
+            }
+            for id2 in ids {
+                if self.purge_link((step.id, kind, id2), step.purge)? {
+                    purge.has_sent_deletes = true;
+                    purge.is_checking = false;
+                }
+            }
+        }
+        purge.links_left = step.links_left;
+        if let Some(cursor) = step.next {
+            self.save_purge(step.purge, Purge { cursor, ..purge });
+        } else if purge.has_sent_deletes {
+            let cursor = PurgeCursor::default();
+            self.save_purge(
+                step.purge,
+                Purge { cursor, has_sent_deletes: false, is_checking: true, ..purge },
+            );
+        } else {
+            self.purges.unfinished.remove(&step.purge);
+            self.rows.delete(self.prefix.purge(step.purge));
+        }
+        Ok(())
+    }
+
+    /// Deletes the link if it is older than the purge. Returns true if it has had to ask another shard to do so.
+    fn purge_link(&mut self, link @ (id1, kind, id2): LinkId, purge: Version) -> Result<bool> {
+        *self.cost += COST_PER_LINK;
+        let version = self.link_version(Key::list(id1, kind.id), id2)?;
+        if version.is_none_or(|version| is_newer_than_purge(version, purge)) {
+            self.spare_link(link);
+            return Ok(false);
+        }
+        let (ordering_shard, inverse_shard) = self.topology.shards_for_link(id1, kind, id2);
+        if ordering_shard == self.prefix.shard {
+            self.delete_both_sides(link, inverse_shard)?;
+            return Ok(false);
+        }
+        let cursor = OutboxCursor::decode(self.rows.get(self.prefix.outbox_cursor(ordering_shard))?)?;
+        let delete = PurgeDelete { id1, kind, id2, newest_version: cursor.source_version };
+        self.push_to_outbox(ordering_shard, OutboxPayload::PurgeDelete(delete));
+        Ok(true)
+    }
+
+    /// A link that stays [takes the number](super::outbox_padding) that its delete would have had.
+    fn spare_link(&mut self, (_, kind, id2): LinkId) {
+        if kind.inverse.is_some() && !self.is_local(id2) {
+            self.pad_outbox(self.topology.shard_of(id2));
+        }
+    }
+
+    /// Executes a delete that another shard's purge has sent here, because this shard orders the link.
+    pub fn apply_purge_delete(&mut self, delete: PurgeDelete) -> Result<()> {
+        let PurgeDelete { id1, kind, id2, newest_version } = delete;
+        *self.cost += COST_PER_LINK;
+        // Only a faulty peer sends a delete that fails these checks.
+        let (ordering_shard, Some(sender)) = self.topology.shards_for_link(id1, kind, id2) else {
+            return Ok(());
+        };
+        let Some(inverse @ 1..) = kind.inverse else { return Ok(()) };
+        if ordering_shard != self.prefix.shard || !self.is_local(id2) || kind.id == 0 {
+            return Ok(());
+        }
+        let version = self.link_version(Key::list(id2, inverse), id1)?;
+        if version.is_some_and(|version| was_written_again(version, newest_version)) {
+            // The newer write normally reaches the sender before this one does. If a recovery has lost it, the sender
+            // still has the old link, and this version lets its next delete succeed.
+            let empty = InverseWrite { source_version: self.next_version(), ..InverseWrite::default() };
+            self.push_to_outbox(sender, OutboxPayload::Inverse(empty));
+            return Ok(());
+        }
+        self.delete_both_sides((id1, kind, id2), Some(sender))
+    }
+
+    /// Unlike `LINK.DEL`, this removes the other side even if this side is absent. After a recovery a link may have
+    /// only one side, and the purge would wait for it for ever.
+    fn delete_both_sides(&mut self, link: LinkId, inverse_shard: Option<ShardId>) -> Result<()> {
+        let source_version = self.next_version();
+        let mut inverse = InverseWrite { source_version, ..InverseWrite::default() };
+        for assignment in both_directions(link, None) {
+            if self.is_local(assignment.list.id) {
+                self.set_or_remove_link(assignment, source_version)?;
+            } else {
+                inverse.assignments.push(assignment);
+            }
+        }
+        if let Some(to) = inverse_shard {
+            self.push_to_outbox(to, OutboxPayload::Inverse(inverse));
+        }
+        Ok(())
+    }
+}
+
+/// Whether a link with this version was added after the purge, on the purge's own shard.
+pub fn is_newer_than_purge(version: Version, purge: Version) -> bool {
+    fail::fail_point!("purge-deletes-newer-links", |_| false);
+    version > purge
+}
+
+fn was_written_again(version: Version, newest_version: Version) -> bool {
+    fail::fail_point!("purge-delete-ignores-version", |_| false);
+    version > newest_version
+}

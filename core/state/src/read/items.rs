@@ -1,0 +1,240 @@
+//! Reads items from a view of the engine, on any thread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, decode, keys};
+use liana_model::command::LinkAssignment;
+use liana_model::list::{Capacity, Link, LinkPosition, Links, List};
+use liana_model::query::Query;
+use liana_model::{Id, Key};
+
+use crate::list_rows::{LinkTime, cached_state};
+
+/// A view of the store as it was after one flush. It is cheap to clone, and may be used on any thread.
+#[derive(Clone)]
+pub struct Reader {
+    pub view: Arc<dyn Read>,
+}
+
+/// An item whose first row has been read: an object, or a list's head. Reading further into a long list may block.
+pub struct StoredItem<'a> {
+    reader: &'a Reader,
+    prefix: CopyPrefix,
+    key: Key,
+    head: Bytes,
+}
+
+/// For some offsets in a list, the position of the link before each.
+type OffsetPositions = BTreeMap<u64, LinkPosition>;
+
+/// Links that are being collected for an answer, already encoded.
+#[derive(Default)]
+struct LinkBuffer {
+    count: u64,
+    bytes: Vec<u8>,
+}
+
+impl LinkBuffer {
+    fn push(&mut self, link: Link) {
+        self.count += 1;
+        link.encode(&mut self.bytes);
+    }
+
+    fn encode_as_part_of(&self, list: &List) -> Bytes {
+        List { held: self.count, links: Links(&self.bytes), ..*list }.encode().into()
+    }
+}
+
+impl Reader {
+    pub fn new(view: Arc<dyn Read>) -> Reader {
+        Reader { view }
+    }
+
+    /// Reads the first row of each item, which costs less than reading them one at a time. An item that does not exist
+    /// is returned as an empty one.
+    pub fn items(
+        &self,
+        wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
+    ) -> Result<Vec<StoredItem<'_>>> {
+        self.items_within(wanted, usize::MAX)
+    }
+
+    /// Like [`Reader::items`], but returns only the first items if their rows take more than `max_bytes`.
+    pub fn items_within(
+        &self,
+        wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredItem<'_>>> {
+        let keys: Vec<_> = wanted.clone().map(|(prefix, key)| prefix.item(key)).collect();
+        let heads = self.read_heads(&keys, max_bytes)?.into_iter().map(Option::unwrap_or_default);
+        Ok(wanted
+            .zip(heads)
+            .map(|((prefix, key), head)| StoredItem {
+                reader: self,
+                prefix,
+                key,
+                head: cached_state(key, head),
+            })
+            .collect())
+    }
+
+    /// The time and data of the link whose inverse the assignment sets, if the link exists.
+    pub fn other_side(&self, prefix: CopyPrefix, side: &LinkAssignment) -> Result<Option<(u64, Bytes)>> {
+        let Some(kind @ 1..) = side.inverse else { return Ok(None) };
+        let item = self.items(std::iter::once((prefix, Key::list(side.id2, kind))))?.remove(0);
+        let state = item.answer(&[Query::ByIds([side.list.id].into_iter().collect())], usize::MAX)?.remove(0);
+        Ok(List::decode(&state).links.next().map(|link| (link.position.time, state.slice_ref(link.data))))
+    }
+
+    fn read_heads(&self, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
+        let heads = self.view.get_many_within(Space::Graph, keys, max_bytes);
+        fail::fail_point!("damage-read-as-absence", heads.is_err(), |_| Ok(vec![None; keys.len()]));
+        heads
+    }
+
+    /// Visits a long list's link rows in list order, until `visit` returns false.
+    pub fn scan_links(
+        &self,
+        prefix: CopyPrefix,
+        key: Key,
+        after: LinkPosition,
+        mut visit: impl FnMut(Link) -> bool,
+    ) -> Result<()> {
+        let range = prefix.link_rows_after(key, after);
+        self.view.scan(Space::Graph, keys::borrow(&range), &mut |row, data| {
+            visit(Link { position: keys::position_of_link_row(row), data })
+        })
+    }
+}
+
+impl StoredItem<'_> {
+    /// The item's encoded state, for a cache. A list's state holds at least `depth` links, if the list has that many
+    /// and a cache can hold them.
+    pub fn fill(self, depth: u64) -> Result<Bytes> {
+        let list = List::decode(&self.head);
+        let depth = depth.min(list.count).min(Capacity::CACHE.links);
+        if self.key.is_object() || list.held >= depth {
+            return Ok(self.head);
+        }
+        let mut found = LinkBuffer::default();
+        self.scan_links(LinkPosition::TOP, |link| {
+            if found.bytes.len() + link.data.len() >= Capacity::CACHE.bytes {
+                return false;
+            }
+            found.push(link);
+            found.count < depth
+        })?;
+        Ok(found.encode_as_part_of(&list))
+    }
+
+    /// For each query, an encoded list that holds exactly the query's answer. Once the links take more than
+    /// `max_bytes`, it stops, perhaps in the middle of an answer.
+    pub fn answer(&self, queries: &[Query], mut max_bytes: usize) -> Result<Vec<Bytes>> {
+        let list = List::decode(&self.head);
+        let mut states = Vec::new();
+        let offset_positions = self.offset_positions(&list, queries)?;
+        for query in queries {
+            let mut found = LinkBuffer::default();
+            match query.select(&list) {
+                Some(selection) => selection.links().for_each(|link| found.push(link)),
+                None => self.search(query, &offset_positions, &mut found, max_bytes)?,
+            }
+            states.push(found.encode_as_part_of(&list));
+            let Some(left) = max_bytes.checked_sub(found.bytes.len()) else { break };
+            max_bytes = left;
+        }
+        Ok(states)
+    }
+
+    /// The lowest ids that the list links to, starting at `from`, in ascending order. `limit` must not be 0.
+    pub fn ids(&self, from: Id, limit: usize) -> Result<Vec<Id>> {
+        let list = List::decode(&self.head);
+        let mut ids = Vec::new();
+        if list.is_whole() {
+            ids.extend(list.links.map(|link| link.position.id2).filter(|&id| id >= from));
+            ids.sort_unstable();
+            ids.truncate(limit);
+            return Ok(ids);
+        }
+        let range = self.prefix.link_times_from(self.key, from);
+        self.reader.view.scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
+            ids.push(keys::id2_of_link_time(key));
+            ids.len() < limit
+        })?;
+        Ok(ids)
+    }
+
+    /// An offset can be found only by counting links, so one scan finds all the offsets that the queries name.
+    fn offset_positions(&self, list: &List, queries: &[Query]) -> Result<OffsetPositions> {
+        let offsets = queries.iter().filter_map(|query| match *query {
+            Query::Range { offset, .. } if offset > 0 && query.select(list).is_none() => Some(offset),
+            _ => None,
+        });
+        let mut offset_positions: OffsetPositions =
+            offsets.map(|offset| (offset, LinkPosition::TOP)).collect();
+        let mut sought = offset_positions.iter_mut().peekable();
+        let mut passed = 0;
+        if sought.peek().is_some() {
+            self.scan_links(LinkPosition::TOP, |link| {
+                passed += 1;
+                if let Some((_, start)) = sought.next_if(|(offset, _)| **offset == passed) {
+                    *start = link.position;
+                }
+                sought.peek().is_some()
+            })?;
+        }
+        Ok(offset_positions)
+    }
+
+    /// Answers a query from the link rows. It stops early once `found` is larger than `max_bytes`.
+    fn search(
+        &self,
+        query: &Query,
+        offset_positions: &OffsetPositions,
+        found: &mut LinkBuffer,
+        max_bytes: usize,
+    ) -> Result<()> {
+        let (position, low, limit) = match *query {
+            Query::Range { offset: 0, limit } => (LinkPosition::TOP, 0, limit),
+            Query::Range { offset, limit } => (offset_positions[&offset], 0, limit),
+            Query::After { position, low, limit } => (position, low, limit),
+            Query::ByIds(ref ids) => return self.find_by_ids(ids, found, max_bytes),
+            Query::Object | Query::Count => return Ok(()),
+        };
+        self.scan_links(position, |link| {
+            if link.position.time < low {
+                return false;
+            }
+            found.push(link);
+            found.count < limit && found.bytes.len() <= max_bytes
+        })
+    }
+
+    fn find_by_ids(&self, ids: &[Id], found: &mut LinkBuffer, max_bytes: usize) -> Result<()> {
+        let mut positions = Vec::new();
+        for &id2 in ids {
+            if let Some(time) = self.reader.view.get(Space::Graph, &self.prefix.link_time(self.key, id2))? {
+                positions.push(LinkPosition { time: decode::<LinkTime>(&time)?.time, id2 });
+            }
+        }
+        positions.sort_unstable();
+        for position in positions {
+            let data = self
+                .reader
+                .view
+                .get(Space::Graph, &self.prefix.link_row(self.key, position))?
+                .unwrap_or_default();
+            found.push(Link { position, data: &data });
+            if found.bytes.len() > max_bytes {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn scan_links(&self, after: LinkPosition, visit: impl FnMut(Link) -> bool) -> Result<()> {
+        self.reader.scan_links(self.prefix, self.key, after, visit)
+    }
+}

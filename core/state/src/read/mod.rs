@@ -1,0 +1,13 @@
+//! Reads the graph from a view of the engine, on any thread, while the store goes on writing.
+//!
+//! [`items`] serves cache misses, [`scan`] serves backups and checks, [`feed`] serves `XREAD`, and [`purges`] finds
+//! the links that a purge must delete. [`crate::lists`] explains the rows of a list.
+
+mod feed;
+mod items;
+mod purges;
+mod scan;
+
+pub use self::feed::FeedView;
+pub use self::items::{Reader, StoredItem};
+pub use self::scan::ShardView;

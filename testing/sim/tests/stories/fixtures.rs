@@ -3,6 +3,7 @@
 
 use liana_model::cluster::{Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::{Id, Key, NodeId, ShardId};
 use liana_sim::clients::{Options, Read, Reply};
 use liana_sim::world::Setup;
@@ -91,4 +92,13 @@ pub fn set_all_clocks(cluster: &mut Cluster, skew: i64) -> Checked {
 pub fn term(cluster: &Cluster) -> Option<u64> {
     let primary = cluster.world.store(cluster.world.primary_of(SHARD)?)?.replica(SHARD)?;
     Some(primary.primary()?.term)
+}
+
+pub fn in_each_format(story: impl FnMut(Format) -> Checked) -> Checked {
+    [Format::SAFEGUARDS, Format::FLEET].into_iter().try_for_each(story)
+}
+
+pub fn in_format(format: Format, mut setup: Setup) -> Setup {
+    setup.spec.format = format;
+    setup
 }

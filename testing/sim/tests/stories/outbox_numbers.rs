@@ -21,10 +21,6 @@ use crate::fixtures::*;
 
 const FOLLOWER: NodeId = 2;
 
-fn in_each_format(story: impl FnMut(Format) -> Checked) -> Checked {
-    [Format::SAFEGUARDS, Format::FLEET].into_iter().try_for_each(story)
-}
-
 /// Two leaders, each with the only copies of its shards. The source's leader does not have the catalog.
 struct Story {
     cluster: Cluster,
@@ -744,10 +740,20 @@ fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_
     Ok(())
 }
 
-/// The source's leader has over a hundred shards, each of which must probe as many. The cursor's shard comes last.
 #[test]
 fn a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn() -> Checked {
-    let mut story = Story::with_shards(Format::FLEET, 255)?;
+    read_before_the_last_probe(Format::FLEET)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn in_format_10_a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits() -> Checked {
+    read_before_the_last_probe(Format::SAFEGUARDS)
+}
+
+/// The source's leader has over a hundred shards, each of which must probe as many. The cursor's shard comes last.
+fn read_before_the_last_probe(format: Format) -> Checked {
+    let mut story = Story::with_shards(format, 255)?;
     let (id, topology) = (story.id(), story.cluster.world.topology().clone());
     let is_far = |&shard: &ShardId| topology.group(shard).voters == [story.other_leader];
     let last = topology.shards().filter(|&shard| shard != topology.catalog_shard()).rfind(is_far);

@@ -538,17 +538,46 @@ fn a_fork_whose_clocks_are_from_before_the_move_does_not_stop_the_present_voters
 fn a_fork_does_not_stop_the_present_voters_however_often_they_have_changed_since() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     fork_without_write(&mut cluster, old_disks, id, 0)?;
+    change_voters_before_the_heal(&mut cluster)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
+    Ok(())
+}
+
+#[test]
+fn a_forks_write_stops_the_present_voters_however_often_they_have_changed_since() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    change_voters_before_the_heal(&mut cluster)?;
+    recover_present_branch(&mut cluster, id)
+}
+
+#[test]
+fn a_forks_write_stops_a_shard_that_its_former_voter_no_longer_holds() -> Checked {
+    let (mut cluster, old_disks, _) = grown_from(Survive::Nothing)?;
+    let shard = leave_first_leader(&mut cluster)?;
+    let id = cluster.ids_on(shard).next().expect("ids do not run out");
+    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    cluster.world.kill(HOME.follower);
+    cluster.world.heal()?;
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = find_copy(&cluster, HOME.leader, shard, CopyState::Damaged).expect("the fork is kept");
+    cluster.recover(shard, (HOME.leader, copy), &cluster.world.nodes())?;
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on a fork");
+    Ok(())
+}
+
+fn change_voters_before_the_heal(cluster: &mut Cluster) -> Checked {
     HOME.nodes().into_iter().for_each(|node| cluster.world.kill(node));
     for _ in 0..4 {
         let config = cluster.world.topology().clone();
         let leaving = *config.group(SHARD).voters.iter().find(|&&it| config.region_of(it) == 2).unwrap();
-        reconfigure(&mut cluster, &[add_node(&config, 2, Role::Leader), Edit::Remove(leaving)], 60 * SECOND)?;
+        reconfigure(cluster, &[add_node(&config, 2, Role::Leader), Edit::Remove(leaving)], 60 * SECOND)?;
         assert!(cluster.world.topology().is_removed(leaving));
     }
-    cluster.world.heal()?;
-    cluster.run_for(10 * SECOND)?;
-    assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
-    Ok(())
+    cluster.world.heal()
 }
 
 /// What keeps the only witness of a loss away.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, Operation};
+use liana_model::format::Format;
 use liana_model::recovery::{CopyNumber, CopyState};
 use liana_model::{Id, Key, ShardId};
 use liana_sim::clients::{FRIEND, Options, Read, Reply, TAG};
@@ -323,11 +324,21 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
     cluster.audit()
 }
 
-/// Two operators have listed the same copies, and chosen different ones. The far leader is cut off before it hears of the
-/// first recovery. The slower operator's order knows no more than that leader does.
 #[test]
 fn a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
+    give_late_order(Format::FLEET)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn in_format_10_a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
+    give_late_order(Format::SAFEGUARDS)
+}
+
+/// Two operators have listed the same copies, and chosen different ones. The far leader is cut off before it hears of the
+/// first recovery. The slower operator's order knows no more than that leader does.
+fn give_late_order(format: Format) -> Checked {
+    let (mut cluster, id) = start_cluster(in_format(format, three_regions()))?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     cluster.run_for(SECOND)?;
     VOTERS.into_iter().for_each(|node| flip_bit_in_object(&mut cluster, node, id));

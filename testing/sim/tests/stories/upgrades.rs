@@ -24,6 +24,9 @@ fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others
 
     let formats = [HOME.leader, FAR.leader].map(|node| cluster.world.config_at(node).unwrap().format());
     assert_eq!(formats, [Format::FLEET, Format::SAFEGUARDS]);
+    for node in [HOME.leader, FAR.leader] {
+        assert_eq!(cluster.world.store(node).unwrap().replica(SHARD).unwrap().format(), Format::FLEET);
+    }
     let feed_rows = |cluster: &Cluster, node| {
         let store = cluster.world.store(node).unwrap().of(SHARD).unwrap();
         store.replica(SHARD).unwrap().feed_rows(&store.reader()).unwrap()

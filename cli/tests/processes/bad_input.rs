@@ -168,6 +168,7 @@ fn no_command_takes_a_url_for_a_path() {
     let env = TestEnv::new();
     for command in [
         "backup ftp://bucket/x",
+        "backup ftp:/bucket/x",
         "restore ftp://bucket/x",
         "export --objects post ftp://bucket/x.csv",
         "import --objects post ftp://bucket/x.csv",

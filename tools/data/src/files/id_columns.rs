@@ -67,6 +67,9 @@ mod tests {
             ("age,userId", None, None),
             ("year,Post ID", None, None),
             ("id,ID", None, None),
+            ("pk,text", None, Some([0])),
+            ("author,pk,text", None, None),
+            ("authorid,postid,text", None, None),
         ] {
             assert_eq!(choose(&names(header), [("id", flag)], &[]).ok(), expected, "{header}");
         }
@@ -81,6 +84,10 @@ mod tests {
             ("id,friend,time", Some(2), Some([0, 1])),
             ("id,account_id,target_account_id", None, None),
             ("id,follower,followed", None, None),
+            ("_id,follower,followed", None, None),
+            ("pk,follower,followed", None, None),
+            (",follower,followed", None, None),
+            ("follower,followed,", None, Some([0, 1])),
             ("like_id,user_id,post_id", None, None),
             ("time,follower,followed", Some(0), None),
         ] {

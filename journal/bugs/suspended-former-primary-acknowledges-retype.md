@@ -16,7 +16,7 @@ A successor gives a move up at once if the destination has answered in format 11
 
 **Rejected.** The wall clock would not do, since a suspension may stop it too. Sending the link's present value in place of the move failed the simulator's model.
 
-**Tests.** `a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no_one_sided_retype` passes unchanged. But it also passes without the record, because the successor no longer waits.
-The four stories of `retype_across_a_handover` fail without it, one of them with both clocks stopped. The planted defects are *bare-move-not-recorded* and *retry-of-bare-move-acknowledged*.
+**Tests.** `a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no_one_sided_retype` at first passed even without the record, because the successor no longer waits, and the later rows set the link right before the read. It now cuts both senders off in time.
+It and the four stories of `retype_across_a_handover` fail without the record, one of them with both clocks stopped. The planted defects are *bare-move-not-recorded* and *retry-of-bare-move-acknowledged*.
 
 **Cost.** An earlier large retype between the same shards, whose reply is still held, gets `UNKNOWN` too.

@@ -470,10 +470,14 @@ fn retype_across_short_suspensions(format: Format, is_former_suspended: bool) ->
     cluster.run_for(20 * MS)?;
     cluster.world.begin_shutdown(former[0]);
     // Whenever the successor gives the data up, it is cut off at once, or else its later rows would set the link right.
-    let run_for = |cluster: &mut Cluster, duration| {
+    // So is the former primary, after the one delivery that gets it a confirmation.
+    let mut cursor_at_cut = None;
+    let mut run_for = |cluster: &mut Cluster, duration| {
         (0..duration / MS).try_for_each(|_| {
-            if highest_cursor(cluster, &destinations) >= Some(sequence) {
-                cluster.world.block_packets(&others, &destinations);
+            let cursor = highest_cursor(cluster, &destinations);
+            if cursor >= Some(sequence) {
+                let cut_off = if cursor > *cursor_at_cut.get_or_insert(cursor) { &sources } else { &others };
+                cluster.world.block_packets(cut_off, &destinations);
             }
             cluster.run_for(MS)
         })

@@ -21,6 +21,7 @@ pub fn refusing_urls(command: Command) -> Command {
 }
 
 fn local_path(path: PathBuf) -> Result<PathBuf, &'static str> {
-    let is_url = path.to_string_lossy().split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
+    // A script that has handled the URL as a path has already made one slash of the two.
+    let is_url = path.to_string_lossy().split_once(":/").is_some_and(|(scheme, _)| !scheme.contains('/'));
     if is_url { Err("that is a URL, and this takes a path on this machine") } else { Ok(path) }
 }

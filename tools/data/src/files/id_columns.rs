@@ -27,8 +27,8 @@ pub fn choose<const N: usize>(
     let unused = || (0..names.len()).filter(|&index| !chosen.contains(&index) && !is_other_part(index));
     for guess in by_position {
         // A join table often has a key of its own, before the two that it joins.
-        let is_own_key = names[guess].eq_ignore_ascii_case("id") && unused().next().is_some();
-        let has_rival = unused().any(|index| is_named_like_an_id(&names[index]));
+        let is_own_key = N > 1 && is_named_like_a_key(&names[guess]) && unused().next().is_some();
+        let has_rival = unused().any(|index| is_rival(&names[index], &names[guess]));
         ensure!(
             !(is_own_key || has_rival || is_other_part(guess)),
             "the ids could be in several of the columns {}; give {flags}",
@@ -36,6 +36,19 @@ pub fn choose<const N: usize>(
         );
     }
     Ok(chosen)
+}
+
+/// Whether a table's own key goes by this name. A data frame's row numbers have none.
+fn is_named_like_a_key(name: &str) -> bool {
+    ["id", "_id", "pk", "rowid", ""].iter().any(|key| name.eq_ignore_ascii_case(key))
+}
+
+fn is_rival(name: &str, guess: &str) -> bool {
+    // `postid` cannot be told from `paid`, unless the guess shows that the header joins its words so.
+    let is_joined = |name: &str| name.to_ascii_lowercase().ends_with("id") && !is_named_like_an_id(name);
+    is_named_like_an_id(name)
+        || (is_named_like_a_key(name) && !name.is_empty())
+        || (is_joined(name) && is_joined(guess))
 }
 
 /// Whether the name's last word is `id`, as in `post_id`, `Post ID` and `postId`.

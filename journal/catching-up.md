@@ -22,7 +22,7 @@ peer made a primary read everything that the peer lacked, up to 40 MiB for each 
 |---|---|
 | Always allow fewer appends in flight | Not tried. A busy shard makes 125 entries a second, and a distant peer would fall behind. |
 | Give each shard whose peer is behind a fixed window | Not tried. With a large window, forty shards would still flood the connection, and with a small one, a hot shard would never catch up. |
-| Allow 8 MiB in flight to each peer, in 32 appends, shared by the shards for which that peer is behind | Chosen ([the code](../core/store/src/replica/replication/flow_control.rs)). With a round trip of 300 ms that is 27 MB/s, about the rate of a snapshot at that time. A peer does not catch up while one leader's writes exceed that rate. |
+| Allow 8 MiB in flight to each peer, in 32 appends, shared by the shards for which that peer is behind | Chosen ([the code](../core/consensus/src/replication/flow_control.rs)). With a round trip of 300 ms that is 27 MB/s, about the rate of a snapshot at that time. A peer does not catch up while one leader's writes exceed that rate. |
 
 Raft is told of only part of what [a recovering voter](recovering-voters.md) acknowledges. So we feared that a small window would stay full, and we wrote code to free it. A story passed without that code, so we deleted it. The fear was unfounded,
 because the slowest voter's acknowledgments are always passed to Raft in full.

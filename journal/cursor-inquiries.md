@@ -17,11 +17,11 @@ Each probe cost a log entry, so they [had to be paced](bugs/probes-collapse-cold
 
 ## The design
 
-[The inquiry](../core/store/src/replica/recovery/inquiry.rs) runs beside the vote, because the pre-vote has already shown which voters have restarted. A question carries a round, which changes with each boot nonce that is new to the asker.
+[The inquiry](../core/consensus/src/recovery/inquiry.rs) runs beside the vote, because the pre-vote has already shown which voters have restarted. A question carries a round, which changes with each boot nonce that is new to the asker.
 An answer from before a voter's restart says nothing of what that voter committed and forgot.
 
 - **It waits only if the voters that kept running are no majority.** Otherwise a leader with a hung disk could stall a single restarted voter, whose better rank would then keep the others from winning.
-- **It waits for the leaders in reach, and asks the others when they return.** That every leader must be in reach is [a separate rule](../core/store/src/replica/recovery/outsiders.rs), which can be relaxed without a change here.
+- **It waits for the leaders in reach, and asks the others when they return.** That every leader must be in reach is [a separate rule](../core/consensus/src/recovery/outsiders.rs), which can be relaxed without a change here.
 - **A leader [answers from its disk](../core/leader/src/outbox/inquiries.rs)**, for voters, learners and quarantined copies alike. It includes the deliveries that a power cut has left only in a log, which a probe used to see by waiting behind them.
 - **A leader's first inquiry after a start or a recovery makes the others ask it again**, since it may have another disk now.
 - **Probes remain** for a cursor that the answer leaves in doubt, for the catalog's type numbers, and for a cluster in format 10.

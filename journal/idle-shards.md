@@ -11,7 +11,7 @@ A shard with no writes committed an empty entry three times a second. Those comm
 | Commit empty entries less often | Not built. A follower leaves a silent source after 1.5 s, and promises 4 and 6 leave no room to lengthen that. |
 | Let only the shards with no open stream sleep | Not built. One read opens a stream for five minutes, so under any load no shard would sleep. |
 | Stop ticking an idle group, as CockroachDB's quiescence and TiKV's hibernation do | Not built. It is the only way to a cost of zero. But both systems need a second failure detector to wake the groups, and CockroachDB needs a separate transport for its closed timestamps. Every timer of a failover would have had a second code path. |
-| **Send the three messages of a commit without a log entry, and batch them for all shards** | Chosen ([replication/idle.rs](../core/store/src/replica/replication/idle.rs)). This is Raft's ReadIndex, run on every heartbeat tick. No replica sleeps, so no timer changed, and the follower changed by one comparison. |
+| **Send the three messages of a commit without a log entry, and batch them for all shards** | Chosen ([replication/idle.rs](../core/consensus/src/replication/idle.rs)). This is Raft's ReadIndex, run on every heartbeat tick. No replica sleeps, so no timer changed, and the follower changed by one comparison. |
 
 ## The result
 

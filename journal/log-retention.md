@@ -11,7 +11,7 @@ healthy group, in which every entry lived long enough to be flushed to a table a
 |---|---|
 | Always keep an hour of the log, or a tenth of the disk | This was our first plan. Every entry would be written at least three times, and a tenth of each disk would always be taken. Not built. |
 | Only the primary keeps what a peer lacks | Not enough. The peer may return after a failover, or the absent peer may itself have been the primary. |
-| **Every replica keeps what any member lacks, up to limits of age and size** | Chosen ([retention.rs](../core/store/src/replica/replication/retention.rs)). It costs one number in each append, which says how far every member has acknowledged the log. |
+| **Every replica keeps what any member lacks, up to limits of age and size** | Chosen ([retention.rs](../core/consensus/src/replication/retention.rs)). It costs one number in each append, which says how far every member has acknowledged the log. |
 
 With this choice, a long log does not conflict with a [low write volume](write-volume.md) while all members are up, because the log is then short. While a member is away, the log is flushed and compacted as it always was.
 The one case that gets worse is a disk that comes back *older* than what it had acknowledged. The other replicas have kept only a tail of 128 KiB for each shard, and beyond that the replica needs a snapshot.

@@ -10,7 +10,7 @@ shard's transfer start again, and the sender read the snapshot's chunks on the t
 | Option | Verdict |
 |---|---|
 | The receiver asks a replica of its choice | The receiver does not know which replicas are current, or how far back the primary's log reaches. |
-| **The primary tells a replica to send the snapshot** | Chosen ([the code](../core/store/src/replica/snapshot/orders.rs)). The primary knows both of those things. When the primary is itself the best sender, it gives itself the same request, so there is only one code path. |
+| **The primary tells a replica to send the snapshot** | Chosen ([the code](../core/consensus/src/replication/snapshot_orders.rs)). The primary knows both of those things. When the primary is itself the best sender, it gives itself the same request, so there is only one code path. |
 
 ## Keeping it safe, and resuming a transfer
 

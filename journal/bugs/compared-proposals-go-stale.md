@@ -6,7 +6,7 @@ Fixed in format 10.
 
 **Cause.** The answer "no difference" was taken to hold for good, although it only meant that the peer had nothing there yet.
 
-**Fix.** [The answer names the index](../../core/store/src/replica/recovery/own_proposals.rs) up to which the logs agree. An append, a commit index or a snapshot that matches a later proposal makes the replica ask again, and so does each pre-vote that it is granted.
+**Fix.** [The answer names the index](../../core/consensus/src/recovery/own_proposals.rs) up to which the logs agree. An append, a commit index or a snapshot that matches a later proposal makes the replica ask again, and so does each pre-vote that it is granted.
 
 **Test.** The story `a_resumed_primary_compares_its_entries_again_with_a_peer_that_has_caught_up_since`, which failed before.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The window was fixed, so that it would make no long queue in front of other shards' messages.
 
-**Fix.** [The window grows](../../core/store/src/replica/replication/catch_up_window.rs) by a quarter in each round in which the replica gains little, and is acknowledged within one and a half of the round trips in the cluster config.
+**Fix.** [The window grows](../../core/consensus/src/replication/catch_up_window.rs) by a quarter in each round in which the replica gains little, and is acknowledged within one and a half of the round trips in the cluster config.
 A slower round halves the growth. Sizing it by the round trip alone would fill the connection's buffer wherever TCP is the limit, as it is with Linux's default buffers, and appends are dropped at 16 MiB.
 
 **Test.** The story `a_distant_replica_catches_up_with_a_shard_that_is_written_faster_than_its_usual_window`. We did not try it on real processes at full size.

@@ -39,7 +39,7 @@ and of restarting one, two or all three voters.
 
 It answers the review's first four points.
 
-1. **Restarted voters of one region [need an outsider](../../core/store/src/replica/recovery/outsiders.rs).** Their unanimous votes and acknowledgments count only while a leader is connected that has no later config. That is
+1. **Restarted voters of one region [need an outsider](../../core/consensus/src/recovery/outsiders.rs).** Their unanimous votes and acknowledgments count only while a leader is connected that has no later config. That is
    a leader of another region, or in a single region one that does not vote. The connection must be live, because a primary that was paused throughout the move could otherwise commit with two restored disks.
    A follower's reminder still lets a replica answer reads, but it allows no election, since the follower may be as outdated.
 2. **`liana reconfigure` removes a leader only after that leader has recorded the last arrival**, or a fellow voter of each of its shards has. It is not done while the silent leaders are all of a shard's former voters, unless they are being removed.
@@ -106,7 +106,7 @@ We rejected recognizing forks only where most voters have never restarted togeth
 **How it showed.** Two regions were restored together, and each took the other's word that nothing had moved (`outdated_outsider_lets_former_voters_fork`). Stories found three more forms: one outdated leader in every region,
 former voters in three regions, which waited for nobody, and a sole voter that knew of only one other leader.
 
-**Fix.** One rule replaces the cases. [Unanimity counts](../../core/store/src/replica/recovery/outsiders.rs) only while every settled leader of the voters' config is connected, and has no later config.
+**Fix.** One rule replaces the cases. [Unanimity counts](../../core/consensus/src/recovery/outsiders.rs) only while every settled leader of the voters' config is connected, and has no later config.
 `liana reconfigure` is done only once a majority of the present voters has recorded the change, so if the old config has even one such leader that has not been restored, the former voters learn of the move or wait.
 
 No smaller set would do. A shard can move to any single leader, and all the others can then be restored within promise 1. Waiting for all but one would keep a dead leader from stopping a restart, but that one may be the present voter,

@@ -5,7 +5,7 @@
 
 **Cause.** A primary sends entries without waiting for its disk, so nobody campaigns. But it applies, and so answers, only what it has synced and read itself.
 
-**Fix.** [A primary that has waited a second for its disk](../../core/store/src/replica/election/slow_disk.rs) to apply what is committed sends its status. A voter that has applied more, and whose own
+**Fix.** [A primary that has waited a second for its disk](../../core/consensus/src/election/slow_disk.rs) to apply what is committed sends its status. A voter that has applied more, and whose own
 recent waits are at most a fifth as long, asks for a handover, which then skips the wait for writes in progress. The old primary asks for the role again only when its disk has been fast for three to six seconds.
 A store whose sync has taken a second makes its idle primaries propose an entry, so that they are judged too. `/health` fails when one read or sync has been under way for 30 s.
 

@@ -6,7 +6,7 @@ Fixed. The test is `outdated_configs::a_former_voter_waits_for_a_leader_that_was
 
 **Cause.** Restarted voters [waited for every settled leader](former-voters-elect.md#every-leader-must-be-heard), and one that had no shard yet was not settled. That was called undetectable, but the config names the leader, and no promise demands writes while it is down and most voters have restarted.
 
-**Fix.** They [wait for every leader that is not leaving](../../core/store/src/replica/recovery/outsiders.rs).
+**Fix.** They [wait for every leader that is not leaving](../../core/consensus/src/recovery/outsiders.rs).
 
 We rejected waiting only for a leader that has been given a shard, or has been heard from. Both leave a window. In one execution, a leader is added with `--no-wait`, and the sole voter restarts before that leader has ever run.
 In the other the voter is copied at that moment, the leader starts and takes a shard, and the copy restarts while it is cut off. The disks, files and inputs are the same, so voters that serve in the first fork in the second.

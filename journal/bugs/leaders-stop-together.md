@@ -4,7 +4,7 @@
 
 **Cause.** Each primary chose the voter of the best rank, which was the other leader. A stopping node ignores the order to campaign, so the primary repeated it until the grace period ended, and refused writes meanwhile.
 
-**Fix.** [A stopping primary](../../core/store/src/replica/election/handover.rs) turns to the next voter if its successor has not campaigned within 0.3 s and a round trip. That needs no new message, so it works in every format.
+**Fix.** [A stopping primary](../../core/consensus/src/election/handover.rs) turns to the next voter if its successor has not campaigned within 0.3 s and a round trip. That needs no new message, so it works in every format.
 
 **Test.** The story `a_stopping_primary_passes_over_a_successor_that_is_stopping_too`.
 

@@ -9,7 +9,7 @@ At earlier commits, the simulator's seeds 27 and 229 failed alike, with a write 
 **Cause.** A block with links needs six round trips, and is [not sent](../../core/follower/src/writes/queue.rs) without time for them all. At 350 ms that leaves it 1.8 s to wait, and a handover could pause its shard for 2.4 s.
 One second of that was a wait that could not end. The primary refused new writes until it had no undecided command and no outbox row, but went on taking other shards' deliveries, so a busy shard always had some.
 
-**Fix.** [A handover](../../core/store/src/replica/election/handover.rs) now closes the log to every command, and to empty entries. It waits only until the commands in the log are applied, which takes the round trip in which the successor gets them anyway.
+**Fix.** [A handover](../../core/consensus/src/election/handover.rs) now closes the log to every command, and to empty entries. It waits only until the commands in the log are applied, which takes the round trip in which the successor gets them anyway.
 The former primary answers its writes afterwards, as it always did once the second was up, and the successor [passes it the results](successor-takes-results.md) that it needs.
 No rule of order or safety has changed. A refused delivery or barrier is sent again, as it was during the rest of a handover.
 

@@ -5,7 +5,7 @@
 **How it shows.** In seed 171020518, a leader was being replaced and nothing had failed. A shard had no primary for over 1.3 s, and a link's deletion got `UNAVAILABLE` at once, since the shard of an inverse may lack a route for only a second.
 Nothing is lost. The script replays that seed, which passes if the votes are not dropped. A story that restarted a learner during a move did not isolate this cause.
 
-**Cause.** A new connection makes a primary [doubt its own uncommitted proposals](../../core/store/src/replica/recovery/own_proposals.rs), until a later entry is committed. To begin an era, it waits for its commands, but not for an empty entry.
+**Cause.** A new connection makes a primary [doubt its own uncommitted proposals](../../core/consensus/src/recovery/own_proposals.rs), until a later entry is committed. To begin an era, it waits for its commands, but not for an empty entry.
 If that is the first entry since the connection, it campaigns while in doubt, and drops each vote because that voter has not compared the entry. An ordinary election compares them during its pre-vote, but a handover has none.
 The votes are not asked for again, so the shard waits for an election timeout.
 

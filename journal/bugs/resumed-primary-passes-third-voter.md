@@ -6,7 +6,7 @@ Fixed in format 10.
 
 **Cause.** C had no mark of A's from after the snapshot, so it admitted A. Only a replica that had restarted compared its proposals. This was not the case that no node can detect, since C had the entry.
 
-**Fix.** A resumed process must connect again. So each new connection to a member, like a start, [puts the replica's own uncommitted proposals in doubt](../../core/store/src/replica/recovery/own_proposals.rs), until it commits a later entry.
+**Fix.** A resumed process must connect again. So each new connection to a member, like a start, [puts the replica's own uncommitted proposals in doubt](../../core/consensus/src/recovery/own_proposals.rs), until it commits a later entry.
 
 **Test.** The story `a_resumed_primary_that_never_restarts_compares_its_entries_with_a_peer_that_had_them_from_another`, which failed before.
 

@@ -9,7 +9,7 @@ Fixed in format 10.
 **Fix.** A leader that starts again for this reason drops the unapplied entries that it has proposed in its present term. Another voter has each of them that was committed.
 
 That was not enough if the process was restarted before any peer had noticed (`resumed_primary_that_restarts_keeps_its_entry`). Dropping such entries at every start would lose a write whose other copy is on an old disk.
-So a restarted primary [sends their hashes to each peer](../../core/store/src/replica/recovery/own_proposals.rs), and takes neither entries, votes nor a commit index from it until it has answered. It drops them if the peer has another entry in the same place.
+So a restarted primary [sends their hashes to each peer](../../core/consensus/src/recovery/own_proposals.rs), and takes neither entries, votes nor a commit index from it until it has answered. It drops them if the peer has another entry in the same place.
 A follower's reminder commits no proposal that is later than the reminder's version.
 
 **Tests.** Two stories in `fencing.rs`, whose names begin with `a_primary_that_is_resumed`, and the planted defects `reverted-primary-keeps-entries` and `own-proposals-not-compared`.

@@ -7,7 +7,7 @@ It was found after [an earlier fix](stale-until-a-scout-comes.md).
 **The cause.** A waiting shard doubted its copy only if the follower had concluded that its region was cut off, which takes about four seconds. And any one remote replica ended the doubt, even one that was behind too.
 
 **The fix.** A waiting shard now doubts its copy whenever it has no current replica, until each of its replicas has answered or has had a whole turn. That alone would refuse a lost region's shards for minutes.
-But replicas without a primary already tell each other their positions, so [the local replica reports the furthest](../../core/store/src/replica/replication/peer_positions.rs) with each heartbeat, and a follower that has reached it need not doubt.
+But replicas without a primary already tell each other their positions, so [the local replica reports the furthest](../../core/consensus/src/replication/peer_positions.rs) with each heartbeat, and a follower that has reached it need not doubt.
 The local replica also [catches up](two-cut-regions-refuse.md) with that position. The follower makes no further connection.
 
 **The tests.** The story `a_follower_serves_nothing_stale_when_no_shard_has_a_primary_after_a_short_partition` failed without the fix. `a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary` fails without the reports.

@@ -40,7 +40,7 @@ Votes, terms, truncation and syncs were only read, and follow the rules of an or
 
 **How it showed.** In `voter_behind_a_learner_refuses_reads.py`, both ways were closed: the follower never knew the restarted replica, which is a learner, and its own replica is a voter.
 
-**The fix.** The voter [borrows](../../core/store/src/replica/recovery/borrowed.rs) the learner's entries, and saves the position of the last one in its inventory. Until its log goes beyond that, it neither campaigns nor passes them to a voter.
+**The fix.** The voter [borrows](../../core/consensus/src/recovery/borrowed.rs) the learner's entries, and saves the position of the last one in its inventory. Until its log goes beyond that, it neither campaigns nor passes them to a voter.
 It could not have won without them either. If both other voters report less for five seconds, it reports the shard as lost, as the election would have revealed.
 
 **The tests.** `a_voter_that_is_cut_off_with_a_restarted_learner_serves_the_learners_writes` fails without the fix. `entries_that_a_voter_took_from_a_learner_still_expose_the_other_voters_old_disks` fails without the mark. Both run by log and by snapshot.

@@ -1,10 +1,10 @@
 //! What other nodes have told a replica that may show a loss.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use liana_model::ShardId;
 use liana_model::cluster::LogPosition;
 use liana_model::history::{Relation, ShardPosition};
-use liana_model::{NodeId, ShardId};
 
 /// A replica keeps one unreached position for each primary's nonce, and at most this many. It ignores the positions of
 /// further nonces, which their senders will repeat.
@@ -12,17 +12,13 @@ const MAX_UNREACHED: usize = 16;
 
 #[derive(Default)]
 pub struct LossEvidence {
-    /// The peers that have said that they are rebuilding, since this replica last applied an entry.
-    pub rebuilding_peers: BTreeSet<NodeId>,
-    /// The connected peers that have said, since then, that they have not applied the shard's last arrival.
-    pub peers_before_move: BTreeSet<NodeId>,
     /// The reported positions that this replica has not reached, and so cannot judge yet: the furthest one for each
     /// primary's nonce. A single position would not do, since after a divergence, a position from the new writes would
     /// replace the one that shows the lost writes.
     unreached: BTreeMap<u32, UnreachedPosition>,
-    pub cursor_ahead: Option<CursorAhead>,
+    cursor_ahead: Option<CursorAhead>,
     /// A reported position that the replica had already gone past without passing through it.
-    pub proof: Option<ShardPosition>,
+    proof: Option<ShardPosition>,
 }
 
 /// Another shard's outbox cursor, which was above every number that this primary had used.
@@ -58,7 +54,28 @@ impl LossEvidence {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rebuilding_peers.is_empty() && self.unreached.is_empty() && self.cursor_ahead.is_none()
+        self.unreached.is_empty() && self.cursor_ahead.is_none()
+    }
+
+    pub fn proof(&self) -> Option<ShardPosition> {
+        self.proof
+    }
+
+    pub fn set_proof(&mut self, position: ShardPosition) {
+        self.proof = Some(position);
+    }
+
+    pub fn has_cursor_ahead(&self) -> bool {
+        self.cursor_ahead.is_some()
+    }
+
+    /// Only the first such cursor is kept, until it is decided.
+    pub fn note_cursor_ahead(&mut self, cursor: CursorAhead) {
+        self.cursor_ahead.get_or_insert(cursor);
+    }
+
+    pub fn forget_cursor_ahead(&mut self, is_explained: impl Fn(&CursorAhead) -> bool) {
+        self.cursor_ahead.take_if(|cursor| is_explained(cursor));
     }
 
     pub fn has_unreached_positions(&self) -> bool {

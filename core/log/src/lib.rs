@@ -14,6 +14,7 @@
 //! rest.
 
 #![expect(missing_docs, reason = "only the store uses this crate, and many names say all")]
+#![allow(rustdoc::private_intra_doc_links, reason = "the documentation is built with the private items")]
 
 mod entry;
 mod rows;

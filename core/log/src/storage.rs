@@ -116,7 +116,7 @@ impl Storage for Log {
         Ok(self.last())
     }
 
-    /// Returns only a placeholder. The rows are [streamed](crate::replica::snapshot) apart from Raft.
+    /// Returns only a placeholder. The rows are streamed apart from Raft.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Ok(snapshot_at(self.applied, ConfState::default()))
     }

@@ -25,6 +25,7 @@
 //! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
 
 #![expect(missing_docs, reason = "only the store uses this crate, and many names say all")]
+#![allow(rustdoc::private_intra_doc_links, reason = "the documentation is built with the private items")]
 
 mod admin_commands;
 mod applier;

@@ -1,5 +1,6 @@
 //! The store's limits. Tests shrink them, to reach in seconds what takes a real node hours.
 
+use liana_consensus::LogSettings;
 use liana_model::Millis;
 use liana_model::feed::FeedRetention;
 use liana_model::format::Formats;
@@ -53,6 +54,13 @@ pub enum StartMode {
     Trusted,
     /// The disk cannot be written. The replicas answer reads, and take no part in their groups.
     ReadOnly,
+}
+
+impl Settings {
+    pub(crate) fn of_log(&self) -> LogSettings {
+        let &Settings { log_age, log_entries, log_tail_bytes, log_summary_entries, append_bytes, .. } = self;
+        LogSettings { log_age, log_entries, log_tail_bytes, log_summary_entries, append_bytes }
+    }
 }
 
 impl Default for Settings {

@@ -37,7 +37,7 @@ pub struct RaftNode {
 
 impl RaftNode {
     /// Opens the log that belongs to `state`. `append_bytes` limits how much of the log goes in one message.
-    pub fn open(
+    pub(crate) fn open(
         me: NodeId,
         engine: Arc<dyn Engine>,
         prefix: CopyPrefix,
@@ -92,7 +92,7 @@ impl RaftNode {
     }
 
     /// Gives Raft a message from a peer.
-    pub fn receive(&mut self, from: NodeId, message: RaftMessage) {
+    pub(crate) fn receive(&mut self, from: NodeId, message: RaftMessage) {
         self.step(messages::inbound(message, from, self.raw.raft.id));
     }
 
@@ -103,12 +103,12 @@ impl RaftNode {
     }
 
     /// Appends an entry to the primary's log. Returns false if this member is not the primary, or is handing over.
-    pub fn propose(&mut self, data: Vec<u8>) -> bool {
+    pub(crate) fn propose(&mut self, data: Vec<u8>) -> bool {
         self.raw.propose(Vec::new(), data).is_ok()
     }
 
     /// Makes a membership change take effect. Its entry must just have been applied.
-    pub fn change_members(&mut self, old: &Members, new: &Members) -> Result<()> {
+    pub(crate) fn change_members(&mut self, old: &Members, new: &Members) -> Result<()> {
         for change in conf_change::changes(old, new) {
             if let Err(error) = self.raw.apply_conf_change(&change) {
                 let shard = self.log().shard();
@@ -120,7 +120,13 @@ impl RaftNode {
 
     /// Tells Raft that a whole snapshot has arrived, as if `primary` had sent it in one message in `term`. If Raft
     /// wants the snapshot, the next [`Ready`] says so.
-    pub fn offer_snapshot(&mut self, primary: NodeId, term: u64, applied: LogPosition, members: &Members) {
+    pub(crate) fn offer_snapshot(
+        &mut self,
+        primary: NodeId,
+        term: u64,
+        applied: LogPosition,
+        members: &Members,
+    ) {
         let mut message = Message {
             msg_type: MessageType::MsgSnapshot,
             from: raft_id(primary),
@@ -141,7 +147,7 @@ impl RaftNode {
 /// Elections.
 impl RaftNode {
     /// Advances the timers by one tick. Returns whether a timer has fired, which on a secondary starts a campaign.
-    pub fn tick(&mut self) -> bool {
+    pub(crate) fn tick(&mut self) -> bool {
         fail::fail_point!("campaign-before-applying", |_| {
             let log = &mut self.raw.raft.raft_log;
             let applied = std::mem::replace(&mut log.applied, log.committed);
@@ -158,22 +164,22 @@ impl RaftNode {
     }
 
     /// Sets the timer without starting a campaign. Only [`RaftNode::tick`] compares the timer with the timeout.
-    pub fn set_election_timer(&mut self, ticks: usize) {
+    pub(crate) fn set_election_timer(&mut self, ticks: usize) {
         self.raw.raft.election_elapsed = ticks;
     }
 
     /// Replaces the random timeout that the library draws whenever the role changes.
-    pub fn set_election_timeout(&mut self, ticks: usize) {
+    pub(crate) fn set_election_timeout(&mut self, ticks: usize) {
         self.raw.raft.set_randomized_election_timeout(ticks);
     }
 
     /// Starts a campaign without waiting for the timeout.
-    pub fn campaign(&mut self) {
+    pub(crate) fn campaign(&mut self) {
         _ = self.raw.campaign();
     }
 
     /// Takes a pre-candidate back to being the candidate that it was in this term, with only its own vote counted.
-    pub fn resume_candidacy(&mut self) {
+    pub(crate) fn resume_candidacy(&mut self) {
         let raft = &mut self.raw.raft;
         let me = raft.id;
         assert_eq!(raft.vote, me, "a candidate has voted for itself");
@@ -183,7 +189,7 @@ impl RaftNode {
     }
 
     /// Queues a refusal that carries this member's term, without showing the request to the library.
-    pub fn refuse_pre_vote(&mut self, candidate: NodeId) {
+    pub(crate) fn refuse_pre_vote(&mut self, candidate: NodeId) {
         let refusal = Message {
             msg_type: MessageType::MsgRequestPreVoteResponse,
             to: raft_id(candidate),
@@ -195,14 +201,14 @@ impl RaftNode {
     }
 
     /// Becomes a secondary that knows of no primary, and keeps the term.
-    pub fn step_down(&mut self) {
+    pub(crate) fn step_down(&mut self) {
         let term = self.term();
         self.raw.raft.become_follower(term, raft::INVALID_ID);
     }
 
     /// Starts a handover, or repeats its last step. The library tells the successor to campaign only once, and a
     /// successor that has a membership change to apply takes no notice.
-    pub fn hand_over_to(&mut self, successor: NodeId) {
+    pub(crate) fn hand_over_to(&mut self, successor: NodeId) {
         let has_whole_log = self.peer(successor).is_some_and(|peer| peer.matched() == self.last_index());
         let successor = raft_id(successor);
         if self.raw.raft.lead_transferee == Some(successor) && has_whole_log {
@@ -213,12 +219,12 @@ impl RaftNode {
     }
 
     /// Steps down, and campaigns at once in a much later term, as the successor in a handover does in the next one.
-    pub fn succeed_itself_in(&mut self, term: u64) {
+    pub(crate) fn succeed_itself_in(&mut self, term: u64) {
         self.raw.raft.become_follower(term - 1, raft::INVALID_ID);
         self.step(Message { msg_type: MessageType::MsgTimeoutNow, ..Message::default() });
     }
 
-    pub fn abort_handover(&mut self) {
+    pub(crate) fn abort_handover(&mut self) {
         self.raw.raft.abort_leader_transfer();
     }
 }
@@ -229,7 +235,7 @@ impl RaftNode {
         self.raw.store()
     }
 
-    pub fn log_mut(&mut self) -> &mut Log {
+    pub(crate) fn log_mut(&mut self) -> &mut Log {
         self.raw.mut_store()
     }
 
@@ -255,7 +261,7 @@ impl RaftNode {
     }
 
     /// Raises the commit index to `entry`, if the log has an entry of that index and term. Returns whether it rose.
-    pub fn commit_if_in_log(&mut self, entry: LogPosition) -> bool {
+    pub(crate) fn commit_if_in_log(&mut self, entry: LogPosition) -> bool {
         let log = &mut self.raw.raft.raft_log;
         fail::fail_point!("reminder-commits-any-entry", |_| {
             let index = entry.index.min(log.last_index());
@@ -268,7 +274,7 @@ impl RaftNode {
     ///
     /// A snapshot is applied before it is synced, and the library's own call would panic at that. The index cannot be
     /// left behind either, because an election would look for unapplied entries in the log that the snapshot replaced.
-    pub fn set_applied(&mut self, applied: LogPosition) {
+    pub(crate) fn set_applied(&mut self, applied: LogPosition) {
         self.log_mut().set_applied(applied);
         if applied.index > self.synced_index() {
             self.raw.raft.raft_log.applied = applied.index;
@@ -289,7 +295,7 @@ impl RaftNode {
     }
 
     /// Appends and commits entries that follow the commit index. Returns whether that index rose.
-    pub fn append_committed(&mut self, from: NodeId, append: RaftMessage) -> bool {
+    pub(crate) fn append_committed(&mut self, from: NodeId, append: RaftMessage) -> bool {
         let append = messages::inbound(append, from, self.raw.raft.id);
         self.join_term(append.term);
         let log = &mut self.raw.raft.raft_log;
@@ -298,7 +304,7 @@ impl RaftNode {
     }
 
     /// Takes a snapshot from a peer that is in `term`. If Raft wants it, the next [`Ready`] says so.
-    pub fn restore_committed(&mut self, term: u64, applied: LogPosition, members: &Members) {
+    pub(crate) fn restore_committed(&mut self, term: u64, applied: LogPosition, members: &Members) {
         self.join_term(term);
         self.raw.raft.restore(snapshot_at(applied, conf_change::conf_state(members)));
     }
@@ -318,17 +324,17 @@ impl RaftNode {
     }
 
     /// The caller must write what the `Ready` lists, and pass it to [`RaftNode::ready_written`] before any other step.
-    pub fn ready(&mut self) -> Ready {
+    pub(crate) fn ready(&mut self) -> Ready {
         self.raw.ready()
     }
 
     /// Raft may go on while the writes wait for their sync.
-    pub fn ready_written(&mut self, ready: Ready) {
+    pub(crate) fn ready_written(&mut self, ready: Ready) {
         self.raw.advance_append_async(ready);
     }
 
     /// The writes of the `Ready` with this number, and of all before it, are durable.
-    pub fn ready_synced(&mut self, number: u64) {
+    pub(crate) fn ready_synced(&mut self, number: u64) {
         self.raw.on_persist_ready(number);
         fail::fail_point!("ack-without-majority", self.is_primary(), |_| {
             let log = &mut self.raw.raft.raft_log;
@@ -337,7 +343,7 @@ impl RaftNode {
     }
 
     /// Drops the messages to a peer that no [`Ready`] has taken yet.
-    pub fn drop_messages_to(&mut self, peer: NodeId) {
+    pub(crate) fn drop_messages_to(&mut self, peer: NodeId) {
         self.raw.raft.msgs.retain(|message| message.to != raft_id(peer));
     }
 }

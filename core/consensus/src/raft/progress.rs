@@ -58,7 +58,7 @@ impl RaftNode {
 
     /// Counts the peer as alive in the library's check for a majority, although no Raft message came from it. Returns
     /// false if the peer is not a member.
-    pub fn mark_active(&mut self, peer: NodeId) -> bool {
+    pub(crate) fn mark_active(&mut self, peer: NodeId) -> bool {
         let Some(progress) = self.progress_mut(peer) else { return false };
         progress.recent_active = true;
         true
@@ -66,7 +66,7 @@ impl RaftNode {
 
     /// Forgets what the peer has acknowledged, so that the primary probes its log afresh. The library never lowers a
     /// match index by itself. Returns false if the peer is not a member.
-    pub fn reset_progress(&mut self, peer: NodeId) -> bool {
+    pub(crate) fn reset_progress(&mut self, peer: NodeId) -> bool {
         let fresh = Progress::new(self.last_index() + 1, MAX_APPENDS_IN_FLIGHT);
         let Some(progress) = self.progress_mut(peer) else { return false };
         *progress = Progress { recent_active: progress.recent_active, ..fresh };
@@ -74,7 +74,7 @@ impl RaftNode {
     }
 
     /// Ends the probing of a peer, and streams the entries after `index`, without counting `index` as acknowledged.
-    pub fn replicate_after(&mut self, peer: NodeId, index: u64) {
+    pub(crate) fn replicate_after(&mut self, peer: NodeId, index: u64) {
         if let Some(progress) = self.progress_mut(peer)
             && progress.state == ProgressState::Probe
         {
@@ -88,7 +88,7 @@ impl RaftNode {
     ///
     /// The tracker stays as it was. If the logs do not agree, the peer rejects this append too, and the library ignores
     /// a rejection of anything but its probe.
-    pub fn send_behind_first_probe(&mut self, peer: NodeId) {
+    pub(crate) fn send_behind_first_probe(&mut self, peer: NodeId) {
         let (last, term, commit_index) = (self.last_index(), self.term(), self.commit_index());
         let Some(progress) = self.peer(peer).map(|peer| peer.0) else { return };
         let probe = progress.next_idx;
@@ -110,7 +110,7 @@ impl RaftNode {
     }
 
     /// Acts as if the peer had acknowledged the log up to `index` in `term`.
-    pub fn acknowledge_for(&mut self, peer: NodeId, term: u64, index: u64) {
+    pub(crate) fn acknowledge_for(&mut self, peer: NodeId, term: u64, index: u64) {
         self.step(Message {
             msg_type: MessageType::MsgAppendResponse,
             from: raft_id(peer),
@@ -121,30 +121,30 @@ impl RaftNode {
         });
     }
 
-    pub fn limit_appends_in_flight(&mut self, peer: NodeId, appends: usize) {
+    pub(crate) fn limit_appends_in_flight(&mut self, peer: NodeId, appends: usize) {
         self.raw.raft.adjust_max_inflight_msgs(raft_id(peer), appends);
     }
 
     /// A message to the peer was dropped, so the primary must go back to probing it.
-    pub fn report_unreachable(&mut self, peer: NodeId) {
+    pub(crate) fn report_unreachable(&mut self, peer: NodeId) {
         self.raw.report_unreachable(raft_id(peer));
     }
 
-    pub fn report_snapshot_finished(&mut self, peer: NodeId) {
+    pub(crate) fn report_snapshot_finished(&mut self, peer: NodeId) {
         self.raw.report_snapshot(raft_id(peer), SnapshotStatus::Finish);
     }
 
-    pub fn report_snapshot_failed(&mut self, peer: NodeId) {
+    pub(crate) fn report_snapshot_failed(&mut self, peer: NodeId) {
         self.raw.report_snapshot(raft_id(peer), SnapshotStatus::Failure);
     }
 
     /// Queues Raft's own heartbeat to every peer. The response makes the primary try a stalled peer again.
-    pub fn send_heartbeats(&mut self) {
+    pub(crate) fn send_heartbeats(&mut self) {
         self.raw.ping();
     }
 
     /// Drops the queued heartbeats to the peers that have the whole log, and know that it is committed.
-    pub fn drop_heartbeats_to_up_to_date_peers(&mut self) {
+    pub(crate) fn drop_heartbeats_to_up_to_date_peers(&mut self) {
         let raft = &mut self.raw.raft;
         if raft.msgs.is_empty() {
             return;

@@ -1,3 +1,19 @@
-//! Keeps a voter with an old or empty disk from doing harm.
+//! Keeps a voter with an old or empty disk from doing harm. Raft assumes that a node never forgets what it has synced.
+//!
+//! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
+//!   primary, and [`outsiders`] keeps voters that have been replaced from being unanimous.
+//! - [`own_proposals`]: why a former primary compares the end of its log with its peers.
+//! - [`inquiry`]: why restarted voters hear every leader's cursors before they go on.
+//! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
+//! - [`restart`]: when a member stops recovering. [`continuity`] notices that others have restarted.
+//! - [`intact`]: when too few voters are intact for the group to go on.
 
+pub mod acknowledgments;
+pub mod borrowed;
+pub mod continuity;
+pub mod inquiry;
+pub mod intact;
+pub mod outsiders;
+pub mod own_proposals;
 pub mod quorum;
+pub mod restart;

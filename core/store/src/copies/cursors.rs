@@ -1,4 +1,4 @@
-//! Reads what a store's copies have had from other shards, to answer an [inquiry](crate::replica::recovery::inquiry).
+//! Reads what a store's copies have had from other shards, to answer an [inquiry](liana_consensus::recovery::inquiry).
 
 use std::collections::BTreeSet;
 use std::ops::Range;

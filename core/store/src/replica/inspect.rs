@@ -18,34 +18,34 @@ use super::Replica;
 impl Replica {
     /// The latest term that the replica has heard of, whether or not it has saved that yet.
     pub fn term(&self) -> u64 {
-        self.raft.term()
+        self.consensus.raft().term()
     }
 
     /// Whether a power cut would leave the replica in its present term.
     pub fn has_synced_term(&self) -> bool {
-        self.synced_term >= self.raft.term()
+        self.consensus.has_synced_term()
     }
 
     /// The indexes of the entries that the log still holds.
     pub fn log_span(&self) -> Range<u64> {
-        self.raft.first_index()..self.raft.last_index() + 1
+        self.consensus.raft().first_index()..self.consensus.raft().last_index() + 1
     }
 
     /// The term and the payload of an applied entry, unless the entry has been truncated. The entry with which Raft
     /// opens a term has no payload.
     pub fn applied_entry(&self, index: u64) -> Option<(u64, Option<EntryPayload>)> {
-        let entry = self.raft.log().entry(index)?;
+        let entry = self.consensus.raft().log().entry(index)?;
         Some((entry.term, EntryPayload::decode(&entry.data).ok()?))
     }
 
     /// The term of an entry in the log, or of the last entry that was truncated.
     pub fn term_at(&self, index: u64) -> Option<u64> {
-        self.raft.log().term_at(index)
+        self.consensus.raft().log().term_at(index)
     }
 
     /// The newer of the formats of the replica's state and of its log's last entry.
     pub fn newest_format_held(&self) -> Format {
-        let last = self.raft.log().entry(self.raft.last_index());
+        let last = self.consensus.raft().log().entry(self.consensus.raft().last_index());
         last.and_then(|entry| EntryPayload::format_of(&entry.data)).unwrap_or_default().max(self.format())
     }
 

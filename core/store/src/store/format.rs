@@ -14,7 +14,7 @@ use super::Store;
 impl Store {
     /// Prepares the disk for data of this format. It fails if the node does not know the format, which stops the node.
     pub(super) fn require_format(&mut self, format: Format, subject: &str) -> Result<()> {
-        let known = self.node.settings.formats;
+        let known = self.settings.formats;
         known
             .check(format.migrated())
             .map_err(|unknown| DiskError::Invalid(format!("{subject} {unknown}")))?;
@@ -26,7 +26,7 @@ impl Store {
     pub(super) fn admit_format(&mut self, message: &GroupMessage) -> Result<bool> {
         fail::fail_point!("format-of-entries-not-recorded", |_| Ok(true));
         let Some(format) = newest_format_in(message) else { return Ok(true) };
-        if !self.node.settings.formats.contains(format.migrated()) {
+        if !self.settings.formats.contains(format.migrated()) {
             return Ok(false);
         }
         self.record_format(format).map(|()| true)

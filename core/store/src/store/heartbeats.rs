@@ -1,8 +1,9 @@
 //! Gathers the heartbeats of idle shards, so that each peer gets one message for all of them.
-//! [`crate::replica::replication::idle`] explains the three steps.
+//! [`liana_consensus::replication::idle`] explains the three steps.
 
 use std::collections::BTreeMap;
 
+use liana_consensus::replication::idle::Confirmation;
 use liana_model::cluster::Role;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::raft::{HeartbeatRound, HeartbeatStep, SharedHeartbeat};
@@ -10,7 +11,6 @@ use liana_protocol::peer::{Connections, Message};
 
 use super::Store;
 use crate::replica::Replica;
-use crate::replica::replication::idle::Confirmation;
 
 /// One round's confirmations for each peer.
 #[derive(Default)]
@@ -31,8 +31,8 @@ impl Store {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let mut confirmations = Confirmations::default();
         for (&shard, replica) in &mut self.replicas {
-            let Some(term) = replica.heartbeat_request() else { continue };
-            for peer in replica.peers() {
+            let Some(term) = replica.consensus().heartbeat_request() else { continue };
+            for peer in replica.consensus().peers() {
                 requests.entry(peer).or_default().push((shard, term));
             }
             // A sole voter is a majority by itself.
@@ -98,7 +98,7 @@ impl Store {
         let mut confirmations = Confirmations::default();
         for (shard, term) in shards {
             let Some(replica) = self.replicas.get_mut(&shard) else { continue };
-            if replica.receive_heartbeat_response(from, term, round, stamp, now)
+            if replica.consensus_mut().receive_heartbeat_response(from, term, round, stamp, now)
                 && let Some(confirmation) = replica.confirm_if_majority(round, now)
             {
                 confirmations.add(replica, confirmation);
@@ -111,7 +111,11 @@ impl Store {
     /// A member has declined the round, so each of these primaries proposes an empty entry in the next flush.
     fn propose_entries(&mut self, shards: Vec<(ShardId, u64)>) {
         for (shard, _) in shards {
-            if self.replicas.get_mut(&shard).is_some_and(Replica::receive_heartbeat_declined) {
+            if self
+                .replicas
+                .get_mut(&shard)
+                .is_some_and(|replica| replica.consensus_mut().receive_heartbeat_declined())
+            {
                 self.needs_flush.insert(shard);
             }
         }
@@ -135,9 +139,9 @@ impl Store {
 
 impl Confirmations {
     fn add(&mut self, primary: &Replica, confirmation: Confirmation) {
-        for peer in primary.peers() {
+        for peer in primary.consensus().peers() {
             let PeerConfirmations { stamp, shards } = self.0.entry(peer).or_default();
-            *stamp = primary.timestamp_of(peer).max(*stamp);
+            *stamp = primary.consensus().timestamp_of(peer).max(*stamp);
             shards.push((primary.shard(), confirmation.index));
         }
     }

@@ -30,7 +30,11 @@ impl Store {
                 HistoryVerdict::Accept => {}
                 HistoryVerdict::Wait => return Ok(()),
                 HistoryVerdict::Refuse => {
-                    self.replicas[&shard].send(from, GroupMessage::HistoryRefused(history), connections);
+                    self.replicas[&shard].consensus().send(
+                        from,
+                        GroupMessage::HistoryRefused(history),
+                        connections,
+                    );
                     return Ok(());
                 }
             }
@@ -42,7 +46,7 @@ impl Store {
             self.needs_flush.insert(shard);
             let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
             replica.receive(from, message, context);
-            if replica.has_refuted_proposals() {
+            if replica.consensus().has_refuted_proposals() {
                 self.drop_own_proposals(shard)?;
             }
         } else if let (GroupMessage::Status(status), Some(replica)) = (message, self.replicas.get_mut(&shard))
@@ -70,16 +74,17 @@ impl Store {
     }
 
     /// Raft sends a peer more of the log when it hears from that peer, so this is the moment to
-    /// [limit how much](crate::replica::replication::flow_control).
+    /// [limit how much](liana_consensus::replication::flow_control).
     fn share_append_window(&mut self, peer: NodeId, shard: ShardId, now: Now) {
         let mut sharers = None;
-        if self.replica(shard).is_some_and(|replica| replica.is_far_ahead_of(peer)) {
-            let in_this_store = self.replicas().filter(|replica| replica.is_far_ahead_of(peer)).count();
+        if self.replica(shard).is_some_and(|replica| replica.consensus().is_far_ahead_of(peer)) {
+            let in_this_store =
+                self.replicas().filter(|replica| replica.consensus().is_far_ahead_of(peer)).count();
             // A peer that is far behind here is usually far behind in the other workers' shards too.
             sharers = Some(in_this_store * self.shards.workers());
         }
         if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.set_append_window(peer, sharers, now);
+            replica.consensus_mut().set_append_window(peer, sharers, now);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Collects the questions of the replicas' [inquiries](crate::replica::recovery::inquiry), and passes them the answers.
+//! Collects the questions of the replicas' [inquiries](liana_consensus::recovery::inquiry), and passes them the answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +19,7 @@ impl Store {
         let mut questions = BTreeMap::<_, Vec<_>>::new();
         for replica in self.replicas.values_mut() {
             for leader in replica.take_leaders_to_ask(connections, now) {
-                questions.entry(leader).or_default().push(replica.cursor_question());
+                questions.entry(leader).or_default().push(replica.consensus().cursor_question());
             }
         }
         if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) {
@@ -29,7 +29,7 @@ impl Store {
     }
 
     fn warn_of_slow_witnesses(&self, now: Now) {
-        let slow = self.replicas().flat_map(|replica| replica.slow_witnesses(now));
+        let slow = self.replicas().flat_map(|replica| replica.consensus().slow_witnesses(now));
         let names = BTreeSet::from_iter(slow.map(|leader| &*self.topology().node(leader).name));
         if !names.is_empty() {
             tracing::warn!(
@@ -64,6 +64,6 @@ impl Store {
 
     /// The leader has opened copies since it last answered, so every replica must ask it again.
     pub fn ask_again(&mut self, leader: NodeId) {
-        self.replicas.values_mut().for_each(|replica| replica.ask_again(leader));
+        self.replicas.values_mut().for_each(|replica| replica.consensus_mut().ask_again(leader));
     }
 }

@@ -40,6 +40,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_consensus::LocalNode;
+use liana_consensus::election::slow_disk::Wait;
 use liana_engine::{DiskError, Engine, Result, WriteBatch};
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
@@ -61,8 +63,7 @@ pub use self::recover::PendingRecovery;
 pub use self::unsaved_evidence::UnsavedEvidence;
 use crate::assignment::ShardSet;
 use crate::event::{Event, ReplyAddress};
-use crate::replica::election::slow_disk::Wait;
-use crate::replica::{Context, LocalNode, Replica};
+use crate::replica::{Context, Replica};
 use crate::settings::{Settings, StartMode};
 
 /// Once a flush has written this many rows or bytes, the other replicas wait for the next flush. Cache misses are answered
@@ -75,6 +76,9 @@ const BYTES_PER_FLUSH: usize = 4 << 20;
 /// After any method has returned an error, the store must be dropped, because its memory may be ahead of its disk.
 pub struct Store {
     node: Arc<LocalNode>,
+    settings: Settings,
+    /// A random number that is new at every start of the node.
+    nonce: u64,
     shards: ShardSet,
     replicas: BTreeMap<ShardId, Replica>,
     /// The nodes that share a group with this node. Connections to them are kept open even when idle, since an election
@@ -134,11 +138,12 @@ impl Store {
             node: Arc::new(LocalNode {
                 id: me,
                 topology,
-                settings,
-                nonce,
+                settings: settings.of_log(),
                 is_stopping: false,
                 leaders_not_ahead: BTreeSet::new(),
             }),
+            settings,
+            nonce,
             shards,
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
@@ -246,7 +251,7 @@ impl Store {
     }
 
     fn is_writable(&self) -> bool {
-        self.node.settings.start != StartMode::ReadOnly
+        self.settings.start != StartMode::ReadOnly
     }
 
     /// A number that rises whenever the engine needs a sync. Pass it to [`Store::synced`] once a sync that
@@ -259,7 +264,11 @@ impl Store {
     /// them away. That is enough for a vote. The call is optional, and [`Store::synced`] must still follow.
     pub fn logged(&mut self, sync: u64, connections: &mut Connections) {
         for shard in &self.awaiting_sync {
-            if self.replicas.get_mut(shard).is_some_and(|replica| replica.logged(sync, connections)) {
+            if self
+                .replicas
+                .get_mut(shard)
+                .is_some_and(|replica| replica.consensus_mut().logged(sync, connections))
+            {
                 self.needs_flush.insert(*shard);
             }
         }
@@ -270,7 +279,9 @@ impl Store {
         self.synced = sync;
         self.needs_flush.extend(&self.awaiting_sync);
         self.awaiting_sync.retain(|shard| {
-            self.replicas.get_mut(shard).is_some_and(|replica| replica.synced(sync, connections))
+            self.replicas
+                .get_mut(shard)
+                .is_some_and(|replica| replica.consensus_mut().synced(sync, connections))
         });
     }
 
@@ -295,7 +306,7 @@ impl Store {
         self.needs_flush
             .difference(&self.large_entry_turn.waiting)
             .filter_map(|shard| self.replicas.get(shard))
-            .any(|replica| !replica.is_recovering())
+            .any(|replica| !replica.consensus().is_recovering())
     }
 
     /// While the engine is behind with its writes, a flush leaves the replicas' work for later, and so gives the engine
@@ -352,7 +363,7 @@ impl Store {
             self.damage.note_intact(shard);
         }
         for (shards, belongs) in [
-            (&mut self.awaiting_sync, replica.awaits_sync()),
+            (&mut self.awaiting_sync, replica.consensus().awaits_sync()),
             (&mut self.sending_snapshots, replica.is_transferring()),
             (&mut self.receiving_snapshots, replica.is_receiving_snapshot()),
             (&mut self.needs_flush, replica.is_busy()),

@@ -36,11 +36,7 @@ impl Store {
     pub fn bootstrap(&mut self, history: HistoryId) -> Result<()> {
         assert!(self.may_bootstrap(history).is_ok(), "the caller has checked that the store is new");
         for (&shard, replica) in &mut self.replicas {
-            replica.note_bootstrapped();
-            let inventory = replica.inventory_mut();
-            inventory.history = history;
-            inventory.rebuilding = false;
-            inventory.save(&mut self.batch);
+            replica.bootstrap(history, &mut self.batch);
             self.needs_flush.insert(shard);
         }
         self.write_and_sync()

@@ -5,7 +5,6 @@ use liana_model::NodeId;
 use liana_protocol::peer::Connections;
 
 use super::Store;
-use crate::replica::Replica;
 
 impl Store {
     /// Says whether a leader is connected, and is known to have no later cluster config than this node has.
@@ -23,7 +22,9 @@ impl Store {
 
     /// Leaders that share no shard may have no other reason to connect.
     pub(super) fn seek_outsiders(&self, connections: &mut Connections) {
-        if self.node.unheard_leaders().next().is_none() || !self.replicas().any(Replica::awaits_outsider) {
+        if self.node.unheard_leaders().next().is_none()
+            || !self.replicas().any(|replica| replica.consensus().awaits_outsider())
+        {
             return;
         }
         self.node.unheard_leaders().for_each(|leader| _ = connections.want(leader));

@@ -4,10 +4,10 @@
 
 use std::sync::{Arc, Mutex};
 
+use liana_consensus::election::slow_disk::Wait;
 use liana_engine::Engine;
 
 use super::Store;
-use crate::replica::election::slow_disk::Wait;
 
 /// For each worker of a node, how many ticks it has waited for its prefetches or its probe.
 #[derive(Clone, Default)]

@@ -179,7 +179,7 @@ impl Store {
         let promoted =
             Inventory::load(&**self.batch.engine(), order.shard)?.expect("the promotion saved an inventory");
         self.open_replica(promoted)?;
-        self.replicas.entry(order.shard).and_modify(Replica::note_history_begun);
+        self.replicas.entry(order.shard).and_modify(|replica| replica.consensus_mut().note_history_begun());
         Ok(Ok(()))
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_consensus::LocalNode;
 use liana_engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
@@ -10,7 +11,7 @@ use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
 use crate::copies::{self, Inventory};
-use crate::replica::{LocalNode, Replica};
+use crate::replica::Replica;
 use crate::settings::StartMode;
 
 impl Store {
@@ -48,7 +49,9 @@ impl Store {
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
         self.save_seal_key();
         topology.shards().try_for_each(|shard| self.quarantine_if_forked(shard))?;
-        self.replicas.values_mut().for_each(Replica::distrust_election_by_former_voters);
+        self.replicas
+            .values_mut()
+            .for_each(|replica| replica.consensus_mut().distrust_election_by_former_voters());
         if topology.epoch() > 0 && self.is_writable() {
             let unwanted = self.replicas.values().filter(|replica| replica.should_be_deleted());
             for shard in unwanted.map(Replica::shard).collect::<Vec<_>>() {
@@ -88,7 +91,7 @@ impl Store {
 
     /// Whether the store still has a primary whose role another voter could take over.
     pub fn has_primary_to_hand_over(&self) -> bool {
-        self.replicas().any(|replica| replica.best_successor().is_some())
+        self.replicas().any(|replica| replica.consensus().best_successor().is_some())
     }
 
     /// Opens every replica that is on the disk, and adopts the later of the disk's cluster config and the given one.
@@ -109,14 +112,14 @@ impl Store {
             Some(saved) if saved.epoch() > given.epoch() => Arc::new(saved),
             _ => given,
         };
-        let mut node = LocalNode { topology: topology.clone(), ..(*self.node).clone() };
+        let node = LocalNode { topology: topology.clone(), ..(*self.node).clone() };
         if let Some(key) = self.saved_seal_key()? {
-            node.settings.seal_key = key;
+            self.settings.seal_key = key;
             self.is_seal_key_saved = true;
         }
         self.set_node(node);
         self.open_saved_replicas()?;
-        if self.node.settings.start == StartMode::Reverted {
+        if self.settings.start == StartMode::Reverted {
             Vec::from_iter(self.replicas.keys().copied())
                 .into_iter()
                 .try_for_each(|shard| self.drop_own_proposals(shard))?;
@@ -124,9 +127,13 @@ impl Store {
         self.adopt_config(topology)
     }
 
-    /// Opens the replica again without [the entries that it had proposed](crate::replica::recovery::own_proposals), if it has any.
+    /// Opens the replica again without [the entries that it had proposed](liana_consensus::recovery::own_proposals), if it has any.
     pub(super) fn drop_own_proposals(&mut self, shard: ShardId) -> Result<()> {
-        if !self.replicas.get_mut(&shard).is_some_and(|replica| replica.drop_own_proposals(&mut self.batch)) {
+        if !self
+            .replicas
+            .get_mut(&shard)
+            .is_some_and(|replica| replica.consensus_mut().drop_own_proposals(&mut self.batch))
+        {
             return Ok(());
         }
         tracing::warn!(
@@ -157,8 +164,14 @@ impl Store {
     /// Opens the inventory's live copy. If that is damaged, it is quarantined, and an empty replica is opened instead.
     pub(super) fn open_replica(&mut self, inventory: Inventory) -> Result<()> {
         self.opened += 1;
-        let boot_nonce = self.node.nonce.wrapping_add(self.opened);
-        match Replica::open(inventory.clone(), self.node.clone(), boot_nonce, self.batch.engine()) {
+        let boot_nonce = self.nonce.wrapping_add(self.opened);
+        match Replica::open(
+            inventory.clone(),
+            self.node.clone(),
+            self.settings,
+            boot_nonce,
+            self.batch.engine(),
+        ) {
             Ok(replica) => self.insert(replica),
             Err(DiskError::Damaged(reason)) => {
                 let position = ReadableRows::with(&**self.batch.engine(), |rows| {
@@ -185,9 +198,15 @@ impl Store {
                 Err(_) => failed.push(shard),
             }
         }
-        let first_nonce = node.nonce.wrapping_add(self.opened + 1);
+        let first_nonce = self.nonce.wrapping_add(self.opened + 1);
         let replicas = read_each(&**engine, &saved, |at, inventory| {
-            Replica::open(inventory.clone(), node.clone(), first_nonce.wrapping_add(at as u64), engine)
+            Replica::open(
+                inventory.clone(),
+                node.clone(),
+                self.settings,
+                first_nonce.wrapping_add(at as u64),
+                engine,
+            )
         });
         self.opened += saved.len() as u64;
         for (inventory, replica) in saved.iter().zip(replicas) {

@@ -66,7 +66,7 @@ impl Store {
             *in_flight.entry(peer).or_default() += chunks;
         }
         let max_chunks = (self.snapshot_allowance as usize)
-            .div_ceil(self.node.settings.snapshot_chunk_bytes)
+            .div_ceil(self.settings.snapshot_chunk_bytes)
             .min(CHUNKS_PER_READ);
         let window = NODE_WINDOW.div_ceil(self.shards.workers() as u64).min(CHUNK_WINDOW);
         let room_for = |peer| {

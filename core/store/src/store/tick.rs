@@ -1,12 +1,12 @@
 //! What the store does as time passes: it ticks its replicas, renews the shared limits, and tests its disk.
 
+use liana_consensus::replication::retention::fair_share;
 use liana_consensus::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
 use liana_engine::{Space, keys};
 use liana_model::Now;
 use liana_protocol::peer::{Connections, Health};
 
 use super::Store;
-use crate::replica::replication::retention::fair_share;
 use crate::replica::{Context, Replica};
 
 const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
@@ -34,10 +34,10 @@ impl Store {
         let read_wait = self.count_read_wait(is_heartbeat);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
-            replica.count_disk_waits(sync_wait, read_wait);
+            replica.consensus_mut().count_disk_waits(sync_wait, read_wait);
             replica.tick(is_heartbeat, &mut context);
             // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
-            if (is_heartbeat && !replica.is_idle())
+            if (is_heartbeat && !replica.consensus().is_idle())
                 || replica.is_busy()
                 || replica.health(now) != Health::Current
             {
@@ -54,7 +54,7 @@ impl Store {
 
     /// The allowance is a token bucket that holds one tick's worth. A read that overdraws it delays the next read.
     fn renew_snapshot_allowance(&mut self) {
-        let per_second = self.node.settings.snapshot_bytes_per_second / self.shards.workers();
+        let per_second = self.settings.snapshot_bytes_per_second / self.shards.workers();
         let per_tick = (per_second / TICKS_PER_SECOND) as isize;
         self.snapshot_allowance = (self.snapshot_allowance + per_tick).min(per_tick);
     }
@@ -62,7 +62,7 @@ impl Store {
     fn limit_logs(&mut self, connections: &mut Connections, now: Now) {
         // A log may grow to five quarters of its share before it is truncated, so only four fifths of the limit is
         // shared out.
-        let budget = self.node.settings.log_bytes / self.shards.workers() / 5 * 4;
+        let budget = self.settings.log_bytes / self.shards.workers() / 5 * 4;
         let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for replica in self.replicas.values_mut() {

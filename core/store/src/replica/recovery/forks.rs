@@ -26,14 +26,14 @@ impl Replica {
     /// it before this replica is rebuilt, and even if this node no longer holds the shard.
     pub(crate) fn judge_forked_copies(&mut self) {
         let last_writes = self.inventory.quarantined().iter().filter_map(|copy| {
-            let traces = self.unreviewed_copies.get(&copy.number)?;
+            let traces = self.recovery.unreviewed_copies.get(&copy.number)?;
             let is_forked = copy.position.history == self.history() && self.is_fork(&copy.position);
             is_forked.then(|| last_write(copy.position, traces))
         });
         for position in last_writes.collect::<Vec<_>>() {
             fail::fail_point!("forks-writes-ignored", |_| ());
             if self.is_fork(&position) {
-                self.evidence.proof = Some(position);
+                self.recovery.evidence.set_proof(position);
                 self.mark_diverged();
             } else {
                 self.observe_position(position);
@@ -54,30 +54,9 @@ impl Replica {
             || self.state.has_ended_term_before(position)
             || position.version > seen_at.saturating_add(MAX_VERSION_LEAD_US);
         if self.is_fork(position) && position.history == self.history() && may_be_older {
-            self.evidence.proof = Some(*position);
+            self.recovery.evidence.set_proof(*position);
             self.mark_diverged();
         }
-    }
-
-    /// Must be called with each new config. A replica stops recovering when it wins an election. If the config now shows that
-    /// those were the former voters, its disk is old after all, even if it has written no fork yet.
-    pub(crate) fn distrust_election_by_former_voters(&mut self) {
-        fail::fail_point!("former-voters-election-trusted", |_| ());
-        let has_only_won = self.term_won_while_recovering >= self.applied().term.max(1);
-        if has_only_won && !self.includes_last_move(self.raft.last_position()) {
-            self.recovering = true;
-            self.raft.step_down();
-            self.update_role();
-        }
-    }
-
-    /// The first term of the era to which the primary must skip before the former voters retire, if it has yet to.
-    pub(crate) fn era_to_begin(&self) -> Option<u64> {
-        let (topology, members) = (&self.node.topology, self.members());
-        let first_term = members.epoch.saturating_mul(TERMS_PER_ERA);
-        let is_changing_voters = !members.outgoing.is_empty() && topology.placement(self.shard).is_moving();
-        let is_due = is_changing_voters && self.raft.term() < first_term;
-        is_due.then_some(first_term)
     }
 
     /// Whether the message is from a fork, or comes from a later era to a replica that may yet turn out to be on one. The
@@ -88,7 +67,9 @@ impl Replica {
             GroupMessage::Status(status) if self.is_fork(&status.position) => return true,
             GroupMessage::Status(status) => status.position.entry.term,
             GroupMessage::Raft(message) => match message.kind {
-                RaftMessageKind::Append if message.index >= self.raft.commit_index() => return false,
+                RaftMessageKind::Append if message.index >= self.consensus.raft().commit_index() => {
+                    return false;
+                }
                 RaftMessageKind::Heartbeat => return false,
                 _ => message.term,
             },

@@ -10,28 +10,67 @@
 //! 3. A shard is *lost* when its voters may together lack an acknowledged write. That ends when the right disks return,
 //!    or when an operator starts a new history.
 //!
-//! The modules are these:
+//! [`liana_consensus::recovery`] keeps such a replica from doing harm in its group. The rest is here:
 //!
-//! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
-//!   primary, and [`outsiders`] keeps voters that have been replaced from being unanimous.
-//! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
-//! - [`own_proposals`]: why a former primary compares the end of its log with its peers.
-//! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
-//! - [`inquiry`]: why restarted voters hear every leader's cursors before they go on.
-//! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
+//! - [`restart`]: when a restarted replica may answer reads.
+//! - [`loss`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
 //! - [`forks`]: when a branch that former voters have written is such a loss.
 //! - [`siblings`]: why two recoveries that knew nothing of each other are one too.
 //!
 //! [`crate::copies`] explains how a damaged copy is quarantined, and how an operator starts a new history from one.
 
-mod acknowledgments;
-mod borrowed;
 pub mod cursors;
 mod forks;
-pub mod inquiry;
 mod loss;
-mod outsiders;
-pub mod own_proposals;
 pub mod quarantined;
 mod restart;
 pub mod siblings;
+
+use std::collections::BTreeMap;
+
+use liana_engine::{Engine, Result};
+use liana_lineage::LossEvidence;
+use liana_model::Millis;
+use liana_model::cluster::LogPosition;
+use liana_model::history::ShardPosition;
+use liana_model::recovery::CopyNumber;
+
+use self::cursors::Probes;
+use crate::copies::{Inventory, Traces};
+
+/// What followers, peers, other shards and quarantined copies have shown a replica of its shard's past.
+#[derive(Default)]
+pub struct Recovery {
+    /// The position that, according to a follower, this replica had reported before it restarted.
+    reported_before_restart: Option<ShardPosition>,
+    /// The furthest entry that the replica is proved to have reported, and that its log lacked after the restart.
+    lost_entry: LogPosition,
+    evidence: LossEvidence,
+    /// When the replica learnt that the shard is lost, unless it has been current since.
+    stopped_since: Option<Millis>,
+    probes: Probes,
+    /// The quarantined copies that have yet to be [compared](quarantined) with the live one.
+    unreviewed_copies: BTreeMap<CopyNumber, Traces>,
+}
+
+impl Recovery {
+    /// Starts from what the node's quarantined copies show.
+    pub fn open(engine: &dyn Engine, inventory: &Inventory) -> Result<Recovery> {
+        let evidence = LossEvidence::new(inventory.furthest_quarantined());
+        let mut recovery = Recovery { evidence, ..Recovery::default() };
+        for copy in inventory.quarantined() {
+            let traces = Traces::read(engine, inventory.prefix_of(copy.number), copy)?;
+            recovery.add_unreviewed_copy(copy.number, traces);
+        }
+        Ok(recovery)
+    }
+
+    pub fn add_unreviewed_copy(&mut self, number: CopyNumber, traces: Traces) {
+        self.unreviewed_copies.insert(number, traces);
+    }
+
+    /// The replica is the primary, and has proposed `entry`.
+    pub fn note_proposal(&mut self, entry: LogPosition) {
+        self.evidence.note_proposal(entry);
+    }
+}

@@ -12,14 +12,14 @@ use crate::replica::{Context, Replica};
 impl Replica {
     /// Judges each copy once, when the replica has all that its group had committed before it was opened.
     pub(crate) fn review_quarantined_copies(&mut self, context: &mut Context) -> Result<()> {
-        let is_due = !self.unreviewed_copies.is_empty() && self.inventory.pinned.is_none();
+        let is_due = !self.recovery.unreviewed_copies.is_empty() && self.inventory.pinned.is_none();
         if !is_due || !self.has_whole_history(context.now) {
             return Ok(());
         }
         // The review may read rows that this flush has applied.
         context.batch.write()?;
         self.judge_forked_copies();
-        for (number, traces) in std::mem::take(&mut self.unreviewed_copies) {
+        for (number, traces) in std::mem::take(&mut self.recovery.unreviewed_copies) {
             let Some(&copy) = self.inventory.quarantined().iter().find(|copy| copy.number == number) else {
                 continue;
             };
@@ -42,7 +42,7 @@ impl Replica {
 
     fn has_whole_history(&self, now: Now) -> bool {
         fail::fail_point!("copy-deleted-before-rebuild", |_| true);
-        !self.is_rebuilding() && self.has_caught_up() && self.freshness.is_current(now)
+        !self.is_rebuilding() && self.consensus.has_caught_up() && self.consensus.is_current(now)
     }
 
     /// Whether the history is known not to have a change that was committed.
@@ -54,7 +54,7 @@ impl Replica {
         }
         let Some(nonces) = nonces else { return Ok(false) };
         for &nonce in nonces {
-            if self.state.may_have_had_primary_since(self.raft.log().engine(), nonce, version)? {
+            if self.state.may_have_had_primary_since(self.consensus.raft().log().engine(), nonce, version)? {
                 return Ok(false);
             }
         }
@@ -65,7 +65,8 @@ impl Replica {
     /// terms, but the feed may outlast them. Every replica ends a row with the last change of an entry.
     fn feed_lacks(&self, end: FeedId) -> Result<bool> {
         let is_covered = end > self.state.feed_info().trimmed_through;
-        Ok(is_covered && self.raft.log().engine().get(Space::Feed, &self.prefix().feed_row(end))?.is_none())
+        Ok(is_covered
+            && self.consensus.raft().log().engine().get(Space::Feed, &self.prefix().feed_row(end))?.is_none())
     }
 
     /// To finish rebuilding is not enough, since the peers that the replica was rebuilt from may all have had old disks.
@@ -85,11 +86,12 @@ impl Replica {
     fn has_entry(&self, write: LoggedWrite) -> Result<bool> {
         fail::fail_point!("unapplied-write-deleted", |_| Ok(true));
         let LoggedWrite { entry, nonce, wall_us, follows_version } = write;
-        let is_in_log = entry <= self.applied() && self.raft.log().term_at(entry.index) == Some(entry.term);
+        let is_in_log =
+            entry <= self.applied() && self.consensus.raft().log().term_at(entry.index) == Some(entry.term);
         let least_version =
             if is_in_log { Some(wall_us) } else { follows_version.map(|it| it.saturating_add(1)) };
         Ok(least_version.is_some_and(|version| self.relation_to_version(nonce, version) == Relation::Reached)
-            || self.state.has_applied(self.raft.log().engine(), entry, nonce, wall_us)?)
+            || self.state.has_applied(self.consensus.raft().log().engine(), entry, nonce, wall_us)?)
     }
 
     fn relation_to_version(&self, nonce: u32, version: Version) -> Relation {

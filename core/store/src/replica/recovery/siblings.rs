@@ -8,11 +8,9 @@
 //!
 //! A history answers nothing until a majority of its voters have joined it. Until then it has nothing to lose, and gives way.
 
-use liana_engine::decode;
 use liana_model::cluster::TERMS_PER_ERA;
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
-use liana_state::EntryPayload;
 
 use crate::replica::Replica;
 
@@ -43,7 +41,7 @@ impl Replica {
         }
         // A recovery starts above every term that its operator was shown, and above the last move in its node's config.
         let era_of_voters = self.node.topology.placement(self.shard).arrived.term / TERMS_PER_ERA;
-        match term / TERMS_PER_ERA < era_of_voters && self.includes_last_move(self.applied()) {
+        match term / TERMS_PER_ERA < era_of_voters && self.consensus.includes_last_move(self.applied()) {
             false => HistoryVerdict::Accept,
             true if term == 0 => HistoryVerdict::Wait,
             true => HistoryVerdict::Refuse,
@@ -52,8 +50,7 @@ impl Replica {
 
     /// A voter may have acknowledged writes, and have forgotten in a crash that it had applied the entry which made it one.
     fn may_have_been_joined(&self) -> bool {
-        let changes = self.raft.log().unapplied_membership_changes();
-        let mut logged = changes.filter_map(|entry| decode::<EntryPayload>(&entry.data).ok()?.members);
+        let mut logged = self.consensus.logged_members();
         !self.members().awaits_voters || logged.any(|members| !members.awaits_voters)
     }
 

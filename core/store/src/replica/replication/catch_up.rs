@@ -11,8 +11,8 @@
 //! The request is a [`SnapshotOrder`] that its receiver gives for itself, in no
 //! term. The log comes in an append that has a `commit_term`, as no primary's has.
 
-use liana_consensus::raft::Role;
 use liana_consensus::timeouts::{CATCH_UP_AFTER, MEMBER_SILENT_AFTER};
+use liana_engine::WriteBatch;
 use liana_model::cluster::LogPosition;
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::{Millis, NodeId, Now};
@@ -40,20 +40,17 @@ impl Replica {
         context: &mut Context,
     ) {
         let now = context.now;
-        let is_overdue = self.peer_positions.note(peer, position, now) >= CATCH_UP_AFTER;
+        let is_overdue = self.consensus.note_position_of(peer, position, now) >= CATCH_UP_AFTER;
         let is_ahead = position.history == self.history()
             && position.entry.term > 0
-            && position.entry.index > self.raft.commit_index()
+            && position.entry.index > self.consensus.raft().commit_index()
             && self.relation(&position) == Relation::NotReached;
         if !is_overdue || !is_ahead || !self.may_catch_up(now) {
             return;
         }
-        if self.raft.commit_if_in_log(position.entry) {
-            // A campaign must end if the commit may change the members.
-            if self.raft.role() != Role::Secondary && self.raft.log().has_unapplied_membership_change() {
-                self.raft.step_down();
-            }
-        } else if self.may_take_from(peer, position.entry, now) && !self.is_catching_up_from_other(peer, now)
+        if !self.consensus.commit_if_in_log(position.entry)
+            && self.may_take_from(peer, position.entry, now)
+            && !self.is_catching_up_from_other(peer, now)
         {
             self.request_catch_up(peer, context.connections, now);
         }
@@ -62,14 +59,24 @@ impl Replica {
     /// A rebuilding replica waits for a primary, which alone can tell when it holds all that it has lost.
     fn may_catch_up(&self, now: Now) -> bool {
         let is_intact = self.applied().index > 0 && !self.is_rebuilding() && self.loss(now).is_none();
-        is_intact && !self.has_live_primary() && !self.raft.has_pending_snapshot()
+        is_intact && !self.consensus.has_live_primary() && !self.consensus.raft().has_pending_snapshot()
     }
 
     /// Whether the log may be replaced by the peer's, which is applied up to `applied`. A log with a later term would have
     /// that entry already, unless the shard has forked.
     pub(crate) fn may_take_from(&self, peer: NodeId, applied: LogPosition, now: Now) -> bool {
-        let is_allowed = !self.must_borrow_from(peer) || self.may_borrow();
-        self.may_catch_up(now) && is_allowed && self.raft.last_position().term <= applied.term
+        let is_allowed = !self.consensus.must_borrow_from(peer) || self.consensus.may_borrow();
+        self.may_catch_up(now) && is_allowed && self.consensus.raft().last_position().term <= applied.term
+    }
+
+    /// Notes that the log has been given the peer's entries up to `last`. The inventory goes into the batch before they do.
+    pub(crate) fn note_taken_from(&mut self, peer: NodeId, last: LogPosition, batch: &mut WriteBatch) {
+        if self.consensus.must_borrow_from(peer) {
+            self.inventory.borrowed = Some((self.history(), last));
+            self.inventory.save(batch);
+            self.pass_on_standing();
+            self.consensus.note_borrowed();
+        }
     }
 
     fn is_catching_up_from_other(&self, peer: NodeId, now: Now) -> bool {
@@ -81,14 +88,14 @@ impl Replica {
     }
 
     fn request_catch_up(&mut self, peer: NodeId, connections: &mut Connections, now: Now) {
-        let least_index = self.raft.commit_index();
-        let log = self.raft.log();
+        let least_index = self.consensus.raft().commit_index();
+        let log = self.consensus.raft().log();
         let unapplied =
             log.bytes_from(self.applied().index + 1).saturating_sub(log.bytes_from(least_index + 1));
         if unapplied < BYTES_PER_REQUEST {
             let (history, to) = (self.history(), self.node.id);
             let order = SnapshotOrder { history, term: 0, nonce: 0, number: 0, to, least_index };
-            self.send(peer, GroupMessage::SendSnapshot(order), connections);
+            self.consensus.send(peer, GroupMessage::SendSnapshot(order), connections);
             self.catch_up_request = Some(CatchUpRequest { peer, at: now.steady });
         }
     }
@@ -100,16 +107,16 @@ impl Replica {
         if least_index >= applied.index
             || order.history != self.history()
             || context.connections.is_congested(to)
-            || (self.last_borrowed().is_some() && self.may_vote(to))
+            || (self.consensus.last_borrowed().is_some() && self.consensus.may_vote(to))
         {
             return;
         }
-        if least_index + 1 < self.raft.first_index() {
-            let order = SnapshotOrder { term: self.raft.term(), ..order };
+        if least_index + 1 < self.consensus.raft().first_index() {
+            let order = SnapshotOrder { term: self.consensus.raft().term(), ..order };
             return self.receive_snapshot_order(to, order, context.connections, context.now);
         }
         let Some((log_term, entries)) =
-            self.raft.entries_after(least_index, applied.index, BYTES_PER_REQUEST)
+            self.consensus.raft().entries_after(least_index, applied.index, BYTES_PER_REQUEST)
         else {
             return;
         };
@@ -119,7 +126,7 @@ impl Replica {
             rebuilding: false,
             history: self.history(),
             stamp: None,
-            term: self.raft.term(),
+            term: self.consensus.raft().term(),
             log_term,
             index: least_index,
             commit: applied.index,
@@ -128,7 +135,7 @@ impl Replica {
             entries,
             reject: None,
         };
-        self.send(to, GroupMessage::Raft(append), context.connections);
+        self.consensus.send(to, GroupMessage::Raft(append), context.connections);
     }
 
     /// Takes the entries that this replica has asked for, and asks for more if the peer has any.
@@ -139,15 +146,17 @@ impl Replica {
         context: &mut Context,
     ) {
         let applied = LogPosition { term: append.commit_term, index: append.commit };
-        if append.index != self.raft.commit_index() || !self.may_take_from(peer, applied, context.now) {
+        if append.index != self.consensus.raft().commit_index()
+            || !self.may_take_from(peer, applied, context.now)
+        {
             return;
         }
-        let had = self.raft.last_position();
-        let has_advanced = self.raft.append_committed(peer, append);
-        if self.raft.last_position() != had {
-            self.note_taken_from(peer, self.raft.last_position(), context.batch);
+        let had = self.consensus.raft().last_position();
+        let has_advanced = self.consensus.append_committed(peer, append);
+        if self.consensus.raft().last_position() != had {
+            self.note_taken_from(peer, self.consensus.raft().last_position(), context.batch);
         }
-        if has_advanced && self.raft.commit_index() < applied.index {
+        if has_advanced && self.consensus.raft().commit_index() < applied.index {
             self.request_catch_up(peer, context.connections, context.now);
         }
     }

@@ -29,10 +29,45 @@ impl Replica {
         self.successors.answer_ticks = self.successors.answer_ticks.saturating_sub(1);
     }
 
-    pub(super) fn is_held_by_successors(&self) -> bool {
+    /// Whether the cluster config has moved the shard away from this node, and it is safe to delete the replica.
+    pub(crate) fn should_be_deleted(&self) -> bool {
+        let is_holder = self.node.topology.placement(self.shard).holders().any(|node| node == self.node.id);
+        // The sole voter of a new history may have the last copy.
+        !is_holder
+            && !self.keeps_quarantined_copy()
+            && !self.is_sole_voter_of_new_history()
+            && !self.is_voter_since_last_move()
+            && !self.config_is_older_than_log()
+            && self.is_held_by_successors()
+    }
+
+    /// A recovery can make a voter of a node that the cluster config does not name. The group needs that node's vote
+    /// until it has left the joint configuration in which the proper voters take over.
+    fn is_voter_since_last_move(&self) -> bool {
+        fail::fail_point!("replica-deleted-by-old-config", |_| false);
+        self.members().is_voter(self.node.id) && self.consensus.includes_last_move(self.applied())
+    }
+
+    /// No cluster config may delete a quarantined copy, because the same damage may have taken the node back to an old
+    /// config.
+    fn keeps_quarantined_copy(&self) -> bool {
+        fail::fail_point!("copy-deleted-by-old-config", |_| false);
+        !self.inventory.quarantined().is_empty()
+    }
+
+    /// If the log has followed a later cluster config than this node has, that config may have made this replica a
+    /// voter.
+    fn config_is_older_than_log(&self) -> bool {
+        fail::fail_point!("replica-deleted-by-old-config", |_| false);
+        let logged = self.consensus.logged_members();
+        let latest_epoch = logged.map(|members| members.epoch).fold(self.members().epoch, u64::max);
+        self.node.topology.epoch() < latest_epoch
+    }
+
+    fn is_held_by_successors(&self) -> bool {
         fail::fail_point!("replica-deleted-on-old-arrival", |_| true);
-        let saw_arrival = self.successors.are_committing && self.includes_last_move(self.applied());
-        self.raft.last_index() == 0 || saw_arrival || self.successors.answer_ticks > 0
+        let saw_arrival = self.successors.are_committing && self.consensus.includes_last_move(self.applied());
+        self.consensus.raft().last_index() == 0 || saw_arrival || self.successors.answer_ticks > 0
     }
 
     /// Takes a status that has already been judged for evidence of a loss.
@@ -46,7 +81,7 @@ impl Replica {
         let is_holder = |node| placement.holders().any(|holder| holder == node);
         match (is_holder(self.node.id), is_holder(from)) {
             (true, false) if self.vouches_for(status, context.now) => {
-                self.send(from, GroupMessage::Status(self.status()), context.connections);
+                self.consensus.send(from, GroupMessage::Status(self.status()), context.connections);
             }
             (false, true) if self.is_covered_by(status) => self.successors.answer_ticks = LEASE_TICKS,
             _ => {}
@@ -61,6 +96,8 @@ impl Replica {
 
     fn is_covered_by(&self, holder: &ReplicaStatus) -> bool {
         let is_intact = !holder.rebuilding && !holder.diverged && holder.position.history == self.history();
-        is_intact && self.includes_last_move(holder.position.entry) && holder.position.entry >= self.applied()
+        is_intact
+            && self.consensus.includes_last_move(holder.position.entry)
+            && holder.position.entry >= self.applied()
     }
 }

@@ -12,7 +12,7 @@
 //!      | --- the log after the snapshot ------------------------------> |
 //! ```
 //!
-//! 1. Raft tells the primary that a peer needs a snapshot. The primary [orders] the healthy replica that is
+//! 1. Raft tells the primary that a peer needs a snapshot. The primary [orders](liana_consensus::replication::snapshot_orders) the healthy replica that is
 //!    nearest to that peer to send one, so that the rows need not cross between regions.
 //! 2. The [sender] reads chunks from one unchanging view of its engine, on [other threads](chunk_read). Each
 //!    [transfer] has a window of unacknowledged chunks, and after a broken connection it resumes at the first of them.
@@ -26,23 +26,51 @@
 
 pub mod chunk_read;
 pub mod chunk_write;
-pub mod orders;
 pub mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
 pub mod transfer;
 
+use std::collections::BTreeMap;
+
+use liana_model::NodeId;
+use liana_model::cluster::Members;
+
+use self::receiver::IncomingSnapshot;
+use self::transfer::OutgoingSnapshot;
 use super::Replica;
 
 /// A sender never has more chunks of one transfer unacknowledged than this, which bounds the receiver's memory.
 pub const CHUNK_WINDOW: u64 = 32;
 
+/// The snapshots that a replica is receiving and sending.
+#[derive(Default)]
+pub struct Snapshots {
+    incoming: Option<IncomingSnapshot>,
+    /// By receiver. It includes those that the replica may be asked to resume.
+    outgoing: BTreeMap<NodeId, OutgoingSnapshot>,
+    begun: u64,
+}
+
+impl Snapshots {
+    /// The connection to the receiver has changed, so its unacknowledged chunks must be sent again.
+    pub fn rewind(&mut self, receiver: NodeId) {
+        if let Some(transfer) = self.outgoing.get_mut(&receiver) {
+            transfer.rewind();
+        }
+    }
+
+    pub fn keep_only_for(&mut self, members: &Members) {
+        self.outgoing.retain(|&to, _| members.has(to));
+    }
+}
+
 impl Replica {
     /// An id that differs from that of every other snapshot which this node has sent or received. The boot nonces of
     /// one store differ in their low bits, so the count goes in the high bits.
     fn next_snapshot_id(&mut self) -> u64 {
-        self.snapshots_begun += 1;
-        self.boot_nonce.wrapping_add(self.snapshots_begun << 32)
+        self.snapshots.begun += 1;
+        self.consensus.boot_nonce().wrapping_add(self.snapshots.begun << 32)
     }
 }

@@ -19,7 +19,7 @@ use super::CHUNK_WINDOW;
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
 use crate::copies::Traces;
 use crate::event::Event;
-use crate::replica::{Context, Replica};
+use crate::replica::{Context, Replica, checkpoint};
 
 /// A snapshot that is arriving.
 pub struct IncomingSnapshot {
@@ -69,19 +69,20 @@ impl IncomingSnapshot {
 impl Replica {
     /// Whether the spare copy holds a snapshot that is arriving, or is about to be installed.
     pub(crate) fn is_receiving_snapshot(&self) -> bool {
-        self.incoming_snapshot.is_some() || self.raft.has_pending_snapshot()
+        self.snapshots.incoming.is_some() || self.consensus.raft().has_pending_snapshot()
     }
 
     /// The sender of the incoming snapshot, unless it has fallen silent.
     pub(crate) fn recent_snapshot_sender(&self, now: Now) -> Option<NodeId> {
-        let incoming = self.incoming_snapshot.as_ref()?;
+        let incoming = self.snapshots.incoming.as_ref()?;
         (now.since(incoming.last_heard) < SNAPSHOT_SENDER_TIMEOUT).then_some(incoming.sender)
     }
 
     pub(crate) fn receive_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
         let SnapshotChunk { transfer, primary, term, number, rows, last, .. } = chunk;
         let known = self
-            .incoming_snapshot
+            .snapshots
+            .incoming
             .as_ref()
             .filter(|known| known.sender == from && known.transfer == transfer);
         let is_expected = known.map_or(number == 0, |known| known.expects_chunk(number));
@@ -91,14 +92,14 @@ impl Replica {
         } else {
             self.could_be_primary(primary, term)
         };
-        if !is_expected || !is_ordered || self.raft.has_pending_snapshot() {
-            self.send(from, GroupMessage::Received { transfer, chunks: None }, context.connections);
+        if !is_expected || !is_ordered || self.consensus.raft().has_pending_snapshot() {
+            self.consensus.send(from, GroupMessage::Received { transfer, chunks: None }, context.connections);
             return;
         }
         if known.is_none() {
             self.begin_receiving(from, transfer, context);
         }
-        let incoming = self.incoming_snapshot.as_mut().expect("the snapshot was known or has begun");
+        let incoming = self.snapshots.incoming.as_mut().expect("the snapshot was known or has begun");
         incoming.primary = primary;
         incoming.term = term;
         incoming.last_heard = context.now.steady;
@@ -109,7 +110,7 @@ impl Replica {
         } else {
             // A sender that resumes repeats the chunks whose acknowledgments it missed.
             let acknowledgment = incoming.acknowledgment();
-            self.send(from, acknowledgment, context.connections);
+            self.consensus.send(from, acknowledgment, context.connections);
         }
     }
 
@@ -117,12 +118,12 @@ impl Replica {
     fn could_be_primary(&self, node: NodeId, term: u64) -> bool {
         let is_leader =
             self.node.topology.nodes().get(usize::from(node)).is_some_and(|spec| spec.role == Role::Leader);
-        is_leader && node != self.node.id && term >= self.raft.term().max(1)
+        is_leader && node != self.node.id && term >= self.consensus.raft().term().max(1)
     }
 
     fn begin_receiving(&mut self, sender: NodeId, transfer: u64, context: &mut Context) {
         self.inventory.renew_spare(context.batch);
-        self.incoming_snapshot = Some(IncomingSnapshot {
+        self.snapshots.incoming = Some(IncomingSnapshot {
             sender,
             transfer,
             local_id: self.next_snapshot_id(),
@@ -142,7 +143,7 @@ impl Replica {
     /// A snapshot's first [`ChunkWrite`] also checks that the spare copy is empty. The snapshot's last `ChunkWrite` has
     /// no chunks, and only waits until the engine has ingested every table, so that the store's thread need not wait.
     pub(crate) fn start_chunk_write(&mut self, engine: &Arc<dyn Engine>) -> Option<ChunkWrite> {
-        let incoming = self.incoming_snapshot.as_mut()?;
+        let incoming = self.snapshots.incoming.as_mut()?;
         if incoming.waiting.is_empty() && !incoming.is_all_written() {
             return None;
         }
@@ -153,7 +154,7 @@ impl Replica {
             snapshot_id: incoming.local_id,
             engine: engine.clone(),
             prefix: self.inventory.spare(),
-            table_bytes: self.node.settings.snapshot_table_bytes,
+            table_bytes: self.settings.snapshot_table_bytes,
             view: if is_first_or_last { Some(engine.snapshot()) } else { None },
             chunks: std::mem::take(&mut incoming.waiting),
             ends_snapshot: incoming.has_last_chunk,
@@ -167,7 +168,7 @@ impl Replica {
         context: &mut Context,
     ) -> Result<()> {
         let Some(mut incoming) =
-            self.incoming_snapshot.take_if(|incoming| incoming.local_id == result.snapshot_id)
+            self.snapshots.incoming.take_if(|incoming| incoming.local_id == result.snapshot_id)
         else {
             return Ok(());
         };
@@ -192,14 +193,14 @@ impl Replica {
         }
         incoming.table = result.table;
         incoming.chunks_written += result.chunks;
-        self.send(incoming.sender, incoming.acknowledgment(), context.connections);
-        self.incoming_snapshot = Some(incoming);
+        self.consensus.send(incoming.sender, incoming.acknowledgment(), context.connections);
+        self.snapshots.incoming = Some(incoming);
         Ok(())
     }
 
     /// Sends the last acknowledgment, or a refusal if `chunks` is `None`.
     fn end_transfer(&self, incoming: &IncomingSnapshot, chunks: Option<u64>, connections: &mut Connections) {
-        self.send(
+        self.consensus.send(
             incoming.sender,
             GroupMessage::Received { transfer: incoming.transfer, chunks },
             connections,
@@ -220,19 +221,18 @@ impl Replica {
             return Ok(());
         }
         // Raft would commit its own entry of that term and index, and not install the snapshot.
-        if self.is_uncompared_proposal(sender, position) {
-            self.ask_to_compare_proposals(sender, context.connections);
+        if self.consensus.is_uncompared_proposal(sender, position) {
+            self.consensus.ask_to_compare_proposals(sender, context.connections);
             return Ok(());
         }
         if primary != self.node.id {
-            self.raft.offer_snapshot(primary, term, position, snapshot.members());
+            self.consensus.offer_snapshot(Some(primary), term, checkpoint(&snapshot));
         } else if self.may_take_from(sender, position, context.now) && !self.is_fork(&snapshot.position()) {
-            self.raft.restore_committed(term, position, snapshot.members());
-            if self.raft.has_pending_snapshot() {
+            self.consensus.offer_snapshot(None, term, checkpoint(&snapshot));
+            if self.consensus.raft().has_pending_snapshot() {
                 self.note_taken_from(sender, position, context.batch);
             }
         }
-        self.update_role();
         Ok(())
     }
 
@@ -240,7 +240,7 @@ impl Replica {
     fn has_diverged_from(&self, snapshot: &StateMachine) -> bool {
         let theirs = snapshot.position();
         let own = self.position();
-        match snapshot.relation(self.raft.log().engine(), &theirs, &own) {
+        match snapshot.relation(self.consensus.raft().log().engine(), &theirs, &own) {
             Relation::Diverged => true,
             // A new term's first entry has no nonce and no version, so only its place in the log shows the divergence.
             Relation::NotReached => {
@@ -258,10 +258,10 @@ impl Replica {
         let new = self.inventory.spare();
         assert_ne!(old, new, "a snapshot is never received into the live copy");
         let old_position = self.position();
-        self.apply_backlog.clear();
-        self.outgoing_snapshots.clear();
+        self.writes.drop_committed_entries();
+        self.snapshots.outgoing.clear();
         self.state = StateMachine::open(&**context.batch.engine(), new, &self.node.topology)?;
-        self.raft.log_mut().restart_after_snapshot(self.state.applied(), new, context.batch);
+        self.consensus.note_installed(checkpoint(&self.state), context.batch);
         self.inventory.switch_to_spare();
         if self.relation(&old_position) == Relation::Forgotten {
             tracing::warn!(
@@ -269,7 +269,8 @@ impl Replica {
                 "the old copy is too old to be compared with the snapshot, and is quarantined"
             );
             let copy = self.inventory.quarantine_spare(old_position)?;
-            self.unreviewed_copies.insert(copy.number, Traces::read(&**context.batch.engine(), old, &copy)?);
+            self.recovery
+                .add_unreviewed_copy(copy.number, Traces::read(&**context.batch.engine(), old, &copy)?);
         } else {
             context.batch.clear_copy(old);
         }

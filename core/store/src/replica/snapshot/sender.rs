@@ -1,4 +1,4 @@
-//! Sends this replica's state to a peer, on the [primary's order](super::orders).
+//! Sends this replica's state to a peer, on the [primary's order](liana_consensus::replication::snapshot_orders).
 //!
 //! The receiver will tell that primary that it has the log up to the snapshot's index, so the snapshot must be the
 //! result of a prefix of *that primary's* log. A sender other than the primary knows this for as long as the last entry
@@ -20,12 +20,33 @@ use crate::replica::{Context, Replica};
 impl Replica {
     /// Whether the replica is sending a snapshot, and has neither paused nor finished.
     pub fn is_transferring(&self) -> bool {
-        self.outgoing_snapshots.values().any(OutgoingSnapshot::is_active)
+        self.snapshots.outgoing.values().any(OutgoingSnapshot::is_active)
     }
 
     /// How many chunks each receiver has yet to acknowledge.
     pub(crate) fn chunks_in_flight(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        self.outgoing_snapshots.iter().map(|(&to, transfer)| (to, transfer.chunks_in_flight()))
+        self.snapshots.outgoing.iter().map(|(&to, transfer)| (to, transfer.chunks_in_flight()))
+    }
+
+    pub(crate) fn order_snapshot(&mut self, to: NodeId, connections: &mut Connections, now: Now) {
+        self.consensus.order_snapshot(to, now);
+        self.send_snapshot_order(to, connections, now);
+    }
+
+    /// Must be called on each heartbeat tick.
+    pub(crate) fn repeat_snapshot_orders(&mut self, connections: &mut Connections, now: Now) {
+        for to in self.consensus.orders_to_repeat() {
+            self.send_snapshot_order(to, connections, now);
+        }
+    }
+
+    fn send_snapshot_order(&mut self, to: NodeId, connections: &mut Connections, now: Now) {
+        let Some((sender, order)) = self.consensus.snapshot_order_for(to, now) else { return };
+        if sender == self.node.id {
+            self.receive_snapshot_order(sender, order, connections, now);
+        } else {
+            self.consensus.send(sender, GroupMessage::SendSnapshot(order), connections);
+        }
     }
 
     /// Starts, resumes or continues a transfer, and tells the primary how far it has come.
@@ -40,14 +61,14 @@ impl Replica {
             self.report_progress(primary, order, SnapshotProgress::Unable, connections, now);
             return;
         }
-        let existing = self.outgoing_snapshots.get_mut(&order.to);
+        let existing = self.snapshots.outgoing.get_mut(&order.to);
         let is_renewed = existing.is_some_and(|transfer| transfer.renew(primary, order, now));
         if !is_renewed {
             let id = self.next_snapshot_id();
-            self.outgoing_snapshots.insert(order.to, OutgoingSnapshot::new(id, primary, order, now));
+            self.snapshots.outgoing.insert(order.to, OutgoingSnapshot::new(id, primary, order, now));
             tracing::info!(self.shard, order.to, "sending a snapshot");
         }
-        let transfer = self.outgoing_snapshots.get_mut(&order.to).expect("the transfer was renewed or begun");
+        let transfer = self.snapshots.outgoing.get_mut(&order.to).expect("the transfer was renewed or begun");
         let progress = if transfer.is_finished() {
             SnapshotProgress::Finished
         } else if transfer.has_stalled(now) {
@@ -61,7 +82,7 @@ impl Replica {
 
     fn can_follow_order(&self, primary: NodeId, order: &SnapshotOrder) -> bool {
         if primary == self.node.id {
-            return self.as_primary.as_ref().is_some_and(|own| own.term == order.term);
+            return self.consensus.primary_term() == Some(order.term);
         }
         if primary == order.to {
             return !self.inventory.diverged && self.members().has(order.to);
@@ -71,7 +92,7 @@ impl Replica {
             && position.entry.term == order.term
             && position.nonce == order.nonce;
         last_applied_is_primarys
-            && self.raft.commit_index() >= order.least_index
+            && self.consensus.raft().commit_index() >= order.least_index
             && !self.inventory.diverged
             && order.to != self.node.id
             && self.members().has(order.to)
@@ -93,22 +114,16 @@ impl Replica {
                 && applied >= order.least_index
                 && room_for(order.to) > 0
         };
-        let to = self.outgoing_snapshots.values().find(is_due)?.order.to;
-        let transfer = self.outgoing_snapshots.get_mut(&to)?;
-        Some(transfer.next_read(
-            engine,
-            prefix,
-            applied,
-            room_for(to),
-            self.node.settings.snapshot_chunk_bytes,
-        ))
+        let to = self.snapshots.outgoing.values().find(is_due)?.order.to;
+        let transfer = self.snapshots.outgoing.get_mut(&to)?;
+        Some(transfer.next_read(engine, prefix, applied, room_for(to), self.settings.snapshot_chunk_bytes))
     }
 
     /// Sends the chunks that have been read, and returns their size.
     pub(crate) fn finish_chunk_read(&mut self, result: ChunkReadResult, context: &mut Context) -> usize {
         let ChunkReadResult { id, chunks, .. } = result;
         let Some(transfer) =
-            self.outgoing_snapshots.get_mut(&id.to).filter(|transfer| transfer.read_id() == id)
+            self.snapshots.outgoing.get_mut(&id.to).filter(|transfer| transfer.read_id() == id)
         else {
             return 0;
         };
@@ -133,7 +148,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let Some(transfer) =
-            self.outgoing_snapshots.get_mut(&from).filter(|transfer| transfer.id == transfer_id)
+            self.snapshots.outgoing.get_mut(&from).filter(|transfer| transfer.id == transfer_id)
         else {
             return;
         };
@@ -153,12 +168,12 @@ impl Replica {
 
     /// Pauses the transfers whose orders have lapsed, and drops the snapshots that can no longer be resumed.
     pub(crate) fn tick_snapshots(&mut self, connections: &Connections, now: Now) {
-        self.outgoing_snapshots.retain(|&to, transfer| transfer.tick(connections.is_up(to), now));
-        self.incoming_snapshot.take_if(|incoming| incoming.is_abandoned(now));
+        self.snapshots.outgoing.retain(|&to, transfer| transfer.tick(connections.is_up(to), now));
+        self.snapshots.incoming.take_if(|incoming| incoming.is_abandoned(now));
     }
 
     fn abandon_transfer(&mut self, to: NodeId, reason: SnapshotProgress, context: &mut Context) {
-        if let Some(OutgoingSnapshot { primary, order, .. }) = self.outgoing_snapshots.remove(&to) {
+        if let Some(OutgoingSnapshot { primary, order, .. }) = self.snapshots.outgoing.remove(&to) {
             self.report_progress(primary, order, reason, context.connections, context.now);
         }
     }
@@ -172,9 +187,9 @@ impl Replica {
         now: Now,
     ) {
         if primary == self.node.id {
-            self.receive_snapshot_progress(primary, order, progress, now);
+            self.consensus.receive_snapshot_progress(primary, order, progress, now);
         } else {
-            self.send(primary, GroupMessage::SnapshotProgress(order, progress), connections);
+            self.consensus.send(primary, GroupMessage::SnapshotProgress(order, progress), connections);
         }
     }
 }

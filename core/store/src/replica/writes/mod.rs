@@ -11,8 +11,39 @@
 //! unknown.
 
 mod apply;
-pub(super) mod feed_ends;
-pub(super) mod id_pace;
+mod feed_ends;
+mod id_pace;
 mod prefetch;
-pub mod proposals;
+mod proposals;
 mod propose;
+
+use std::collections::VecDeque;
+
+use liana_log::LogEntry;
+use liana_model::Now;
+use liana_model::feed::EarlierEnd;
+
+use self::feed_ends::FeedEnds;
+use self::id_pace::IdPace;
+use self::proposals::Proposals;
+
+/// The commands and entries that are on their way through a replica.
+#[derive(Default)]
+pub struct Writes {
+    proposals: Proposals,
+    id_pace: IdPace,
+    /// Committed entries that wait for their rows to be prefetched, or for a later flush.
+    apply_backlog: VecDeque<LogEntry>,
+    feed_ends: FeedEnds,
+}
+
+impl Writes {
+    /// A snapshot has taken their place.
+    pub fn drop_committed_entries(&mut self) {
+        self.apply_backlog.clear();
+    }
+
+    pub fn feed_ends_as_of(&self, now: Now) -> Vec<EarlierEnd> {
+        self.feed_ends.as_of(now)
+    }
+}

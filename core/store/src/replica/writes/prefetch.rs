@@ -15,7 +15,7 @@ impl Replica {
     pub(crate) fn prefetch(&mut self, queue: &mut PrefetchQueue) {
         let state = &mut self.state;
         let last_prepared = state.lookahead.last().unwrap_or(state.applied());
-        for entry in self.raft.log().unapplied_after(last_prepared.index) {
+        for entry in self.consensus.raft().log().unapplied_after(last_prepared.index) {
             queue.note_memory(self.shard, state.lookahead.memory());
             let has_room = state.lookahead.memory().entries < RESERVED_BYTES || queue.has_room_for_entries();
             if state.lookahead.last().is_some() && !has_room {

@@ -1,4 +1,4 @@
-//! Who campaigns, and when. [`liana_consensus::recovery::quorum`] says whose votes count.
+//! Who campaigns, and when. [`crate::recovery::quorum`] says whose votes count.
 //!
 //! Raft would draw each election timeout at random, and among many shards some vote would always split. Here a voter's
 //! timeout depends on its rank instead. If two voters still campaign at once, the one with the worse log, or else the
@@ -18,17 +18,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_consensus::raft::Role;
-use liana_consensus::recovery::quorum::{Candidate, VoteTally};
-use liana_consensus::timeouts::{
-    ELECTION_TIMEOUT_TICKS, MAX_LISTEN_TICKS, MIN_LISTEN_TICKS, TICK, TICKS_PER_RANK,
-};
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_model::history::HistoryId;
 use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::raft::Role;
+use crate::recovery::quorum::{Candidate, VoteTally};
+use crate::timeouts::{ELECTION_TIMEOUT_TICKS, MAX_LISTEN_TICKS, MIN_LISTEN_TICKS, TICK, TICKS_PER_RANK};
 
 /// Joint consensus between two sets of five voters has ten ranks. The limit keeps the timeout within what raft-rs
 /// allows.
@@ -94,7 +92,7 @@ impl Election {
     }
 }
 
-impl Replica {
+impl Consensus {
     /// Advances Raft's timers, which starts a campaign when this voter's timeout has passed.
     pub(crate) fn tick_raft(&mut self) {
         self.election.tick(self.primary().is_some(), self.is_syncing_vote());
@@ -104,7 +102,7 @@ impl Replica {
         let may_campaign = self.includes_last_move(self.raft.last_position())
             && self.last_borrowed().is_none()
             && self.could_win()
-            && !(self.is_sole_voter() && self.awaits_cursors(|_| self.recovering));
+            && !(self.is_sole_voter() && self.awaits_cursors(|_| self.is_recovering()));
         if !self.is_primary() && !may_campaign {
             // The timer must still run, so that the lease of a dead primary ends and this voter can vote for another.
             self.raft.set_election_timer(self.raft.election_timer() + 1);
@@ -123,7 +121,7 @@ impl Replica {
         }
         self.update_role();
         if let Some(primary) = &mut self.as_primary {
-            primary.quorum_check.tick(self.node.id, self.state.members());
+            primary.quorum_check.tick(self.node.id, &self.members);
         }
     }
 
@@ -131,7 +129,7 @@ impl Replica {
     /// themselves sooner than a leader in another region can tell them of the move, so they give it the time to.
     fn must_listen_first(&self) -> bool {
         fail::fail_point!("former-voters-do-not-listen", |_| false);
-        let has_restarted = self.recovering && self.applied().index > 0 && !self.members().awaits_voters;
+        let has_restarted = self.is_recovering() && self.applied().index > 0 && !self.members().awaits_voters;
         if !has_restarted || self.primary().is_some() || self.election.ticks > MAX_LISTEN_TICKS {
             return false;
         }
@@ -146,7 +144,7 @@ impl Replica {
     /// A voter that has just restarted most likely has a primary, and is given the time to hear it. Raft forgets a
     /// primary only by campaigning, which this voter may be unable to do, so a silent primary counts as none.
     pub(crate) fn election_may_need_unanimity(&self) -> bool {
-        let involves_recovering_voter = self.recovering || self.election.any_recovering;
+        let involves_recovering_voter = self.is_recovering() || self.election.any_recovering;
         let lacks_primary = self.primary().is_none() || self.raft.election_timer() >= ELECTION_TIMEOUT_TICKS;
         involves_recovering_voter && lacks_primary && self.election.ticks >= TICKS_TO_HEAR_PRIMARY
     }
@@ -155,8 +153,11 @@ impl Replica {
     /// An incoming voter may, since it then needs every vote, and may have the only log that can get them.
     fn could_win(&self) -> bool {
         let is_intact = |voter| voter != self.node.id || !self.is_rebuilding();
-        let voters =
-            if self.recovering { self.voters_for_unanimity() } else { self.voters_that_must_be_intact() };
+        let voters = if self.is_recovering() {
+            self.voters_for_unanimity()
+        } else {
+            self.voters_that_must_be_intact()
+        };
         self.history() != HistoryId::NONE && voters.is_quorum(is_intact)
     }
 
@@ -179,13 +180,13 @@ impl Replica {
     fn is_syncing_vote(&self) -> bool {
         let is_grant =
             |message: &RaftMessage| message.kind == RaftMessageKind::VoteResponse && message.reject.is_none();
-        let mut waiting = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
+        let mut waiting = self.syncs.waiting_messages();
         self.is_syncing_own_vote()
             || (self.primary().is_none() && waiting.any(|(_, message)| is_grant(message)))
     }
 
     fn is_syncing_own_vote(&self) -> bool {
-        self.raft.role() == Role::Candidate && self.raft.term() > self.synced_term
+        self.raft.role() == Role::Candidate && !self.has_synced_term()
     }
 
     /// A candidate that won before its own vote was synced could lose power, and vote for another in the same term.
@@ -198,7 +199,7 @@ impl Replica {
     /// It then needs every vote, so to hold one back is enough.
     fn vote_awaits_cursors(&self, from: NodeId, vote: &RaftMessage) -> bool {
         self.awaits_cursors(|voter| match voter {
-            _ if voter == self.node.id => self.recovering,
+            _ if voter == self.node.id => self.is_recovering(),
             _ if voter == from => vote.recovery_nonce.is_some(),
             _ => self.election.votes.is_recovering(voter, vote.term),
         })
@@ -246,11 +247,11 @@ impl Replica {
             self.election.early_votes.insert(from, response);
             return;
         }
-        let candidate = Candidate { recovering: self.recovering, rebuilding: self.is_rebuilding() };
+        let candidate = Candidate { recovering: self.is_recovering(), rebuilding: self.is_rebuilding() };
         let must_be_intact = self.voters_for_unanimity();
         let tally = if is_pre_vote { &mut self.election.pre_votes } else { &mut self.election.votes };
         tally.add(from, response);
-        let grants = tally.grants_that_count(candidate, self.state.members(), &must_be_intact);
+        let grants = tally.grants_that_count(candidate, &self.members, &must_be_intact);
         if !is_pre_vote {
             self.resume_candidacy_if_won(&grants);
         }
@@ -260,7 +261,7 @@ impl Replica {
     }
 
     fn note_recovering_voters(&mut self, message: &RaftMessage) {
-        if self.recovering || message.recovery_nonce.is_some() {
+        if self.is_recovering() || message.recovery_nonce.is_some() {
             self.election.any_recovering = true;
         }
     }

@@ -1,16 +1,16 @@
 //! Tells how far the other replicas have come, while the shard has no primary.
 //!
 //! A replica that is not current sends its position to its peers on each heartbeat tick. So a replica knows whether it is
-//! behind. It can then [catch up](super::catch_up), and tell its followers, which would otherwise each have to connect to
+//! behind. It can then catch up, and tell its followers, which would otherwise each have to connect to
 //! all of those peers.
 
 use std::collections::BTreeMap;
 
-use liana_consensus::timeouts::{LEASE_TICKS, MEMBER_SILENT_AFTER};
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now};
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::timeouts::{LEASE_TICKS, MEMBER_SILENT_AFTER};
 
 /// What each peer has last reported.
 #[derive(Default)]
@@ -49,7 +49,12 @@ impl PeerPositions {
     }
 }
 
-impl Replica {
+impl Consensus {
+    /// Returns for how long the peer has been reporting its position.
+    pub fn note_position_of(&mut self, peer: NodeId, position: ShardPosition, now: Now) -> Millis {
+        self.peer_positions.note(peer, position, now)
+    }
+
     /// The furthest position that a peer in another region has just reported. It is `None` if the shard may have a
     /// current replica, because those report nothing.
     pub fn furthest_in_other_regions(&self, now: Now) -> Option<ShardPosition> {
@@ -66,7 +71,7 @@ impl Replica {
         reports.map(|(_, report)| report.position).max_by_key(|position| (position.history, position.version))
     }
 
-    pub(super) fn has_live_primary(&self) -> bool {
+    pub fn has_live_primary(&self) -> bool {
         self.is_primary() || (self.primary().is_some() && self.raft.election_timer() < LEASE_TICKS)
     }
 }

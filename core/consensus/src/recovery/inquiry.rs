@@ -1,4 +1,4 @@
-//! Asks every leader what its [outbox cursors](super::cursors) have seen of this shard, before restarted voters go on.
+//! Asks every leader what its outbox cursors have seen of this shard, before restarted voters go on.
 //!
 //! Voters can lose a committed write only if most of them restart, and another shard's cursor may then be the only witness.
 //! So from [`Format::FLEET`] on there are two rules:
@@ -6,22 +6,21 @@
 //! 1. A candidate or a primary asks every leader once after it was opened, and again whenever it finds that voters have
 //!    restarted. It asks a leader that is out of reach when that one returns.
 //! 2. While the voters that have not restarted are no majority, nothing is elected or committed until every leader in reach
-//!    has answered. The first entry then [turns a position that the shard lacks into a verdict](super::evidence), before any
+//!    has answered. The first entry then turns a position that the shard lacks into a verdict, before any
 //!    client sees that entry.
 //!
 //! Which leaders must be in reach is a matter for [`super::outsiders`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_consensus::raft::Role;
 use liana_model::cluster::{Role as Tier, Topology};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
 
-use crate::copies::CursorHolder;
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::raft::Role;
 
 /// A leader that takes this long to answer is named in the log.
 const SLOW_ANSWER: Millis = 5000;
@@ -47,24 +46,24 @@ enum Contact {
     Asked(Millis),
 }
 
-impl Replica {
+impl Consensus {
     /// Whether the leader has answered for its cursors since this replica last had a reason to ask.
     pub fn has_heard_cursors_of(&self, leader: NodeId) -> bool {
         self.continuity.inquiry.as_ref().is_some_and(|unheard| !unheard.contains_key(&leader))
     }
 
-    pub(crate) fn cursor_question(&self) -> CursorQuestion {
+    pub fn cursor_question(&self) -> CursorQuestion {
         let restarts = self.restarts_of_voters().to_le_bytes();
         let round = xxhash_rust::xxh3::xxh3_64_with_seed(&restarts, self.boot_nonce);
         CursorQuestion { source: self.shard, history: self.history(), round }
     }
 
-    /// The leaders to which the question must be sent now. It must be called on each tick.
-    pub(crate) fn take_leaders_to_ask(&mut self, connections: &mut Connections, now: Now) -> Vec<NodeId> {
-        self.review_doubtful_cursors(now);
+    /// The leaders to which the question must be sent now, and whether the group has stopped waiting for one that is out of reach.
+    /// It must be called on each tick.
+    pub fn take_leaders_to_ask(&mut self, connections: &mut Connections, now: Now) -> (Vec<NodeId>, bool) {
         let may_lead = matches!(self.raft.role(), Role::Candidate | Role::Primary) || self.is_sole_voter();
-        if !may_lead || self.inventory.diverged || !self.makes_inquiries() {
-            return Vec::new();
+        if !may_lead || self.standing.diverged || !self.makes_inquiries() {
+            return (Vec::new(), false);
         }
         let node = &self.node;
         let unheard = self.continuity.inquiry.get_or_insert_with(|| {
@@ -79,10 +78,7 @@ impl Replica {
                 due.push(leader);
             }
         }
-        if has_lost_contact {
-            self.go_on_if_heard(connections);
-        }
-        due
+        (due, has_lost_contact && self.go_on_if_heard())
     }
 
     /// Whether the group must not go on yet, if these of its voters have restarted.
@@ -94,48 +90,37 @@ impl Replica {
             && self.continuity.inquiry.as_ref().is_none_or(|unheard| unheard.values().any(is_awaited))
     }
 
-    pub(crate) fn slow_witnesses(&self, now: Now) -> impl Iterator<Item = NodeId> {
+    pub fn slow_witnesses(&self, now: Now) -> impl Iterator<Item = NodeId> {
         let is_slow =
             move |contact: &Contact| matches!(*contact, Contact::Asked(at) if now.since(at) > SLOW_ANSWER);
-        let unheard = self.continuity.inquiry.iter().filter(|_| !self.inventory.diverged).flatten();
+        let unheard = self.continuity.inquiry.iter().filter(|_| !self.standing.diverged).flatten();
         unheard.filter(move |(_, it)| is_slow(&it.contact)).map(|(&leader, _)| leader)
     }
 
-    /// Must be called once the answer's cursors have been judged.
-    pub(crate) fn note_cursor_answer(
-        &mut self,
-        leader: NodeId,
-        answer: &CursorAnswer,
-        connections: &mut Connections,
-    ) {
+    /// Must be called once the answer's cursors have been judged. Returns whether it has left no leader to wait for.
+    pub fn note_cursor_answer(&mut self, leader: NodeId, answer: &CursorAnswer) -> bool {
         if !self.is_present_question(answer.question) {
-            return;
+            return false;
         }
-        let Some(unheard) = &mut self.continuity.inquiry else { return };
+        let Some(unheard) = &mut self.continuity.inquiry else { return false };
         let Some(UnheardLeader { workers, contact: Contact::Asked(_), .. }) = unheard.get_mut(&leader) else {
-            return;
+            return false;
         };
         workers.insert(answer.worker);
-        if workers.len() >= answer.workers as usize && !self.inventory.diverged {
-            unheard.remove(&leader);
-            self.go_on_if_heard(connections);
+        if workers.len() < answer.workers as usize || self.standing.diverged {
+            return false;
         }
+        unheard.remove(&leader);
+        self.go_on_if_heard()
     }
 
-    fn go_on_if_heard(&mut self, connections: &mut Connections) {
-        if !self.awaits_cursors(|_| true) {
-            self.share_evidence(connections);
+    fn go_on_if_heard(&mut self) -> bool {
+        let is_heard = !self.awaits_cursors(|_| true);
+        if is_heard {
             self.count_early_votes();
             self.count_recovering_acknowledgments();
         }
-    }
-
-    /// A peer may apply the first entry before it hears the primary's verdict, so it must be able to reach its own.
-    fn share_evidence(&self, connections: &mut Connections) {
-        fail::fail_point!("cursor-not-shared-with-peers", |_| ());
-        if self.evidence.has_unreached_positions() {
-            self.send_status(|_| true, connections);
-        }
+        is_heard
     }
 
     fn is_present_question(&self, question: CursorQuestion) -> bool {
@@ -153,7 +138,7 @@ impl Replica {
     }
 
     /// The leader may have another disk than the one for which it has answered.
-    pub(crate) fn ask_again(&mut self, leader: NodeId) {
+    pub fn ask_again(&mut self, leader: NodeId) {
         fail::fail_point!("returned-disk-not-asked", |_| ());
         if let Some(unheard) = &mut self.continuity.inquiry {
             unheard
@@ -172,19 +157,8 @@ impl Replica {
         }
     }
 
-    /// The replica's own copies, as witnesses for other shards.
-    pub fn cursor_holders(&self) -> impl Iterator<Item = CursorHolder> {
-        let unapplied = self.applied().index + 1..self.raft.last_index() + 1;
-        let quarantined = self.inventory.quarantined().iter().map(|copy| CursorHolder {
-            prefix: self.inventory.prefix_of(copy.number),
-            unapplied: 0..0,
-            is_quarantined: true,
-        });
-        quarantined.chain([CursorHolder { prefix: self.prefix(), unapplied, is_quarantined: false }])
-    }
-
     /// The catalog has no outbox, and all the shards of a lone leader go back in time together. A new history
-    /// [can judge a cursor](Replica::judge_cursor) only once its voters have joined it.
+    /// can judge a cursor only once its voters have joined it.
     fn makes_inquiries(&self) -> bool {
         let topology = &self.node.topology;
         topology.format() >= Format::FLEET

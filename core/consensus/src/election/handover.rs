@@ -5,15 +5,15 @@
 //! The primary then refuses new writes, waits for the ones in its log, and tells its *successor* to campaign at once.
 //! To begin a new [era](liana_model::cluster::VoterChanges), it is its own successor.
 
-use liana_consensus::timeouts::{
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::GroupMessage;
+
+use crate::Consensus;
+use crate::timeouts::{
     HANDOVER_DRAIN_TIMEOUT, HANDOVER_TIMEOUT, HEALTHY_BEFORE_HANDOVER, PREDECESSOR_ANSWERS_FOR,
     SUCCESSOR_CAMPAIGNS_WITHIN,
 };
-use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Health;
-use liana_protocol::peer::raft::GroupMessage;
-
-use crate::replica::{Context, Replica};
 
 /// A handover that is under way.
 #[derive(Clone, Copy)]
@@ -26,47 +26,71 @@ pub struct Handover {
 
 /// The primary that last told this replica to campaign, and when.
 #[derive(Clone, Copy)]
-pub struct Predecessor {
+struct Predecessor {
     node: NodeId,
     told_at: Millis,
 }
 
-impl Replica {
+/// A voter's side of a handover.
+#[derive(Default)]
+pub struct Takeover {
+    predecessor: Option<Predecessor>,
+    /// Since when the voter has been healthy enough to ask for the primary's role.
+    healthy_since: Option<Millis>,
+}
+
+/// What the owner has yet to finish, and a handover may wait for.
+#[derive(Clone, Copy)]
+pub struct Workload {
+    pub has_undecided_commands: bool,
+    /// Some committed commands cannot be answered until other shards have done their part.
+    pub awaits_other_shards: bool,
+    /// The next committed entry could be applied without waiting for the disk.
+    pub can_apply: bool,
+}
+
+impl Consensus {
     /// On a primary, the node that has just handed the shard over to it, and so may still have clients to answer.
     pub fn predecessor(&self, now: Now) -> Option<NodeId> {
-        let predecessor = self.predecessor.filter(|it| now.since(it.told_at) < PREDECESSOR_ANSWERS_FOR)?;
+        let predecessor =
+            self.takeover.predecessor.filter(|it| now.since(it.told_at) < PREDECESSOR_ANSWERS_FOR)?;
         self.is_primary().then_some(predecessor.node)
     }
 
     pub(crate) fn note_predecessor(&mut self, node: NodeId, now: Now) {
-        self.predecessor = Some(Predecessor { node, told_at: now.steady });
+        self.takeover.predecessor = Some(Predecessor { node, told_at: now.steady });
     }
 
     /// A peer on a new connection may have restarted from an old disk, and mean other writes by the same numbers.
     pub(crate) fn forget_if_predecessor(&mut self, peer: NodeId) {
-        self.predecessor.take_if(|predecessor| predecessor.node == peer);
+        self.takeover.predecessor.take_if(|predecessor| predecessor.node == peer);
     }
 
     /// The voter asks, rather than the primary offering, because only the voter knows whether it can reach a majority.
-    pub(crate) fn request_handover_if_preferred(&mut self, context: &mut Context) {
+    pub fn request_handover_if_preferred(
+        &mut self,
+        is_current: bool,
+        connections: &mut Connections,
+        now: Now,
+    ) {
         let me = self.node.id;
-        if !self.could_take_over(context) || self.disk_waits.was_relieved() {
-            self.healthy_since = None;
+        if !self.could_take_over(is_current, connections) || self.disk_waits.was_relieved() {
+            self.takeover.healthy_since = None;
             return;
         }
-        let healthy_since = *self.healthy_since.get_or_insert(context.now.steady);
-        if context.now.since(healthy_since) >= HEALTHY_BEFORE_HANDOVER
+        let healthy_since = *self.takeover.healthy_since.get_or_insert(now.steady);
+        if now.since(healthy_since) >= HEALTHY_BEFORE_HANDOVER
             && let Some(primary) = self.primary()
             && self.is_preferred_to(me, primary.node)
         {
-            self.send(primary.node, GroupMessage::RequestHandover, context.connections);
+            self.send(primary.node, GroupMessage::RequestHandover, connections);
         }
     }
 
-    pub(super) fn could_take_over(&self, context: &Context) -> bool {
+    pub(super) fn could_take_over(&self, is_current: bool, connections: &Connections) -> bool {
         let reaches_majority =
-            self.members().is_quorum(|voter| voter == self.node.id || context.connections.is_up(voter));
-        self.health(context.now) == Health::Current && reaches_majority && !self.node.is_stopping
+            self.members().is_quorum(|voter| voter == self.node.id || connections.is_up(voter));
+        is_current && reaches_majority && !self.node.is_stopping
     }
 
     /// A handover pauses writes, so it is worth making only to the voter of the best rank, or into the home region.
@@ -83,12 +107,12 @@ impl Replica {
         }
     }
 
-    pub(crate) fn receive_handover_request(&mut self, from: NodeId, now: Now) {
+    pub fn receive_handover_request(&mut self, from: NodeId, can_apply: bool, now: Now) {
         // A voter that no longer hears the primary goes on asking for a while, but could never take over.
         if !self.is_caught_up(from) || !self.members().voters.contains(&from) {
             return;
         }
-        let needs_relief = self.needs_relief();
+        let needs_relief = self.needs_relief(can_apply);
         let is_preferred = self.is_preferred_to(from, self.node.id);
         let Some(primary) = &mut self.as_primary else { return };
         if needs_relief {
@@ -114,18 +138,17 @@ impl Replica {
 
     /// Whether a handover has stopped the log, so that it takes no command and no empty entry. The commands in it are then
     /// applied within a round trip, whereas the deliveries from other shards would never let it come to rest.
-    pub(crate) fn is_log_closed_for_handover(&self) -> bool {
-        self.as_primary.as_ref().is_some_and(|primary| primary.handover.is_some())
-            && !self.must_drain_outbox()
+    pub fn is_log_closed_for_handover(&self) -> bool {
+        self.is_handing_over() && !self.must_finish_replies()
     }
 
     /// Only this node can answer the writes that it accepted. It can still do so after the handover, unless it is stopping.
-    fn must_drain_outbox(&self) -> bool {
+    fn must_finish_replies(&self) -> bool {
         self.node.is_stopping
     }
 
     /// The primary first applies the commands that it has accepted, unless it is stalled.
-    pub(crate) fn continue_handover(&mut self, now: Now) {
+    pub(crate) fn continue_handover(&mut self, workload: Workload, now: Now) {
         let Some(Handover { successor, began, told_at }) =
             self.as_primary.as_ref().and_then(|primary| primary.handover)
         else {
@@ -134,9 +157,9 @@ impl Replica {
         let new_era = self.era_to_begin().filter(|_| successor == self.node.id);
         let has_fallen_behind =
             new_era.is_none() && (successor == self.node.id || !self.is_caught_up(successor));
-        let is_drained =
-            self.proposals.is_empty() && (!self.must_drain_outbox() || self.outbox_backlogs().is_empty());
-        let is_stalled = self.is_stalled_primary();
+        let is_drained = !(workload.has_undecided_commands
+            || (self.must_finish_replies() && workload.awaits_other_shards));
+        let is_stalled = self.is_stalled_primary(workload.can_apply);
         let patience = SUCCESSOR_CAMPAIGNS_WITHIN + self.round_trip_to(successor);
         let has_declined = self.node.is_stopping && told_at.is_some_and(|at| now.since(at) >= patience);
         let has_whole_log = self.raft.matched(successor) == self.raft.last_index();
@@ -165,7 +188,7 @@ impl Replica {
     }
 
     /// The healthy voter of the best rank that could take over, if this replica is the primary.
-    pub(crate) fn best_successor(&self) -> Option<NodeId> {
+    pub fn best_successor(&self) -> Option<NodeId> {
         let unwilling = &self.as_primary.as_ref()?.unwilling_successors;
         let voters = self.members().voters.iter().copied().filter(|node| !unwilling.contains(node));
         voters

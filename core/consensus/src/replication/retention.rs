@@ -6,17 +6,20 @@
 //!
 //! When a member falls behind or goes away, that index stops, and the log grows on all the other members, since any of
 //! them may be the primary when the member returns. The log grows up to a limit of age, and up to the replica's share
-//! of the node's limit of size. A member that needs more than that is sent a [snapshot](crate::replica::snapshot).
+//! of the node's limit of size. A member that needs more than that is sent a [snapshot](super::snapshot_orders).
 //!
 //! The limit of age also applies to the short tail, so that the log does not keep deleted data for ever.
 //!
 //! A replica that has diverged leaves its log as it is, for the operator.
 
-use liana_consensus::raft::PeerProgress;
+use liana_engine::WriteBatch;
 use liana_log::LogLimits;
+use liana_model::{Millis, Now};
+use liana_protocol::peer::Connections;
 
-use crate::replica::{Context, Replica};
-use crate::settings::Settings;
+use crate::Consensus;
+use crate::LogSettings;
+use crate::raft::PeerProgress;
 
 /// For a peer that is connected, the log may have this many times the usual limit of entries.
 const CATCH_UP_FACTOR: usize = 8;
@@ -25,65 +28,62 @@ const PERIODS_PER_LOG_AGE: u64 = 4;
 /// This stands for no limit, and leaves room for the quarter by which a log may exceed its limits.
 const UNLIMITED_ENTRIES: usize = usize::MAX / 2;
 
-impl Replica {
-    /// The size of the data in the entries that the log still holds.
-    pub fn log_bytes(&self) -> usize {
-        self.raft.log().total_bytes()
-    }
-
+impl Consensus {
     /// Drops the entries that every member has. This is cheap enough for every flush.
-    pub(crate) fn truncate_replicated_log(&mut self, context: &mut Context) {
-        if self.inventory.diverged {
+    pub fn truncate_replicated_log(&mut self, batch: &mut WriteBatch) {
+        if self.standing.diverged {
             return;
         }
         if self.is_primary() {
             let on_every_member = self.members().all().map(|node| self.raft.matched(node)).min().unwrap_or(0);
             self.replicated = self.replicated.max(on_every_member);
         }
-        self.raft.log_mut().truncate_through(
-            self.replicated,
-            self.node.settings.log_tail_bytes,
-            context.batch,
-        );
+        self.raft.log_mut().truncate_through(self.replicated, self.node.settings.log_tail_bytes, batch);
     }
 
     /// Drops entries that a member still lacks, if they exceed the limits. `bytes` is this replica's share of the
-    /// node's limit.
-    pub(crate) fn limit_log(&mut self, bytes: usize, context: &mut Context) {
-        if self.inventory.diverged {
+    /// node's limit, and `age` is the shard's own clock.
+    pub fn limit_log(
+        &mut self,
+        bytes: usize,
+        age: Millis,
+        connections: &Connections,
+        batch: &mut WriteBatch,
+        now: Now,
+    ) {
+        if self.standing.diverged {
             return;
         }
-        let limits = self.log_limits(bytes, context);
-        let age = self.watermark().age;
+        let limits = self.log_limits(bytes, age, connections, now);
         let period = (self.node.settings.log_age / PERIODS_PER_LOG_AGE).max(1);
         let log = self.raft.log_mut();
-        log.summarize(self.node.settings.log_summary_entries, age, period, context.batch);
-        log.truncate_to_limits(limits, context.batch);
+        log.summarize(self.node.settings.log_summary_entries, age, period, batch);
+        log.truncate_to_limits(limits, batch);
     }
 
     /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. But a
     /// log that has outgrown the snapshot is not worth keeping.
-    fn log_limits(&mut self, bytes: usize, context: &Context) -> LogLimits {
-        let Settings { log_entries, log_age, .. } = self.node.settings;
-        match self.largest_snapshot_awaiting_log(context.now) {
+    fn log_limits(&mut self, bytes: usize, age: Millis, connections: &Connections, now: Now) -> LogLimits {
+        let LogSettings { log_entries, log_age, .. } = self.node.settings;
+        match self.largest_snapshot_awaiting_log(now) {
             Some(snapshot_bytes) => {
                 LogLimits { entries: UNLIMITED_ENTRIES, bytes: bytes + snapshot_bytes, min_age: 0 }
             }
             None => LogLimits {
-                entries: self.longest_lag(context).clamp(log_entries, log_entries * CATCH_UP_FACTOR),
+                entries: self.longest_lag(connections).clamp(log_entries, log_entries * CATCH_UP_FACTOR),
                 bytes,
-                min_age: self.watermark().age.saturating_sub(log_age),
+                min_age: age.saturating_sub(log_age),
             },
         }
     }
 
     /// On a primary, how many entries a connected peer may still lack. A new primary must not truncate those entries
     /// while the first responses of its term are on their way.
-    fn longest_lag(&self, context: &Context) -> usize {
+    fn longest_lag(&self, connections: &Connections) -> usize {
         if !self.is_primary() {
             return 0;
         }
-        let connected = self.members().all().filter(|&peer| context.connections.is_up(peer));
+        let connected = self.members().all().filter(|&peer| connections.is_up(peer));
         let least_matched =
             connected.filter_map(|peer| self.raft.peer(peer)).map(PeerProgress::matched).min();
         least_matched.map_or(0, |matched| self.raft.last_index().saturating_sub(matched) as usize)

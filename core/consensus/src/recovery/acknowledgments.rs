@@ -1,16 +1,16 @@
-//! How a primary applies the [rules for recovering voters](liana_consensus::recovery::quorum) to their acknowledgments.
+//! How a primary applies the [rules for recovering voters](crate::recovery::quorum) to their acknowledgments.
 //!
 //! The primary first hides such an acknowledgment from Raft, and records it in its
-//! [`RecoveringPeers`](liana_consensus::recovery::quorum::RecoveringPeers). After every step it then tells Raft of as much as counts.
+//! [`RecoveringPeers`](crate::recovery::quorum::RecoveringPeers). After every step it then tells Raft of as much as counts.
 
-use liana_consensus::raft::PeerProgress;
 use liana_model::NodeId;
 use liana_model::cluster::Members;
 use liana_protocol::peer::raft::RaftMessage;
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::raft::PeerProgress;
 
-impl Replica {
+impl Consensus {
     /// Makes a recovering peer's response acknowledge nothing. Raft would then send the same entries a second time, so
     /// it is told separately where to go on from.
     pub(crate) fn hide_recovering_acknowledgment(&mut self, peer: NodeId, response: &mut RaftMessage) {

@@ -14,20 +14,20 @@
 //! The primary keeps no plan. On each heartbeat tick it compares the members with the target and works out the next
 //! step, so a new primary simply carries on.
 
-use liana_engine::{Result, decode};
-use liana_model::cluster::{LogPosition, Members};
+use liana_engine::Result;
+use liana_model::cluster::{LogPosition, Members, TERMS_PER_ERA};
 use liana_model::{NodeId, Now};
-use liana_state::EntryPayload;
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::EntryHeader;
 
-impl Replica {
+impl Consensus {
     /// On a primary, schedules the next membership change, if one is due. Must be called on each heartbeat tick.
     pub(crate) fn advance_membership(&mut self, now: Now) {
         let Some(primary) = &mut self.as_primary else { return };
         primary.note_commit_index(self.raft.commit_index());
         // Having applied an entry of its own term, the primary has applied every change that earlier primaries made.
-        let applied = self.state.applied();
+        let applied = self.applied;
         let has_applied_last_change =
             applied.term == primary.term && applied.index >= primary.membership_change_index;
         let is_settled = primary.is_settled(now);
@@ -125,9 +125,8 @@ impl Replica {
 
     /// Acts on a membership change that the state machine has just applied.
     pub(crate) fn members_changed(&mut self, former: &Members) -> Result<()> {
-        let members = self.state.members();
+        let members = &self.members;
         self.raft.change_members(former, members)?;
-        self.outgoing_snapshots.retain(|&to, _| members.has(to));
         if let Some(primary) = &mut self.as_primary {
             tracing::info!(self.shard, ?members, "changed the group's members");
             for removed in former.all().filter(|&node| !members.has(node)) {
@@ -142,46 +141,25 @@ impl Replica {
         Ok(())
     }
 
+    /// The first term of the era to which the primary must skip before the former voters retire, if it has yet to.
+    pub(crate) fn era_to_begin(&self) -> Option<u64> {
+        let (topology, members) = (&self.node.topology, self.members());
+        let first_term = members.epoch.saturating_mul(TERMS_PER_ERA);
+        let is_changing_voters = !members.outgoing.is_empty() && topology.placement(self.shard).is_moving();
+        let is_due = is_changing_voters && self.raft.term() < first_term;
+        is_due.then_some(first_term)
+    }
+
+    /// The members that the log's unapplied entries name, oldest first.
+    pub fn logged_members(&self) -> impl Iterator<Item = Members> {
+        let changes = self.raft.log().unapplied_membership_changes();
+        changes.filter_map(|entry| EntryHeader::decode(&entry.data).ok()?.members)
+    }
+
     /// Whether a log that ends at `log_end` includes the shard's last arrival, as a candidate's log must. An older log
     /// may name a group whose other members have since deleted their replicas, and so would vote for anyone.
-    pub(crate) fn includes_last_move(&self, log_end: LogPosition) -> bool {
+    pub fn includes_last_move(&self, log_end: LogPosition) -> bool {
         log_end >= self.node.topology.placement(self.shard).arrived
-    }
-
-    /// Whether the cluster config has moved the shard away from this node, and it is safe to delete the replica.
-    pub(crate) fn should_be_deleted(&self) -> bool {
-        let is_holder = self.node.topology.placement(self.shard).holders().any(|node| node == self.node.id);
-        // The sole voter of a new history may have the last copy.
-        !is_holder
-            && !self.keeps_quarantined_copy()
-            && !self.is_sole_voter_of_new_history()
-            && !self.is_voter_since_last_move()
-            && !self.config_is_older_than_log()
-            && self.is_held_by_successors()
-    }
-
-    /// A recovery can make a voter of a node that the cluster config does not name. The group needs that node's vote
-    /// until it has left the joint configuration in which the proper voters take over.
-    fn is_voter_since_last_move(&self) -> bool {
-        fail::fail_point!("replica-deleted-by-old-config", |_| false);
-        self.members().is_voter(self.node.id) && self.includes_last_move(self.applied())
-    }
-
-    /// No cluster config may delete a quarantined copy, because the same damage may have taken the node back to an old
-    /// config.
-    fn keeps_quarantined_copy(&self) -> bool {
-        fail::fail_point!("copy-deleted-by-old-config", |_| false);
-        !self.inventory.quarantined().is_empty()
-    }
-
-    /// If the log has followed a later cluster config than this node has, that config may have made this replica a
-    /// voter.
-    fn config_is_older_than_log(&self) -> bool {
-        fail::fail_point!("replica-deleted-by-old-config", |_| false);
-        let changes = self.raft.log().unapplied_membership_changes();
-        let logged = changes.filter_map(|entry| decode::<EntryPayload>(&entry.data).ok()?.members);
-        let latest_epoch = logged.map(|members| members.epoch).fold(self.members().epoch, u64::max);
-        self.node.topology.epoch() < latest_epoch
     }
 }
 

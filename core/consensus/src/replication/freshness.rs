@@ -5,8 +5,9 @@
 //! reading of the replica's own clock, and the primary echoes the latest reading with its commit index, like a TCP
 //! timestamp. The primary sent that commit index after the reading was taken.
 
-use liana_consensus::timeouts::STALE_AFTER;
 use liana_model::{Millis, Now};
+
+use crate::timeouts::STALE_AFTER;
 
 /// A commit index, and a time on this node's clock at which nothing later had been committed.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]

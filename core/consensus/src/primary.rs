@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use liana_consensus::recovery::quorum::RecoveringPeers;
-use liana_consensus::timeouts::{MIN_TIME_AS_PRIMARY, PREDECESSOR_ANSWERS_FOR};
 use liana_model::cluster::Members;
 use liana_model::{Millis, NodeId, Now};
 
-use super::Replica;
 use super::election::handover::Handover;
 use super::election::quorum_check::QuorumCheck;
 use super::replication::catch_up_window::CatchUpWindow;
 use super::replication::idle::HeartbeatRounds;
-use super::snapshot::orders::SnapshotOrders;
+use super::replication::snapshot_orders::SnapshotOrders;
+use crate::Consensus;
+use crate::recovery::quorum::RecoveringPeers;
+use crate::timeouts::{MIN_TIME_AS_PRIMARY, PREDECESSOR_ANSWERS_FOR};
 
 /// A peer counts as caught up if it has what was committed this many heartbeat ticks ago, which is about a second.
 const COMMIT_INDEXES_KEPT: usize = 4;
@@ -72,7 +72,12 @@ impl PrimaryState {
     }
 }
 
-impl Replica {
+impl Consensus {
+    /// The present term, if this member is its primary.
+    pub fn primary_term(&self) -> Option<u64> {
+        self.as_primary.as_ref().map(|primary| primary.term)
+    }
+
     /// Creates or drops the [`PrimaryState`]. Must be called after anything that can change Raft's role.
     pub(super) fn update_role(&mut self) {
         if !self.is_primary() {
@@ -90,14 +95,7 @@ impl Replica {
             recent_commit_indexes: [self.raft.last_index(); COMMIT_INDEXES_KEPT],
             ..PrimaryState::default()
         });
-        if self.recovering {
-            self.term_won_while_recovering = term;
-        }
-        // A recovering candidate can only have won with every vote, so no voter knows of an entry that it lacks. If it
-        // was also rebuilding, the next flush must first record on disk that it no longer is.
-        if !self.is_rebuilding() {
-            self.recovering = false;
-        }
+        self.note_elected(term);
     }
 
     /// Whether this replica has been the primary for so long that no follower still waits for an earlier one to answer.

@@ -10,14 +10,14 @@
 //! than it applies it. So it withholds the acknowledgment of entries that are committed anyway, until it has nearly
 //! applied them.
 
-use liana_consensus::raft::MAX_APPENDS_IN_FLIGHT;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 
 use super::catch_up_window::Progress;
-use crate::replica::Replica;
-use crate::replica::flush::Messages;
+use crate::Consensus;
+use crate::raft::MAX_APPENDS_IN_FLIGHT;
+use crate::ready::Messages;
 
 /// How many full appends may be on their way to one peer, over all shards, although each shard may have at least one.
 /// It is more than TCP keeps in flight by default.
@@ -25,7 +25,7 @@ const CATCH_UP_WINDOW: usize = 32;
 /// How many full appends of committed entries a replica may acknowledge before it has applied them.
 const MAX_UNAPPLIED_APPENDS: usize = 8;
 
-impl Replica {
+impl Consensus {
     /// Sends messages whose sync is done. They keep their order, so a message that is withheld holds up the rest.
     pub(crate) fn send_synced(&mut self, messages: Messages, connections: &mut Connections) {
         self.withheld.extend(messages);
@@ -37,7 +37,7 @@ impl Replica {
     fn must_withhold(&self, message: &RaftMessage) -> bool {
         if message.kind != RaftMessageKind::AppendResponse
             || message.reject.is_some()
-            || self.inventory.diverged
+            || self.standing.diverged
         {
             return false;
         }
@@ -49,7 +49,7 @@ impl Replica {
     }
 
     /// Whether this replica is the primary, and has more of the log to send to the peer than one append holds.
-    pub(crate) fn is_far_ahead_of(&self, peer: NodeId) -> bool {
+    pub fn is_far_ahead_of(&self, peer: NodeId) -> bool {
         if !self.is_primary() {
             return false;
         }
@@ -60,7 +60,7 @@ impl Replica {
     }
 
     /// `sharers` is how many of the node's replicas are far ahead of the peer, or `None` if this replica is not.
-    pub(crate) fn set_append_window(&mut self, peer: NodeId, sharers: Option<usize>, now: Now) {
+    pub fn set_append_window(&mut self, peer: NodeId, sharers: Option<usize>, now: Now) {
         let mut appends = MAX_APPENDS_IN_FLIGHT;
         if let Some(primary) = &mut self.as_primary {
             if let Some((sharers, progress)) = sharers.zip(self.raft.peer(peer)) {

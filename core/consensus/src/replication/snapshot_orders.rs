@@ -6,13 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use liana_consensus::raft::PeerProgress;
-use liana_consensus::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Connections;
-use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
+use liana_protocol::peer::raft::{SnapshotOrder, SnapshotProgress};
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::raft::PeerProgress;
+use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
 
 /// A peer reports the size of a snapshot, and the size is added to a limit of the log, which must not overflow.
 const MAX_REPORTED_BYTES: usize = usize::MAX / 4;
@@ -41,9 +40,9 @@ impl SnapshotOrders {
     }
 }
 
-impl Replica {
+impl Consensus {
     /// Orders the healthy member that is nearest to `to` to send it a snapshot. On a tie, the primary sends it.
-    pub(crate) fn order_snapshot(&mut self, to: NodeId, connections: &mut Connections, now: Now) {
+    pub fn order_snapshot(&mut self, to: NodeId, now: Now) {
         let me = self.node.id;
         let senders =
             self.members().all().filter(|&node| node == me || (node != to && self.is_healthy_member(node)));
@@ -65,35 +64,26 @@ impl Replica {
         snapshots.bytes_sent.insert(to, 0);
         snapshots.keep_log_until = now.steady + KEEP_LOG_AFTER_SNAPSHOT;
         tracing::info!(self.shard, to, sender, "ordered a snapshot");
-        self.send_snapshot_order(to, connections, now);
     }
 
-    /// Must be called on each heartbeat tick.
-    pub(crate) fn repeat_snapshot_orders(&mut self, connections: &mut Connections, now: Now) {
-        let Some(primary) = &mut self.as_primary else { return };
+    /// The receivers whose orders must be sent again on this heartbeat tick.
+    pub fn orders_to_repeat(&mut self) -> Vec<NodeId> {
+        let Some(primary) = &mut self.as_primary else { return Vec::new() };
         let active = &mut primary.snapshots.active;
         active.retain(|&to, _| self.raft.peer(to).is_some_and(PeerProgress::awaits_snapshot));
-        let receivers: Vec<_> = active.keys().copied().collect();
-        for to in receivers {
-            self.send_snapshot_order(to, connections, now);
-        }
+        active.keys().copied().collect()
     }
 
-    fn send_snapshot_order(&mut self, to: NodeId, connections: &mut Connections, now: Now) {
-        let Some(primary) = &mut self.as_primary else { return };
-        let Some(active) = primary.snapshots.active.get_mut(&to) else { return };
+    /// The sender of the receiver's snapshot, which may be this member, and the order that it must be given.
+    pub fn snapshot_order_for(&mut self, to: NodeId, now: Now) -> Option<(NodeId, SnapshotOrder)> {
+        let active = self.as_primary.as_mut()?.snapshots.active.get_mut(&to)?;
         if now.since(active.last_heard) > SNAPSHOT_SENDER_TIMEOUT {
             active.sender = self.node.id;
         }
-        let ActiveOrder { order, sender, .. } = *active;
-        if sender == self.node.id {
-            self.receive_snapshot_order(sender, order, connections, now);
-        } else {
-            self.send(sender, GroupMessage::SendSnapshot(order), connections);
-        }
+        Some((active.sender, active.order))
     }
 
-    pub(crate) fn receive_snapshot_progress(
+    pub fn receive_snapshot_progress(
         &mut self,
         from: NodeId,
         order: SnapshotOrder,

@@ -1,6 +1,6 @@
 //! Keeps voters that have been replaced from carrying on unanimously.
 //!
-//! [Unanimity](liana_consensus::recovery::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
+//! [Unanimity](crate::recovery::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
 //! from before their shard moved, with nothing on them that tells of the move, and so may any number of other leaders.
 //! The shard may have moved to any leader, and that may be the only one that knows. So unanimity counts only while every
 //! [staying leader](liana_model::cluster::Topology::staying_leaders) is connected, with no later cluster config than
@@ -11,29 +11,29 @@
 //! restarted, which is more than it is promised to survive.
 //!
 //! The leaders that have joined since cannot be waited for. The voters only
-//! [listen for a moment](crate::replica::election::campaign), in case the cluster has grown.
+//! [listen for a moment](crate::election::campaign), in case the cluster has grown.
 
 use liana_model::NodeId;
 use liana_model::cluster::Members;
 
-use crate::replica::{LocalNode, Replica};
+use crate::{Consensus, LocalNode};
 
 impl LocalNode {
     /// The leaders that may know of a move which this node does not.
-    pub(crate) fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
+    pub fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
         let others = self.topology.staying_leaders().iter().copied().filter(|&leader| leader != self.id);
         others.filter(|leader| !self.leaders_not_ahead.contains(leader))
     }
 }
 
-impl Replica {
+impl Consensus {
     /// The voters of which a majority must be intact for unanimity to count. While it cannot count, there are none.
     pub(crate) fn voters_for_unanimity(&self) -> Members {
         if self.lacks_outsider() { Members::default() } else { self.voters_that_must_be_intact() }
     }
 
     /// Whether the group may need unanimity to go on, and cannot have it until more leaders are connected.
-    pub(crate) fn awaits_outsider(&self) -> bool {
+    pub fn awaits_outsider(&self) -> bool {
         let members = self.members();
         let may_need_unanimity = match &self.as_primary {
             Some(primary) => !members.is_quorum(|voter| !primary.recovering_peers.contains(voter)),

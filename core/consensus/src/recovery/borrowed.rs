@@ -1,7 +1,7 @@
-//! Lets a voter take entries from a learner, without hiding a [loss](super::loss).
+//! Lets a voter take entries from a learner, without hiding a loss.
 //!
 //! A voter that is behind may reach only a restarted learner that is ahead. Its followers then hold their reads until it
-//! has [caught up](crate::replica::replication::catch_up). But if the other voters come back on old disks, the learner's
+//! has caught up. But if the other voters come back on old disks, the learner's
 //! entries are the evidence of that. A voter that had simply taken them would win the election, and the loss of any later
 //! writes would be silent.
 //!
@@ -14,45 +14,40 @@
 //! Only one of three voters may borrow, and only if it knows that its own disk is not old. The entries were then committed
 //! by both of the others, so no second voter can borrow them and seem to have them.
 
-use liana_consensus::timeouts::{LOST_WITHOUT_ELECTION_TICKS, TICK};
-use liana_engine::WriteBatch;
 use liana_model::cluster::LogPosition;
 use liana_model::{NodeId, Now};
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::timeouts::{LOST_WITHOUT_ELECTION_TICKS, TICK};
 
-impl Replica {
+impl Consensus {
     /// Whether the node is a voter, or is to become one.
-    pub(crate) fn may_vote(&self, node: NodeId) -> bool {
+    pub fn may_vote(&self, node: NodeId) -> bool {
         self.members().is_voter(node) || self.node.topology.group(self.shard).voters.contains(&node)
     }
 
     /// Whether entries from the peer would be borrowed.
-    pub(crate) fn must_borrow_from(&self, peer: NodeId) -> bool {
+    pub fn must_borrow_from(&self, peer: NodeId) -> bool {
         let is_voter =
             self.members().is_voter(peer) && self.node.topology.group(self.shard).voters.contains(&peer);
         self.may_vote(self.node.id) && !is_voter
     }
 
-    pub(crate) fn may_borrow(&self) -> bool {
+    pub fn may_borrow(&self) -> bool {
         let is_one_of_three =
             self.members().is_voter(self.node.id) && self.members().all_voters().count() == 3;
         self.has_caught_up() && is_one_of_three && !self.node.topology.placement(self.shard).is_moving()
     }
 
-    /// Notes that the log has been given the peer's entries up to `last`. The inventory goes into the batch before they do.
-    pub(crate) fn note_taken_from(&mut self, peer: NodeId, last: LogPosition, batch: &mut WriteBatch) {
-        if self.must_borrow_from(peer) {
-            self.inventory.borrowed = Some((self.history(), last));
-            self.inventory.save(batch);
-            // The other voters may have the entries without knowing that they are committed, so their time starts again.
-            self.state.members().all_voters().for_each(|voter| self.peer_positions.forget(voter));
-        }
+    /// Must be called when entries have been borrowed.
+    pub fn note_borrowed(&mut self) {
+        // The other voters may have the entries without knowing that they are committed, so their time starts again.
+        self.members.all_voters().for_each(|voter| self.peer_positions.forget(voter));
     }
 
     /// The last borrowed entry, unless the log has since got a later one from a voter.
-    pub(crate) fn last_borrowed(&self) -> Option<LogPosition> {
-        let (history, last) = self.inventory.borrowed?;
+    pub fn last_borrowed(&self) -> Option<LogPosition> {
+        let (history, last) = self.standing.borrowed?;
         (history == self.history() && self.raft.last_position() <= last).then_some(last)
     }
 

@@ -10,15 +10,15 @@
 
 use std::collections::BTreeMap;
 
-use liana_engine::{WriteBatch, decode};
+use liana_engine::WriteBatch;
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{Comparison, GroupMessage, ProposalHashes, RaftMessage, RaftMessageKind};
-use liana_state::EntryPayload;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::EntryHeader;
 
 /// The doubt about the entries that the replica has proposed in one term.
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub struct OwnProposals {
     are_refuted: bool,
 }
 
-impl Replica {
+impl Consensus {
     /// Must be called when the replica has been opened. A sole voter has no peer that could have had other entries committed.
     pub(crate) fn doubt_own_proposals(&mut self) {
         let last = self.raft.last_position();
@@ -61,7 +61,7 @@ impl Replica {
         })
     }
 
-    pub(crate) fn ask_to_compare_proposals(&self, peer: NodeId, connections: &mut Connections) {
+    pub fn ask_to_compare_proposals(&self, peer: NodeId, connections: &mut Connections) {
         let Some(&OwnProposals { term, .. }) = self.doubted_proposals() else { return };
         let uncommitted = self.raft.log().unapplied_after(self.raft.commit_index());
         let mut entries = uncommitted.filter(|entry| entry.term == term).peekable();
@@ -73,7 +73,7 @@ impl Replica {
     }
 
     /// Whether Raft would take the peer's entry at that position for a doubted proposal, which the peer has not compared.
-    pub(crate) fn is_uncompared_proposal(&self, peer: NodeId, entry: LogPosition) -> bool {
+    pub fn is_uncompared_proposal(&self, peer: NodeId, entry: LogPosition) -> bool {
         self.doubted_proposals().is_some_and(|own| {
             let known = self.raft.commit_index().max(own.same_through.get(&peer).copied().unwrap_or(0));
             entry.term == own.term && (known + 1..=self.raft.last_index()).contains(&entry.index)
@@ -81,7 +81,7 @@ impl Replica {
     }
 
     /// Returns whether the message must be dropped. A request for a vote only loses its commit index, so that no election waits.
-    pub(crate) fn may_rely_on_own_proposals(
+    pub fn may_rely_on_own_proposals(
         &self,
         from: NodeId,
         message: &mut RaftMessage,
@@ -114,17 +114,18 @@ impl Replica {
 
     /// Whether the log has another entry at that index than one that was proposed at `wall_us`. The time, in microseconds, is
     /// all that a state machine keeps of the last entry that it has applied.
-    pub(crate) fn has_other_proposal_at(&self, index: u64, wall_us: u64) -> bool {
+    pub fn has_other_proposal_at(&self, index: u64, wall_us: u64) -> bool {
         let entry = self.doubted_proposals().and_then(|_| self.raft.log().entry(index));
-        let payload = entry.and_then(|entry| decode::<EntryPayload>(&entry.data).ok());
-        payload.is_some_and(|payload| payload.wall_us != wall_us)
+        let header = entry.and_then(|entry| EntryHeader::decode(&entry.data).ok());
+        header.is_some_and(|header| header.wall_us != wall_us)
     }
 
     /// Compares the last of a peer's proposals that this log has a counterpart of. If two branches differ, they do there.
-    pub(crate) fn compare_proposals(
+    pub fn compare_proposals(
         &self,
         from: NodeId,
         theirs: &ProposalHashes,
+        applied_wall_us: u64,
         connections: &mut Connections,
     ) {
         let log = self.raft.log();
@@ -136,7 +137,7 @@ impl Replica {
         let comparison = match common {
             None => Comparison::SameThrough(0),
             Some((index, _)) if is_truncated(index) && index == self.applied().index => {
-                Comparison::LastApplied { index, wall_us: self.state.watermark().wall_us }
+                Comparison::LastApplied { index, wall_us: applied_wall_us }
             }
             // A majority has committed an entry that the peer lacks, so none depends on the peer's copies of the earlier ones.
             Some((index, _)) if is_truncated(index) => Comparison::Superseded,
@@ -149,7 +150,7 @@ impl Replica {
         self.send(from, GroupMessage::ProposalsCompared { term: theirs.term, comparison }, connections);
     }
 
-    pub(crate) fn note_proposals_compared(&mut self, from: NodeId, term: u64, comparison: Comparison) {
+    pub fn note_proposals_compared(&mut self, from: NodeId, term: u64, comparison: Comparison) {
         let same_through = match comparison {
             Comparison::SameThrough(index) => Some(index),
             Comparison::LastApplied { index, wall_us } => {
@@ -166,12 +167,12 @@ impl Replica {
         }
     }
 
-    pub(crate) fn has_refuted_proposals(&self) -> bool {
+    pub fn has_refuted_proposals(&self) -> bool {
         self.own_proposals.as_ref().is_some_and(|own| own.are_refuted)
     }
 
     /// Returns whether there were any, in which case the replica must be opened again. Another voter has each that was committed.
-    pub(crate) fn drop_own_proposals(&mut self, batch: &mut WriteBatch) -> bool {
+    pub fn drop_own_proposals(&mut self, batch: &mut WriteBatch) -> bool {
         let term = self.doubted_proposals().map(|own| own.term);
         self.own_proposals = None;
         term.inspect(|&term| self.raft.log_mut().drop_unapplied_of_term(term, batch)).is_some()

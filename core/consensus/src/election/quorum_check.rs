@@ -10,13 +10,13 @@
 
 use std::collections::BTreeSet;
 
-use liana_consensus::timeouts::{QUORUM_LOST_TICKS, TICK};
 use liana_model::cluster::Members;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
-use crate::replica::Replica;
+use crate::Consensus;
+use crate::timeouts::{QUORUM_LOST_TICKS, TICK};
 
 /// Counts the ticks since a majority last responded.
 #[derive(Default)]
@@ -42,10 +42,10 @@ impl QuorumCheck {
     }
 }
 
-impl Replica {
+impl Consensus {
     /// Tells the primary if a response has been waiting for the disk. Must be called on each heartbeat tick.
     pub(crate) fn report_slow_sync(&self, connections: &mut Connections, now: Now) {
-        let is_slow = self.unsynced.front().is_some_and(|oldest| now.since(oldest.written_at) >= TICK);
+        let is_slow = self.syncs.oldest_write().is_some_and(|at| now.since(at) >= TICK);
         if is_slow
             && !self.is_primary()
             && let Some(primary) = self.primary()
@@ -58,7 +58,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn receive_slow_sync_notice(&mut self, from: NodeId, term: u64, timestamp: Millis) {
+    pub fn receive_slow_sync_notice(&mut self, from: NodeId, term: u64, timestamp: Millis) {
         if let Some(primary) = &mut self.as_primary
             && primary.term == term
             && self.raft.mark_active(from)

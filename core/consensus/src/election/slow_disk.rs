@@ -14,13 +14,14 @@
 //!
 //! Waits are counted in ticks, so that a pause of the process is not blamed on its disk.
 
-use liana_consensus::timeouts::{
-    DISK_WAIT_MEMORY_TICKS, READ_HANGS_AFTER_TICKS, STALLED_AFTER_TICKS, TICKS_PER_HEARTBEAT,
-};
 use liana_model::NodeId;
+use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
-use crate::replica::{Context, Replica};
+use crate::Consensus;
+use crate::timeouts::{
+    DISK_WAIT_MEMORY_TICKS, READ_HANGS_AFTER_TICKS, STALLED_AFTER_TICKS, TICKS_PER_HEARTBEAT,
+};
 
 /// A voter takes over only from a primary that has waited this many times as long as the voter itself lately has.
 const SLOWER_BY: u64 = 5;
@@ -95,11 +96,11 @@ impl DiskWaits {
     }
 }
 
-impl Replica {
+impl Consensus {
     /// Must be called on each tick. The store's waits say how fast the disk is even if this shard is idle.
-    pub(crate) fn count_disk_waits(&mut self, sync: u64, read: u64) {
+    pub fn count_disk_waits(&mut self, sync: u64, read: u64) {
         let waits = &mut self.disk_waits;
-        let apply = waits.apply.tick(self.state.applied().index, self.raft.commit_index());
+        let apply = waits.apply.tick(self.applied.index, self.raft.commit_index());
         waits.read = read;
         // A short wait for another shard's read may be only a queue.
         let stalled_read = if read >= STALLED_AFTER_TICKS { read } else { 0 };
@@ -111,18 +112,25 @@ impl Replica {
     }
 
     /// A primary that could apply an entry now lacks only the CPU, and its successor would inherit that load.
-    pub(crate) fn is_stalled_primary(&self) -> bool {
+    pub(crate) fn is_stalled_primary(&self, can_apply: bool) -> bool {
         fail::fail_point!("stalled-primary-stays", |_| false);
-        self.is_primary() && self.disk_waits.apply.ticks >= STALLED_AFTER_TICKS && !self.can_apply()
+        self.is_primary() && self.disk_waits.apply.ticks >= STALLED_AFTER_TICKS && !can_apply
     }
 
     /// Whether this replica is a primary that is stalled, or that its next write would stall.
-    pub(crate) fn needs_relief(&self) -> bool {
-        self.is_stalled_primary() || (self.is_primary() && self.disk_waits.read >= READ_HANGS_AFTER_TICKS)
+    pub fn needs_relief(&self, can_apply: bool) -> bool {
+        self.is_stalled_primary(can_apply)
+            || (self.is_primary() && self.disk_waits.read >= READ_HANGS_AFTER_TICKS)
     }
 
     /// Asks for a handover, if the status is from a primary whose disk is far slower than this voter's.
-    pub(crate) fn offer_relief(&mut self, from: NodeId, status: &ReplicaStatus, context: &mut Context) {
+    pub fn offer_relief(
+        &mut self,
+        from: NodeId,
+        status: &ReplicaStatus,
+        is_current: bool,
+        connections: &mut Connections,
+    ) {
         let (theirs, ours) = (status.position.entry.index, self.applied().index);
         let is_level = theirs == ours && ours == self.raft.last_index();
         if self.raft.primary() != Some(from) || !(theirs < ours || is_level) {
@@ -133,8 +141,10 @@ impl Replica {
         if is_level && primarys_wait == STALLED_AFTER_TICKS {
             return;
         }
-        if primarys_wait >= SLOWER_BY * self.disk_waits.longest_recent() && self.could_take_over(context) {
-            self.send(from, GroupMessage::RequestHandover, context.connections);
+        if primarys_wait >= SLOWER_BY * self.disk_waits.longest_recent()
+            && self.could_take_over(is_current, connections)
+        {
+            self.send(from, GroupMessage::RequestHandover, connections);
         }
     }
 }

@@ -1,0 +1,100 @@
+//! Notices the restarts after which a group must [ask the other shards](super::inquiry) what they have seen of it.
+
+use std::collections::BTreeMap;
+
+use liana_model::NodeId;
+
+use super::inquiry::Inquiry;
+use crate::Consensus;
+
+/// What a replica knows, since it was opened, of whether its voters may have gone back to old disks. They can have done so
+/// only if they have restarted, and have then held an election, or have left their primary without a majority.
+#[derive(Default)]
+pub struct Continuity {
+    /// Counts such restarts. Each outdates the earlier answers about cursors, even within a term.
+    restarts: u64,
+    /// The last boot nonce of each voter, by which a restart counts only once.
+    boot_nonces: BTreeMap<NodeId, u64>,
+    has_uncounted_start: bool,
+    /// It is `None` until the leaders are first asked after such a restart.
+    pub(super) inquiry: Option<Inquiry>,
+    /// In format 10, which has no inquiries: no such restart is known since every shard has answered a probe.
+    is_probed: bool,
+    /// An operator began the history from this replica, and there has been no such restart since, nor a change of voters.
+    is_unbroken: bool,
+}
+
+impl Continuity {
+    /// A voter has shown that it is recovering.
+    pub fn note_start(&mut self, voter: NodeId, boot_nonce: u64) {
+        self.has_uncounted_start |= self.boot_nonces.insert(voter, boot_nonce) != Some(boot_nonce);
+    }
+
+    /// What has been heard of the cursors no longer counts.
+    fn forget_answers(&mut self) {
+        self.restarts += 1;
+        self.inquiry = None;
+        self.is_probed = false;
+    }
+}
+
+impl Consensus {
+    /// Rises whenever what has been heard of the other shards' cursors stops counting.
+    pub fn restarts_of_voters(&self) -> u64 {
+        self.continuity.restarts
+    }
+
+    /// In format 10, whether every shard has answered a probe since the last such restart.
+    pub fn are_cursors_probed(&self) -> bool {
+        self.continuity.is_probed
+    }
+
+    /// Every shard has answered the probes that began in this term, and at this count of restarts.
+    pub fn note_cursors_probed(&mut self, term: u64, restarts: u64) {
+        self.continuity.is_probed |= self.raft.term() == term && self.continuity.restarts == restarts;
+    }
+
+    /// Whether an operator began the history from this member, and no other can have begun without it since.
+    pub fn is_history_unbroken(&self) -> bool {
+        self.continuity.is_unbroken
+    }
+
+    /// The cluster is new, so no cursor exists.
+    pub fn note_bootstrapped(&mut self) {
+        self.continuity.is_probed = true;
+        self.continuity.inquiry = Some(Inquiry::new());
+    }
+
+    /// An operator has just begun a history from this replica.
+    pub fn note_history_begun(&mut self) {
+        self.continuity.is_unbroken = true;
+    }
+
+    /// The config names other voters, with which a later history could begin without this replica.
+    /// A learner sees no elections, so it does not know whether the voters that it succeeds have had probes to finish.
+    pub(crate) fn note_other_voters(&mut self, was_voter: bool) {
+        if !was_voter {
+            self.continuity.forget_answers();
+        }
+        self.continuity.is_unbroken = false;
+    }
+
+    /// A voter that has restarted is a candidate, or has voted for this replica, or this primary has no majority without such
+    /// voters. All voters of a new cluster count as restarted, so the time before the first entry is left out.
+    pub(crate) fn note_restarted_voters(&mut self) {
+        if std::mem::take(&mut self.continuity.has_uncounted_start) && self.applied().index > 0 {
+            self.continuity.forget_answers();
+            self.continuity.is_unbroken = false;
+        }
+    }
+
+    /// If a majority of three voters restarts without an election, only the primary is left, and it notices that. Of more,
+    /// another may have been away with the primary, and may succeed it before its probes are finished.
+    pub(crate) fn doubt_probes_of_large_group(&mut self) {
+        let has_asked = self.continuity.is_probed || self.continuity.inquiry.is_some();
+        let follows_another = self.primary().is_some() && !self.is_primary();
+        if has_asked && follows_another && self.members().all_voters().count() > 3 {
+            self.continuity.forget_answers();
+        }
+    }
+}

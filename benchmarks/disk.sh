@@ -37,7 +37,9 @@ echo "The nodes were held to $limit_mib MiB, and store $(du -sm "$scratch/dev" |
 stop_server
 
 # The disk's own limit, on the store's own files: random direct reads of 4 KiB, 32 at a time on each of four threads.
-tables=$(find "$scratch/dev" -name '*.sst' -size +16M | paste -sd :)
-fio --name limit --filename "$tables" --readonly --rw randread --direct 1 --ioengine libaio --iodepth 32 --numjobs 4 \
+# fio takes at most 4,096 characters of names, so they are relative, and only so many.
+store=$(dirname "$(find "$scratch/dev" -name '*.sst' -size +16M -print -quit)")
+tables=$(find "$store" -name '*.sst' -size +16M -printf '%f\n' | sed -n 1,256p | paste -sd :)
+fio --name limit --directory "$store" --filename "$tables" --readonly --rw randread --direct 1 --ioengine libaio --iodepth 32 --numjobs 4 \
     --runtime 5 --time_based --group_reporting --minimal | awk -F ';' '{ print "The disk gives", $8, "random reads/s." }'
 echo "$headline"

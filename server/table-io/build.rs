@@ -1,19 +1,39 @@
-//! Compiles the C++ file system that RocksDB reads its tables through, and its listener for errors.
+//! Compiles the C++ file system that RocksDB reads its tables through, its listener for errors, and the access to its
+//! memtables.
 
 use std::env::var;
 
+const SOURCES: [&str; 3] = ["src/file_system.cc", "src/compaction_errors.cc", "src/super_version.cc"];
+/// What librocksdb-sys defines on Linux. The layout of RocksDB's internal classes depends on these.
+const DEFINITIONS: [&str; 10] = [
+    "NDEBUG",
+    "HAVE_ALIGNED_NEW",
+    "HAVE_UINT128_EXTENSION",
+    "OS_LINUX",
+    "ROCKSDB_PLATFORM_POSIX",
+    "ROCKSDB_LIB_IO_POSIX",
+    "ROCKSDB_SCHED_GETCPU_PRESENT",
+    "ROCKSDB_AUXV_GETAUXVAL_PRESENT",
+    "ROCKSDB_FALLOCATE_PRESENT",
+    "ROCKSDB_RANGESYNC_PRESENT",
+];
+
 fn main() {
-    println!("cargo:rerun-if-changed=src/file_system.cc");
-    println!("cargo:rerun-if-changed=src/commit_guard.h");
-    println!("cargo:rerun-if-changed=src/compaction_errors.cc");
+    for source in SOURCES.into_iter().chain(["src/commit_guard.h"]) {
+        println!("cargo:rerun-if-changed={source}");
+    }
     if var("CARGO_CFG_TARGET_OS").is_ok_and(|os| os == "linux") {
         let sources = var("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys names its folder");
-        cc::Build::new()
+        let mut build = cc::Build::new();
+        for name in DEFINITIONS {
+            build.define(name, "1");
+        }
+        build
             .cpp(true)
             .std("c++20")
-            .define("NDEBUG", "1")
             .flag(format!("-isystem{sources}/rocksdb/include"))
-            .files(["src/file_system.cc", "src/compaction_errors.cc"])
+            .flag(format!("-isystem{sources}/rocksdb"))
+            .files(SOURCES)
             .compile("liana_file_system");
     }
 }

@@ -1,5 +1,8 @@
 //! Reads RocksDB's table files with direct I/O, in batches through io_uring.
 //!
+//! Most gets are answered by a [`Getter`], which finds and reads their blocks by itself. The rest of this page is about
+//! those that it leaves to RocksDB, which are all of them if the tables' summaries do not fit in memory.
+//!
 //! When the graph is far larger than memory, nearly every get reads one block from the disk. A thread that waits for
 //! that block spends about 25 µs of CPU on sleeping, waking and the page cache. In a batch of direct reads, a block
 //! costs about 5 µs. RocksDB batches reads only within one file, so this crate gives RocksDB a file system of its own
@@ -29,12 +32,35 @@ mod waits;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
-    batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
+
+/// What a [`Getter`] has learnt about a key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Lookup {
+    /// The key has this value.
+    Found(bytes::Bytes),
+    /// The key has no value.
+    Absent,
+    /// The caller must ask RocksDB.
+    #[default]
+    Undecided,
+}
+
+impl Lookup {
+    /// Returns the result of the get, if it is known.
+    pub fn decided(self) -> Option<Option<bytes::Bytes>> {
+        match self {
+            Lookup::Found(value) => Some(Some(value)),
+            Lookup::Absent => Some(None),
+            Lookup::Undecided => None,
+        }
+    }
+}

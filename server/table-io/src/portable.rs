@@ -3,7 +3,35 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use rocksdb::{Env, Error, Options};
+use rocksdb::{ColumnFamily, DB, Env, Error, Options, Snapshot};
+
+use crate::Lookup;
+
+/// Leaves every get to RocksDB.
+#[derive(Default)]
+pub struct Getter {}
+
+impl Getter {
+    /// Does nothing.
+    pub fn set_enabled(&self, _: bool) {}
+
+    /// Returns 0, because no table has a summary.
+    pub fn bytes(&self) -> usize {
+        0
+    }
+
+    /// Decides no key.
+    pub fn get_many(
+        &self,
+        _: &DB,
+        _: &ColumnFamily,
+        _: Option<&Snapshot>,
+        keys: &[impl AsRef<[u8]>],
+        _: usize,
+    ) -> Vec<Lookup> {
+        vec![Lookup::Undecided; keys.len()]
+    }
+}
 
 /// Returns RocksDB's default environment.
 pub fn environment() -> Result<Env, Error> {

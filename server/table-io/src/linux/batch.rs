@@ -1,6 +1,7 @@
 //! Runs many gets so that their disk reads are submitted together. The crate's documentation explains the method.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -83,8 +84,7 @@ pub fn stop_deferring() {
 /// Reads from a table on RocksDB's behalf. Fails with `EINPROGRESS` if the read has been deferred.
 pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
     if ON_CACHE_MISS.get() == OnCacheMiss::Block {
-        let is_cached = table.read_cached(offset, buffer);
-        return if is_cached { Ok(buffer.len()) } else { waiting(|| table.read(offset, buffer)) };
+        return table.read_waiting(offset, buffer);
     }
     match with_ring(|ring| ring.copy_finished(table, offset, buffer)) {
         Some(true) => Ok(buffer.len()),
@@ -96,6 +96,58 @@ pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<us
         // The ring is full, or the batched read has failed. A blocking read then returns the bytes or the real error.
         _ => waiting(|| table.read(offset, buffer)),
     }
+}
+
+/// A block to be read from a table.
+pub struct BlockRead {
+    pub table: Arc<Table>,
+    pub offset: u64,
+    pub length: usize,
+}
+
+/// Reads blocks, and visits each with its tag, in any order. Those that are not in the page cache are submitted together.
+/// A block that cannot be read is not visited.
+pub fn read_each<T>(reads: impl Iterator<Item = (BlockRead, T)>, mut visit: impl FnMut(T, &[u8])) {
+    let (mut buffer, mut uncached) = (Vec::new(), VecDeque::new());
+    for (read, tag) in reads {
+        buffer.resize(read.length.max(buffer.len()), 0);
+        if read.table.read_cached(read.offset, &mut buffer[..read.length]) {
+            visit(tag, &buffer[..read.length]);
+        } else {
+            uncached.push_back((read, tag));
+        }
+    }
+    while !uncached.is_empty() {
+        if uncached.len() > 1
+            && RING.with_borrow_mut(|ring| {
+                ring.as_mut().is_some_and(|ring| read_some(ring, &mut uncached, &mut visit))
+            })
+        {
+            continue;
+        }
+        let (BlockRead { table, offset, length }, tag) = uncached.pop_front().expect("it is not empty");
+        if waiting(|| table.read(offset, &mut buffer[..length])).is_ok_and(|read| read == length) {
+            visit(tag, &buffer[..length]);
+        }
+    }
+}
+
+/// Takes as many of the first reads as the ring has room for, and returns whether there were any.
+fn read_some<T>(
+    ring: &mut Ring,
+    reads: &mut VecDeque<(BlockRead, T)>,
+    mut visit: impl FnMut(T, &[u8]),
+) -> bool {
+    let count =
+        reads.iter().take_while(|(read, _)| ring.queue(&read.table, read.offset, read.length)).count();
+    waiting(|| ring.run());
+    for (number, (read, tag)) in reads.drain(..count).enumerate() {
+        if let Some(bytes) = ring.finished_bytes(number, read.offset, read.length) {
+            visit(tag, bytes);
+        }
+    }
+    ring.clear();
+    count > 0
 }
 
 fn with_ring<T>(work: impl FnOnce(&mut Ring) -> T) -> T {

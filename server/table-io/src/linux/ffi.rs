@@ -11,8 +11,8 @@ use std::sync::{Arc, Once};
 use rocksdb::{Env, Error, Options};
 use rustix::io::Errno;
 
-use super::batch;
 use super::table::Table;
+use super::{batch, open_tables};
 
 unsafe extern "C" {
     safe fn liana_table_env() -> *mut librocksdb_sys::rocksdb_env_t;
@@ -46,7 +46,9 @@ unsafe extern "C" fn liana_table_open(path: *const c_char, table: &mut *const Ta
     match Table::open(path) {
         Ok(opened) => {
             *size = opened.size;
-            *table = Arc::into_raw(Arc::new(opened));
+            let opened = Arc::new(opened);
+            open_tables::insert(&opened);
+            *table = Arc::into_raw(opened);
             0
         }
         Err(error) => negative_errno(&error),
@@ -76,5 +78,5 @@ unsafe extern "C" fn liana_table_read(
 #[unsafe(no_mangle)]
 unsafe extern "C" fn liana_table_close(table: *const Table) {
     // SAFETY: `table` came from `liana_table_open`, and the caller does not use it again.
-    drop(unsafe { Arc::from_raw(table) });
+    open_tables::remove(&unsafe { Arc::from_raw(table) });
 }

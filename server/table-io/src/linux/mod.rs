@@ -5,6 +5,8 @@ mod batch;
 #[cfg(test)]
 mod failed_commits;
 mod ffi;
+mod gets;
+mod open_tables;
 mod ring;
 mod table;
 #[cfg(test)]
@@ -12,5 +14,6 @@ mod tests;
 
 pub use batch::{batched, batched_together};
 pub use ffi::{environment, options_for_full_disks};
+pub use gets::Getter;
 pub use ring::check_io_uring;
 pub use table::{bypass_page_cache, check_direct_io};

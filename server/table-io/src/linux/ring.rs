@@ -16,7 +16,7 @@ const MAX_READS: usize = 256;
 /// The maximum bytes that one batch reads.
 const BUFFER_BYTES: usize = 1 << 20;
 /// A larger read takes so long that batching it saves nothing.
-const MAX_READ_BYTES: usize = 64 << 10;
+pub const MAX_READ_BYTES: usize = 64 << 10;
 
 /// Fails if this process may not use io_uring. Many containers forbid it.
 pub fn check_io_uring() -> io::Result<()> {
@@ -106,6 +106,13 @@ impl Ring {
         let read = self.reads[..self.finished].iter().find(covers)?;
         let bytes = &self.memory.bytes()[read.buffer_offset..][..read.bytes_read];
         Some(copy_from(bytes, (offset - read.sectors.start) as usize, buffer) == buffer.len())
+    }
+
+    /// Returns some of the bytes of the batch's read with this number, unless that read failed or was short.
+    pub fn finished_bytes(&mut self, number: usize, offset: u64, length: usize) -> Option<&[u8]> {
+        let read = &self.reads[..self.finished][number];
+        let bytes = &self.memory.bytes()[read.buffer_offset..][..read.bytes_read];
+        bytes.get((offset - read.sectors.start) as usize..)?.get(..length)
     }
 
     /// Forgets the batch, and releases its tables.

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -28,6 +28,7 @@ pub fn check_direct_io(file: &Path) -> io::Result<()> {
 }
 
 pub struct Table {
+    pub path: PathBuf,
     pub file: File,
     pub size: u64,
     /// The offset and the length of a direct read must be multiples of this size.
@@ -48,7 +49,8 @@ impl Table {
         let reported = reported.map_or(0, |stat| stat.stx_dio_offset_align.max(stat.stx_dio_mem_align));
         let sector = if reported == 0 { PAGE as u64 } else { reported.into() };
         let (wanted_direct, is_direct, switching) = Default::default();
-        Ok(Table { size: file.metadata()?.len(), file, sector, wanted_direct, is_direct, switching })
+        let (path, size) = (path.into(), file.metadata()?.len());
+        Ok(Table { path, size, file, sector, wanted_direct, is_direct, switching })
     }
 
     /// Switches the file as [`bypass_page_cache`] has asked, and returns whether its reads are now direct.
@@ -75,6 +77,15 @@ impl Table {
         !self.is_direct()
             && preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
                 == Ok(length)
+    }
+
+    /// Like [`Table::read`], but tells the thread's observer if it has to wait.
+    pub fn read_waiting(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.read_cached(offset, buffer) {
+            Ok(buffer.len())
+        } else {
+            crate::waiting(|| self.read(offset, buffer))
+        }
     }
 
     /// Reads, waiting for the disk if necessary. The count is short only at the end of the file.

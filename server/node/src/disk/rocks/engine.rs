@@ -28,7 +28,7 @@ const MAX_CONCURRENT_READS: usize = 64;
 
 impl Read for RocksEngine {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        self.read(|view| view.get(ReadOptions::default(), space, key))
+        self.read(|view| view.get(None, space, key))
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {

@@ -22,7 +22,7 @@ use rocksdb::{ErrorKind, IngestExternalFileOptions, Options, SstFileWriter};
 
 use super::RocksEngine;
 use super::database::instance::Instance;
-use super::database::tuning::LEVEL_0_TRIGGER_IN_BURST;
+use super::database::tuning::{self, LEVEL_0_TRIGGER_IN_BURST};
 use super::errors::{classify, io_failure};
 use super::keys::{UNUSED_KEY, just_after};
 use super::online_repair::{MAX_REPAIRS, too_much_damage};
@@ -74,7 +74,7 @@ impl RocksTableWriter {
         let folder = ScratchFolder::create(&rocks.data).map_err(io_failure)?;
         let first_key = self.rows[0].0.clone();
         let table = StagedTable { engine: self.engine.clone(), folder, first_key, last_key: RawKey::new() };
-        let options = rocks.view().instance.options_for_new_table(table.space(), &rocks.memory)?;
+        let options = tuning::new_table(table.space(), &rocks.memory);
         let file = OpenFile::new(options, |options| SstFileWriter::create(options));
         file.with_dependent(|_, writer| writer.open(table.path())).map_err(write_failure)?;
         self.file = Some((file, table));

@@ -17,6 +17,7 @@ use liana_store::engine::{Batch, DiskError, RawKey, Read, Result, Space, StoreDa
 use rocksdb::SstFileWriter;
 
 use super::RocksEngine;
+use super::database::tuning;
 use super::errors::io_failure;
 use super::ingest::{UNREADABLE_TABLE, write_failure};
 use crate::disk::bad_sectors::is_read_error;
@@ -39,7 +40,7 @@ impl RocksEngine {
     pub(super) fn ingest_batch(&self, batch: &Batch) -> Result<PathBuf> {
         let scratch = ScratchFolder::create(&self.data).map_err(io_failure)?;
         let rows = sorted_rows(batch);
-        let options = self.view().instance.options_for_new_table(Space::Graph, &self.memory)?;
+        let options = tuning::new_table(Space::Graph, &self.memory);
         let mut writer = SstFileWriter::create(&options);
         writer.open(scratch.path().join(TABLE)).map_err(write_failure)?;
         // As in a batch, the deleted ranges do not affect the table's own rows.

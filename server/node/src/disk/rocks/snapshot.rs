@@ -5,10 +5,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use liana_store::engine::{DiskError, RawKey, Read, Result, Space, Visit};
-use rocksdb::{ReadOptions, Snapshot};
+use rocksdb::Snapshot;
 
 use super::RocksEngine;
-use super::database::view::{ReadAttempt, StoreView, with_sampled_caching};
+use super::database::view::{ReadAttempt, StoreView, read_options};
 
 self_cell::self_cell!(
     struct SnapshotWithView {
@@ -28,10 +28,8 @@ impl RocksSnapshot {
         RocksSnapshot { inner: SnapshotWithView::new(view, |view| view.instance.db.snapshot()), engine }
     }
 
-    fn options(&self) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        options.set_snapshot(self.inner.borrow_dependent());
-        options
+    fn snapshot(&self) -> Option<&Snapshot<'_>> {
+        Some(self.inner.borrow_dependent())
     }
 
     /// Runs a read. A snapshot cannot move to a repaired instance, so a read that meets damage fails. Before it fails
@@ -50,7 +48,7 @@ impl RocksSnapshot {
 
 impl Read for RocksSnapshot {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        self.read(|view| view.get(self.options(), space, key))
+        self.read(|view| view.get(self.snapshot(), space, key))
     }
 
     fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
@@ -58,10 +56,10 @@ impl Read for RocksSnapshot {
     }
 
     fn get_many_within(&self, space: Space, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
-        self.read(|view| view.get_many(self.options(), space, keys, max_bytes))
+        self.read(|view| view.get_many(self.snapshot(), space, keys, max_bytes))
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        self.read(|view| view.scan(|| with_sampled_caching(self.options()), space, range, visit))
+        self.read(|view| view.scan(|| read_options(self.snapshot()), space, range, visit))
     }
 }

@@ -1,14 +1,12 @@
 //! The periodic adjustments of an open database to its size and its load, and the metrics that are read from it.
 
-use liana_store::engine::{Result, Space};
-use rocksdb::Options;
+use liana_store::engine::Space;
 use rocksdb::properties::{
     ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
 };
 
 use super::instance::Instance;
-use super::tuning::{self, LEVEL_0_TRIGGER, LEVEL_0_TRIGGER_IN_BURST, StoreMemory};
-use crate::disk::rocks::errors::classify;
+use super::tuning::{GraphSize, LEVEL_0_TRIGGER, LEVEL_0_TRIGGER_IN_BURST, StoreMemory};
 use crate::metrics::DiskMetrics;
 
 const WRITE_STALLS: &str = "rocksdb.cf-write-stall-stats";
@@ -16,18 +14,6 @@ const WRITE_STALLS: &str = "rocksdb.cf-write-stall-stats";
 impl Instance {
     pub fn tables_at_level_0(&self) -> u64 {
         self.property(Space::Graph, &num_files_at_level(0))
-    }
-
-    /// Returns the options for a table that is written outside the database, in order to be ingested.
-    pub fn options_for_new_table(&self, space: Space, memory: &StoreMemory) -> Result<Options> {
-        let mut options = tuning::family(space, memory);
-        // Without this, the whole file would reach the disk in one sync, and the log's syncs would wait behind it.
-        options.set_bytes_per_sync(1 << 20);
-        if space != Space::Graph {
-            return Ok(options);
-        }
-        let (name, value) = self.index_layout.lock().expect("a panic ends the process").option();
-        options.get_options_from_string(format!("{name}={value}")).map_err(classify)
     }
 
     /// Compacts in larger steps during a burst of writes, such as a bulk load. There is a burst if the number of tables at
@@ -44,18 +30,22 @@ impl Instance {
         }
     }
 
-    /// Adapts three things to the size of the graph: the size of the block cache, the index layout of new tables, and
+    /// Adapts three things to the size of the graph: the size of the block cache, whether the tables have summaries, and
     /// whether reads use the page cache.
     pub fn fit_to_memory(&self, memory: &StoreMemory) {
-        let keys = self.property(Space::Graph, ESTIMATE_NUM_KEYS);
-        let bytes = self.property(Space::Graph, LIVE_SST_FILES_SIZE);
+        let size = self.graph_size();
         // A page cache that holds only a small part of the store saves few reads, and makes all other reads cost more.
-        liana_table_io::bypass_page_cache(bytes > memory.budget.page_cache as u64);
-        let wanted = memory.resize_for_indexes(keys, bytes);
-        let mut layout = self.index_layout.lock().expect("a panic ends the process");
-        if *layout != wanted && self.db.set_options_cf(self.family(Space::Graph), &[wanted.option()]).is_ok()
-        {
-            *layout = wanted;
+        liana_table_io::bypass_page_cache(size.file_bytes > memory.budget.page_cache as u64);
+        let division = memory.divide(size);
+        memory.resize(division);
+        self.getter.set_enabled(division.has_summaries);
+    }
+
+    pub(super) fn graph_size(&self) -> GraphSize {
+        GraphSize {
+            keys: self.property(Space::Graph, ESTIMATE_NUM_KEYS),
+            file_bytes: self.property(Space::Graph, LIVE_SST_FILES_SIZE),
+            loaded_summaries: self.getter.bytes(),
         }
     }
 

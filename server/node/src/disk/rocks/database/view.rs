@@ -1,12 +1,14 @@
 //! Reads from an instance, and fails any read that touches an unreadable range.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_store::engine::{RawKey, Result, Space, StoreDamage, Visit};
-use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions};
+use liana_table_io::Lookup;
+use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 
 use super::damage_rows;
 use super::instance::{Instance, OpenMode};
@@ -56,22 +58,25 @@ impl StoreView {
     pub fn reports_still_pending(&self, reports: &[StoreDamage]) -> Vec<StoreDamage> {
         let is_pending = |report: &StoreDamage| {
             let (space, key) = report.row();
-            !matches!(self.get(ReadOptions::default(), space, &key), Ok(Ok(None) | Err(_)))
+            !matches!(self.get(None, space, &key), Ok(Ok(None) | Err(_)))
         };
         reports.iter().copied().filter(is_pending).collect()
     }
 
-    pub fn get(&self, options: ReadOptions, space: Space, key: &[u8]) -> ReadAttempt<Option<Bytes>> {
+    pub fn get(&self, snapshot: Option<&Snapshot>, space: Space, key: &[u8]) -> ReadAttempt<Option<Bytes>> {
         if let Err(error) = self.unreadable.check(space, key) {
             return Ok(Err(error));
         }
+        if let Some(found) = self.look_up(snapshot, space, &[key], usize::MAX).remove(0).decided() {
+            return Ok(Ok(found));
+        }
         let (db, family) = (&self.instance.db, self.instance.family(space));
-        copy_value(db.get_pinned_cf_opt(family, key, &with_sampled_caching(options))).map(Ok)
+        copy_value(db.get_pinned_cf_opt(family, key, &read_options(snapshot))).map(Ok)
     }
 
     pub fn get_many(
         &self,
-        options: ReadOptions,
+        snapshot: Option<&Snapshot>,
         space: Space,
         keys: &[RawKey],
         max_bytes: usize,
@@ -79,9 +84,15 @@ impl StoreView {
         if let Err(error) = keys.iter().try_for_each(|key| self.unreadable.check(space, key)) {
             return Ok(Err(error));
         }
+        let mut lookups = self.look_up(snapshot, space, keys, max_bytes);
+        let is_any_decided = lookups.iter().any(|lookup| *lookup != Lookup::Undecided);
         let (db, family) = (&self.instance.db, self.instance.family(space));
-        let options = with_sampled_caching(options);
-        let get = |at: usize| copy_value(db.get_pinned_cf_opt(family, &keys[at], &options));
+        let options = LazyCell::new(|| read_options(snapshot));
+        // A get is repeated only if it has reached RocksDB, so each lookup is needed once.
+        let mut get = |at: usize| match std::mem::take(&mut lookups[at]).decided() {
+            Some(found) => Ok(found),
+            None => copy_value(db.get_pinned_cf_opt(family, &keys[at], &options)),
+        };
         let get_all = || {
             db.batched_multi_get_cf_opt(family, keys, false, &options).into_iter().map(copy_value).collect()
         };
@@ -93,12 +104,27 @@ impl StoreView {
                 Some(found)
             };
             liana_table_io::batched(keys.len(), get_if_room).into_iter().map_while(|found| found).collect()
-        } else if keys.len() < MIN_KEYS_FOR_MULTI_GET {
+        } else if is_any_decided || keys.len() < MIN_KEYS_FOR_MULTI_GET {
             liana_table_io::batched(keys.len(), get)
         } else {
             liana_table_io::batched_together(get_all, get)
         };
         found.into_iter().collect::<Result<_>>().map(Ok)
+    }
+
+    /// Asks the graph's getter. The other spaces have no filters and few gets, which are left to RocksDB.
+    fn look_up(
+        &self,
+        snapshot: Option<&Snapshot>,
+        space: Space,
+        keys: &[impl AsRef<[u8]>],
+        max_bytes: usize,
+    ) -> Vec<Lookup> {
+        if space != Space::Graph {
+            return vec![Lookup::Undecided; keys.len()];
+        }
+        let Instance { db, getter, .. } = &*self.instance;
+        getter.get_many(db, self.instance.family(space), snapshot, keys, max_bytes)
     }
 
     /// Visits the rows of a range in order. The scan fails only when it reaches an unreadable range, so it succeeds
@@ -169,7 +195,12 @@ struct ScanProgress {
     status: std::result::Result<(), rocksdb::Error>,
 }
 
-pub fn with_sampled_caching(mut options: ReadOptions) -> ReadOptions {
+/// Returns the options for reading a snapshot, or else the present.
+pub fn read_options(snapshot: Option<&Snapshot>) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    if let Some(snapshot) = snapshot {
+        options.set_snapshot(snapshot);
+    }
     options.fill_cache(rand::random_ratio(1, CACHE_ONE_GET_IN));
     options
 }

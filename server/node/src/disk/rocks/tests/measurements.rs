@@ -62,7 +62,7 @@ fn cost_of_a_get_with_no_damage() {
     let instance = &rocks.view().instance;
     let keys = (0..500_000).map(|n| key(n as u16 % SHARDS, n % ROWS));
     let bare = |key: RawKey| {
-        let options = database::view::with_sampled_caching(ReadOptions::default());
+        let options = database::view::read_options(None);
         let found = instance.db.get_pinned_cf_opt(instance.family(Space::Graph), key, &options);
         drop(Bytes::copy_from_slice(&found.unwrap().unwrap()));
     };

@@ -19,7 +19,6 @@ use bytes::Bytes;
 use liana_model::format::Format;
 use liana_store::engine::{Batch, Engine, Read, Table, TableWriter, Visit};
 use prometheus::Registry;
-use rocksdb::ReadOptions;
 use tempfile::TempDir;
 
 use super::engine::LARGE_BATCH_BYTES;
@@ -273,4 +272,12 @@ fn flip_bit_in(file: &File, offset: u64, bit: u8) {
 
 fn append(path: &Path, bytes: &[u8]) {
     open_for_writing(path).write_all_at(bytes, file_length(path)).unwrap();
+}
+
+/// Makes the graph's later tables like those of earlier releases, whose indexes and filters were not partitioned.
+fn keep_indexes_whole(rocks: &RocksEngine) {
+    rocks.fit_to_memory();
+    let instance = &rocks.view().instance;
+    let layout = ("block_based_table_factory", "{index_type=kBinarySearch;partition_filters=false}");
+    instance.db.set_options_cf(instance.family(Space::Graph), &[layout]).unwrap();
 }

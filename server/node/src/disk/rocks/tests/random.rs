@@ -58,7 +58,7 @@ impl Trial {
             let instance = &rocks.view().instance;
             match self.random.random_range(0..30) {
                 0 => compact(rocks),
-                1 => rocks.fit_to_memory(),
+                1 => keep_indexes_whole(rocks),
                 chance @ 2..8 => _ = instance.db.flush_cf(instance.family(Space::ALL[chance % 3])),
                 _ => {}
             }

@@ -110,7 +110,7 @@ fn no_flip_in_the_end_of_a_table_gives_a_wrong_answer_and_a_bad_filter_costs_no_
             let mut disk = TestDisk::new();
             let rocks = disk.open();
             if is_index_whole {
-                rocks.fit_to_memory();
+                keep_indexes_whole(&rocks);
             }
             disk.write_all(&rocks, 1);
             rocks.flush();

@@ -1,0 +1,97 @@
+//! Gets rows from RocksDB's memtables and tables, at a fraction of the cost of RocksDB's own get.
+//!
+//! RocksDB still writes, compacts and lists the tables. For each one, a [`Getter`] keeps a compact [summary] in memory,
+//! from which it knows the one block to read. Nothing is stored for this, so it cannot disagree with the tables.
+//!
+//! One rule covers everything unusual: **what the getter cannot decide, it leaves to RocksDB**. That includes a failed
+//! read, a bad checksum, a patched block, a very large row, and a table whose summary is not loaded yet. So the getter
+//! never reports an error, and damage is found and named by RocksDB alone.
+
+mod block;
+mod block_index;
+mod filter;
+mod levels;
+mod search;
+mod sort_key;
+mod summary;
+mod super_version;
+#[cfg(test)]
+mod tests;
+mod tombstones;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rocksdb::{ColumnFamily, DB, Snapshot};
+
+use self::levels::{Levels, LiveTable};
+use self::search::{Answers, Search};
+use self::summary::Summary;
+use self::super_version::SuperVersion;
+use crate::Lookup;
+
+/// Gets the rows of one column family of one open database. It is disabled at first.
+#[derive(Default)]
+pub struct Getter {
+    /// The newest version that a get has seen, or `None` while the getter is disabled.
+    levels: Mutex<Option<Arc<Levels>>>,
+}
+
+impl Getter {
+    /// A disabled getter holds no memory, and decides nothing.
+    pub fn set_enabled(&self, is_enabled: bool) {
+        let mut levels = self.lock();
+        *levels = is_enabled.then(|| levels.take().unwrap_or_default());
+    }
+
+    /// Returns the memory that the loaded summaries take.
+    pub fn bytes(&self) -> usize {
+        let levels = self.lock().clone().unwrap_or_default();
+        levels.tables().filter_map(LiveTable::summary).map(Summary::bytes).sum()
+    }
+
+    /// Looks up each key in a snapshot, or else in the present. Once the values take more than `max_bytes`, no more of
+    /// them are fetched.
+    pub fn get_many(
+        &self,
+        db: &DB,
+        family: &ColumnFamily,
+        snapshot: Option<&Snapshot>,
+        keys: &[impl AsRef<[u8]>],
+        max_bytes: usize,
+    ) -> Vec<Lookup> {
+        let mut answers = Answers::new(keys.len(), max_bytes);
+        let version = SuperVersion::acquire(family);
+        let Some(levels) = self.levels_of(&version, db) else { return answers.lookups };
+        // The present is read after the version. Otherwise a compaction in between could drop the rows of that moment.
+        let snapshot = snapshot.map_or_else(|| db.latest_sequence_number(), Snapshot::sequence_number);
+        let mut search = Search::new(&levels, snapshot, keys.len());
+        for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
+            match version.search_memtables(key, snapshot) {
+                Some(lookup) => answers.set(at, lookup),
+                None => search.add(at, key),
+            }
+            if !answers.has_room() {
+                return answers.lookups;
+            }
+        }
+        search.run(&mut answers);
+        answers.lookups
+    }
+
+    fn levels_of(&self, version: &SuperVersion, db: &DB) -> Option<Arc<Levels>> {
+        let mut newest = self.lock();
+        let newest = newest.as_mut()?;
+        if newest.version == Some(version.number) {
+            return Some(newest.clone());
+        }
+        let levels = Arc::new(newest.changed_to(version, db.path()));
+        if levels.version > newest.version {
+            *newest = levels.clone();
+        }
+        Some(levels)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Arc<Levels>>> {
+        self.levels.lock().expect("no holder panics")
+    }
+}

@@ -1,0 +1,147 @@
+//! The boundary with `super_version.cc`, which lends RocksDB's memtables and its list of tables.
+#![allow(unsafe_code)]
+
+use std::ffi::c_void;
+
+use bytes::Bytes;
+use librocksdb_sys::rocksdb_column_family_handle_t as RawFamily;
+use rocksdb::{AsColumnFamilyRef, ColumnFamily};
+
+use super::sort_key::SortKey;
+use crate::Lookup;
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct RawBytes {
+    data: *const u8,
+    length: usize,
+}
+
+#[repr(C)]
+struct RawTable {
+    level: u64,
+    number: u64,
+    smallest_sequence: u64,
+    smallest: RawBytes,
+    largest: RawBytes,
+}
+
+#[repr(u8)]
+#[expect(dead_code, reason = "only C++ makes these")]
+enum Memtables {
+    DoNotHaveKey,
+    HaveValue,
+    HaveDeletion,
+    Failed,
+}
+
+unsafe extern "C" {
+    fn liana_version_acquire(family: *mut RawFamily, number: &mut u64) -> *mut c_void;
+    fn liana_version_release(family: *mut RawFamily, version: *mut c_void);
+    fn liana_version_tables(
+        version: *mut c_void,
+        context: *mut c_void,
+        visit: unsafe extern "C" fn(*mut c_void, &RawTable),
+    );
+    fn liana_version_search_memtables(
+        version: *mut c_void,
+        key: RawBytes,
+        sequence: u64,
+        context: *mut c_void,
+        take: unsafe extern "C" fn(*mut c_void, RawBytes),
+    ) -> Memtables;
+    fn liana_filter_hash(key: RawBytes) -> u64;
+}
+
+impl RawBytes {
+    fn new(bytes: &[u8]) -> RawBytes {
+        RawBytes { data: bytes.as_ptr(), length: bytes.len() }
+    }
+
+    /// The bytes must still be lent.
+    unsafe fn as_slice(&self) -> &[u8] {
+        // SAFETY: the caller vouches for the lifetime, and RocksDB's slices are never null.
+        unsafe { std::slice::from_raw_parts(self.data, self.length) }
+    }
+}
+
+/// What the MANIFEST says of a table.
+pub struct Listing {
+    pub level: u64,
+    pub number: u64,
+    pub smallest_sequence: u64,
+    pub smallest: SortKey,
+    pub largest: SortKey,
+}
+
+/// A column family's memtables and tables at one moment. None of them is freed or deleted while this exists.
+///
+/// It is borrowed from a slot of the thread, so the thread must not call RocksDB's own reads meanwhile.
+pub struct SuperVersion<'a> {
+    family: &'a ColumnFamily,
+    raw: *mut c_void,
+    /// This grows whenever the list of tables changes.
+    pub number: u64,
+}
+
+impl SuperVersion<'_> {
+    pub fn acquire(family: &ColumnFamily) -> SuperVersion<'_> {
+        let mut number = 0;
+        // SAFETY: the borrow keeps the family and its database open.
+        let raw = unsafe { liana_version_acquire(family.inner(), &mut number) };
+        SuperVersion { family, raw, number }
+    }
+
+    /// Returns the tables by level. Level 0 has its newest table first, and the other levels are in key order.
+    pub fn tables(&self) -> Vec<Listing> {
+        unsafe extern "C" fn push(tables: *mut c_void, table: &RawTable) {
+            let RawTable { level, number, smallest_sequence, .. } = *table;
+            // SAFETY: the keys are lent for this call, and `tables` is the vector below.
+            unsafe {
+                let [smallest, largest] =
+                    [table.smallest, table.largest].map(|key| SortKey::new(key.as_slice()));
+                (*tables.cast::<Vec<Listing>>()).push(Listing {
+                    level,
+                    number,
+                    smallest_sequence,
+                    smallest,
+                    largest,
+                });
+            }
+        }
+        let mut tables: Vec<Listing> = Vec::new();
+        // SAFETY: the version is held until `self` is dropped.
+        unsafe { liana_version_tables(self.raw, (&raw mut tables).cast(), push) };
+        tables
+    }
+
+    /// Returns `None` if the answer lies in the tables.
+    pub fn search_memtables(&self, key: &[u8], sequence: u64) -> Option<Lookup> {
+        unsafe extern "C" fn copy(to: *mut c_void, value: RawBytes) {
+            // SAFETY: the value is lent for this call, and `to` is the variable below.
+            unsafe { *to.cast::<Bytes>() = Bytes::copy_from_slice(value.as_slice()) };
+        }
+        let mut value = Bytes::new();
+        let (key, to) = (RawBytes::new(key), (&raw mut value).cast());
+        // SAFETY: the version is held until `self` is dropped.
+        match unsafe { liana_version_search_memtables(self.raw, key, sequence, to, copy) } {
+            Memtables::DoNotHaveKey => None,
+            Memtables::HaveValue => Some(Lookup::Found(value)),
+            Memtables::HaveDeletion => Some(Lookup::Absent),
+            Memtables::Failed => Some(Lookup::Undecided),
+        }
+    }
+}
+
+impl Drop for SuperVersion<'_> {
+    fn drop(&mut self) {
+        // SAFETY: this thread acquired the version from this family, since the type is not `Send`.
+        unsafe { liana_version_release(self.family.inner(), self.raw) };
+    }
+}
+
+/// The hash that RocksDB's Bloom filters use. It is a draft of XXH3, which no other library has.
+pub fn filter_hash(key: &[u8]) -> u64 {
+    // SAFETY: the key is only read, and only during the call.
+    unsafe { liana_filter_hash(RawBytes::new(key)) }
+}

@@ -1,0 +1,256 @@
+//! Compares the getter's answers with RocksDB's own.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use rand::prelude::*;
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, DBCompressionType, Options, ReadOptions, SstFileWriter,
+};
+use tempfile::TempDir;
+
+use super::block::Extent;
+use super::block_index::BlockIndexBuilder;
+use super::*;
+
+const KEYS: u32 = 6_000;
+
+struct Store {
+    db: DB,
+    getter: Getter,
+    options: Options,
+    folder: TempDir,
+    /// How many lookups were found, absent and undecided.
+    counts: [AtomicUsize; 3],
+}
+
+/// Keys sort as their numbers do. They have many lengths, and some are prefixes of others.
+fn key(number: u32) -> Vec<u8> {
+    let mut key = (number / 4 * 37).to_be_bytes().to_vec();
+    key.resize(4 + [0, 1, 10, 28][number as usize % 4], (number / 4 % 3 * 127) as u8);
+    key
+}
+
+fn value(random: &mut StdRng) -> Vec<u8> {
+    let length =
+        if random.random_ratio(1, 2_000) { 100_000 } else { *[1, 8, 60, 400].choose(random).unwrap() };
+    let mut value = vec![random.random(); random.random_range(0..length)];
+    if random.random() {
+        random.fill_bytes(&mut value);
+    }
+    value
+}
+
+impl Store {
+    /// Everything is tiny, so that a few thousand rows make many levels, tables and partitions.
+    fn new(is_partitioned: bool) -> Store {
+        let mut table = BlockBasedOptions::default();
+        table.set_bloom_filter(4.0, false);
+        table.set_block_size(256);
+        table.set_metadata_block_size(256);
+        table.set_block_restart_interval(3);
+        table.set_index_block_restart_interval(4);
+        table.disable_cache();
+        if is_partitioned {
+            table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+            table.set_partition_filters(true);
+        }
+        let mut options = Options::default();
+        options.create_if_missing(true);
+        options.set_env(&crate::environment().unwrap());
+        options.set_block_based_table_factory(&table);
+        options.set_compression_type(DBCompressionType::Lz4);
+        options.set_write_buffer_size(128 << 10);
+        options.set_max_write_buffer_number(4);
+        options.set_target_file_size_base(48 << 10);
+        options.set_max_bytes_for_level_base(96 << 10);
+        options.set_max_bytes_for_level_multiplier(2.0);
+        let folder = tempfile::tempdir().unwrap();
+        let db = DB::open_cf_with_opts(&options, folder.path(), [("default", options.clone())]).unwrap();
+        let getter = Getter::default();
+        getter.set_enabled(true);
+        Store { db, getter, options, folder, counts: Default::default() }
+    }
+
+    /// A store whose one table has the even keys.
+    fn with_one_table(is_partitioned: bool, keys: u32) -> (Store, PathBuf) {
+        let store = Store::new(is_partitioned);
+        (0..=keys).step_by(2).for_each(|number| store.db.put(key(number), [number as u8; 40]).unwrap());
+        store.db.flush().unwrap();
+        let [file] = &store.db.live_files().unwrap()[..] else { panic!("the rows fit in one memtable") };
+        let table = store.folder.path().join(&file.name[1..]);
+        (store, table)
+    }
+
+    fn get(&self, snapshot: Option<&Snapshot>, keys: &[Vec<u8>], max_bytes: usize) -> Vec<Lookup> {
+        self.getter.get_many(&self.db, self.db.cf_handle("default").unwrap(), snapshot, keys, max_bytes)
+    }
+
+    /// Returns how many keys were undecided.
+    fn compare(&self, snapshot: Option<&Snapshot>, numbers: impl Iterator<Item = u32>) -> usize {
+        let keys: Vec<_> = numbers.map(key).collect();
+        let mut options = ReadOptions::default();
+        snapshot.inspect(|snapshot| options.set_snapshot(snapshot));
+        let lookups = self.get(snapshot, &keys, usize::MAX);
+        for (key, lookup) in keys.iter().zip(&lookups) {
+            let answer = lookup.clone().decided();
+            self.counts[answer.as_ref().map_or(2, |it| usize::from(it.is_none()))].fetch_add(1, Relaxed);
+            if let Some(answer) = answer {
+                assert_eq!(answer.as_deref(), self.db.get_opt(key, &options).unwrap().as_deref(), "{key:?}");
+            }
+        }
+        lookups.iter().filter(|lookup| **lookup == Lookup::Undecided).count()
+    }
+
+    fn compare_some(&self, snapshot: Option<&Snapshot>, random: &mut StdRng) {
+        self.compare(snapshot, (0..random.random_range(1..40)).map(|_| uneven(random)));
+    }
+
+    fn change(&self, random: &mut StdRng) {
+        let first = uneven(random);
+        let end = first + *[2, 20, 400].choose(random).unwrap();
+        match random.random_range(0..3_000) {
+            0 => self.db.compact_range(Some(key(first)), Some(key(end))),
+            1 => self.db.flush().unwrap(),
+            2 | 3 => {
+                let path = self.folder.path().join("ingested");
+                let mut writer = SstFileWriter::create(&self.options);
+                writer.open(&path).unwrap();
+                (first..end).step_by(3).for_each(|number| writer.put(key(number), value(random)).unwrap());
+                if random.random() {
+                    writer.delete_range(key(first / 2), key(end - 1)).unwrap();
+                }
+                writer.finish().unwrap();
+                self.db.ingest_external_file(vec![path]).unwrap();
+            }
+            4..16 => {
+                self.db.delete_range_cf(self.db.cf_handle("default").unwrap(), key(first), key(end)).unwrap()
+            }
+            16..400 => self.db.delete(key(first)).unwrap(),
+            _ => self.db.put(key(first), value(random)).unwrap(),
+        }
+    }
+}
+
+/// A few keys are far busier than the rest, so that their versions span blocks.
+fn uneven(random: &mut StdRng) -> u32 {
+    if random.random_ratio(1, 4) { random.random_range(0..12) * 499 } else { random.random_range(0..KEYS) }
+}
+
+/// Ends the readers even if the writer panics.
+struct SetOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// Set `LIANA_GETTER_SEEDS` for a longer run.
+#[test]
+fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
+    for seed in 0..std::env::var("LIANA_GETTER_SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
+        let store = Store::new(seed % 2 == 0);
+        let is_done = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut random = StdRng::seed_from_u64(!seed);
+                while !is_done.load(Relaxed) {
+                    store.compare_some(Some(&store.db.snapshot()), &mut random);
+                }
+            });
+            let _done = SetOnDrop(&is_done);
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut snapshots: Vec<_> = (0..6).map(|_| store.db.snapshot()).collect();
+            for _ in 0..1_000 {
+                (0..30).for_each(|_| store.change(&mut random));
+                store.compare_some(None, &mut random);
+                store.compare_some(snapshots.choose(&mut random), &mut random);
+                if random.random_ratio(1, 30) {
+                    *snapshots.choose_mut(&mut random).unwrap() = store.db.snapshot();
+                }
+            }
+        });
+        let [found, absent, undecided] = store.counts.each_ref().map(|count| count.load(Relaxed));
+        assert!(found.min(absent) > 2 * undecided, "seed {seed}: {found}, {absent}, {undecided}");
+    }
+}
+
+#[test]
+fn a_sound_table_leaves_only_its_last_key_undecided() {
+    for is_partitioned in [false, true] {
+        let (store, _) = Store::with_one_table(is_partitioned, 2_000);
+        assert_eq!(store.compare(None, 0..2_010), 1);
+        assert!(store.getter.bytes() > 0);
+        store.getter.set_enabled(false);
+        assert_eq!((store.compare(None, 0..10), store.getter.bytes()), (10, 0));
+    }
+}
+
+#[test]
+fn no_damaged_byte_changes_an_answer() {
+    for is_partitioned in [false, true] {
+        let (store, table) = Store::with_one_table(is_partitioned, 100);
+        let keys: Vec<_> = (0..100).map(key).collect();
+        let right = store.get(None, &keys, usize::MAX);
+        let file = fs::File::options().write(true).open(&table).unwrap();
+        let (bytes, mut noticed) = (fs::read(&table).unwrap(), 0);
+        for (offset, &byte) in (0..).zip(&bytes) {
+            file.write_all_at(&[byte ^ (1 << (offset % 8))], offset).unwrap();
+            [false, true].into_iter().for_each(|is_enabled| store.getter.set_enabled(is_enabled));
+            let found = store.get(None, &keys, usize::MAX);
+            assert!(
+                found.iter().zip(&right).all(|(found, right)| found == right || *found == Lookup::Undecided)
+            );
+            noticed += usize::from(found != right);
+            file.write_all_at(&[byte], offset).unwrap();
+        }
+        // Only the footer's checksum and padding go unread.
+        assert_eq!(noticed, bytes.len() - 28);
+    }
+}
+
+#[test]
+fn values_stop_at_the_limit() {
+    let (store, _) = Store::with_one_table(true, 100);
+    let keys: Vec<_> = (0..100).step_by(2).map(key).collect();
+    let found = || store.get(None, &keys, 100).iter().filter(|it| matches!(it, Lookup::Found(_))).count();
+    assert_eq!(found(), 3);
+    keys.iter().for_each(|key| store.db.put(key, [0; 60]).unwrap());
+    assert_eq!(found(), 2);
+}
+
+#[test]
+fn the_getter_does_not_keep_a_deleted_table_open() {
+    let (store, table) = Store::with_one_table(true, 100);
+    assert_eq!(store.compare(None, 0..100), 0);
+    let file = Arc::downgrade(&crate::linux::open_tables::find(&table).unwrap());
+    store.db.delete(key(2)).unwrap();
+    store.db.compact_range::<&[u8], &[u8]>(None, None);
+    // Closing waits for the thread that deletes the table.
+    store.db.cancel_all_background_work(true);
+    assert!(file.upgrade().is_none());
+}
+
+#[test]
+fn the_block_index_agrees_with_a_binary_search() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut word = || (0..random.random_range(0..9)).map(|_| random.random_range(0..3) * 127).collect();
+    for count in [1, 2, 16, 17, 256, 257, 5_000] {
+        let mut keys: Vec<Vec<u8>> = (0..count).map(|_| word()).collect();
+        keys.sort();
+        let block = |at: usize| Extent { offset: (at * at) as u64, length: 2 * at as u64 + 1 };
+        let mut builder = BlockIndexBuilder::default();
+        keys.iter().enumerate().for_each(|(at, key)| builder.push(key, block(at)).unwrap());
+        let index = builder.finish().unwrap();
+        for key in (0..2_000).map(|_| word()) {
+            let mut cursor = index.root();
+            while cursor.height > 0 {
+                cursor = index.descend(cursor, &key);
+            }
+            assert_eq!(cursor.extent, block(keys.partition_point(|it| *it < key).min(count - 1)));
+        }
+    }
+}

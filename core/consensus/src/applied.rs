@@ -43,7 +43,7 @@ impl Consensus {
     }
 
     /// A whole snapshot has arrived in `term`, on the order of `primary` or else at this member's own request. If Raft wants it,
-    /// the next [`Work`](crate::Work) says so.
+    /// the next [`Work`](crate::ready::Work) says so.
     pub fn offer_snapshot(&mut self, primary: Option<NodeId>, term: u64, snapshot: Checkpoint) {
         match primary {
             Some(primary) => self.raft.offer_snapshot(primary, term, snapshot.applied, snapshot.members),

@@ -7,7 +7,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `inbound`, `tick`, `propose` | A message arrives, time passes, or the primary appends an entry. |
-//! | `ready` | Writes the log, and holds each message back until the sync that it needs. |
+//! | [`ready`] | Writes the log, and holds each message back until the sync that it needs. |
 //! | `applied` | Follows the state machine, and takes what a peer has committed. |
 //! | [`election`] | Decides who becomes the primary, and when a primary gives the role up. |
 //! | [`replication`] | Paces the log, truncates it, keeps idle shards current, and changes the members. |
@@ -19,6 +19,7 @@
 
 pub mod election;
 pub mod raft;
+pub mod ready;
 pub mod recovery;
 pub mod replication;
 pub mod timeouts;
@@ -29,7 +30,7 @@ mod inbound;
 mod local_node;
 mod primary;
 mod propose;
-mod ready;
+mod role;
 mod tick;
 
 use std::collections::VecDeque;
@@ -42,22 +43,21 @@ use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage};
 use liana_protocol::peer::{Connections, Message, Primary};
 
-use self::election::campaign::Election;
-use self::election::handover::Takeover;
-use self::election::slow_disk::DiskWaits;
+use self::election::ballots::Election;
+use self::election::disk_waits::DiskWaits;
+use self::election::succession::Takeover;
 pub use self::entry::EntryHeader;
 pub use self::local_node::{LocalNode, LogSettings};
 use self::primary::PrimaryState;
 use self::raft::RaftNode;
-use self::ready::Syncs;
-pub use self::ready::Work;
-use self::recovery::continuity::Continuity;
-use self::recovery::intact::PeerLosses;
-use self::recovery::own_proposals::OwnProposals;
-use self::recovery::restart::Restart;
+use self::ready::syncs::Syncs;
+use self::recovery::doubt::OwnProposals;
+use self::recovery::own_start::Restart;
+use self::recovery::peer_losses::PeerLosses;
+use self::recovery::voter_starts::Continuity;
 use self::replication::freshness::Freshness;
-use self::replication::idle::Confirmation;
-use self::replication::peer_positions::PeerPositions;
+use self::replication::reports::PeerPositions;
+use self::replication::rounds::Confirmation;
 
 /// How far a member's disk can be trusted. The owner saves this, and passes on each change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,14 +5,13 @@ use std::collections::BTreeMap;
 use liana_model::cluster::Members;
 use liana_model::{Millis, NodeId, Now};
 
-use super::election::handover::Handover;
-use super::election::quorum_check::QuorumCheck;
+use super::election::responses::QuorumCheck;
+use super::election::succession::Handover;
+use super::replication::active_orders::SnapshotOrders;
 use super::replication::catch_up_window::CatchUpWindow;
-use super::replication::idle::HeartbeatRounds;
-use super::replication::snapshot_orders::SnapshotOrders;
-use crate::Consensus;
+use super::replication::rounds::HeartbeatRounds;
 use crate::recovery::quorum::RecoveringPeers;
-use crate::timeouts::{MIN_TIME_AS_PRIMARY, PREDECESSOR_ANSWERS_FOR};
+use crate::timeouts::MIN_TIME_AS_PRIMARY;
 
 /// A peer counts as caught up if it has what was committed this many heartbeat ticks ago, which is about a second.
 const COMMIT_INDEXES_KEPT: usize = 4;
@@ -50,6 +49,16 @@ pub struct PrimaryState {
 }
 
 impl PrimaryState {
+    pub fn new(term: u64, nonce: u32, last_index: u64) -> PrimaryState {
+        let recent_commit_indexes = [last_index; COMMIT_INDEXES_KEPT];
+        PrimaryState { term, nonce, is_entry_due: true, recent_commit_indexes, ..PrimaryState::default() }
+    }
+
+    /// What was committed about a second ago.
+    pub fn earlier_commit_index(&self) -> u64 {
+        self.recent_commit_indexes[0]
+    }
+
     /// Records that a peer is alive, and the reading of its clock that came with its message.
     pub fn note_response(&mut self, from: NodeId, timestamp: Option<Millis>) {
         self.quorum_check.note_response(from);
@@ -70,57 +79,4 @@ impl PrimaryState {
         self.recent_commit_indexes.rotate_left(1);
         self.recent_commit_indexes[COMMIT_INDEXES_KEPT - 1] = index;
     }
-}
-
-impl Consensus {
-    /// The present term, if this member is its primary.
-    pub fn primary_term(&self) -> Option<u64> {
-        self.as_primary.as_ref().map(|primary| primary.term)
-    }
-
-    /// Creates or drops the [`PrimaryState`]. Must be called after anything that can change Raft's role.
-    pub(super) fn update_role(&mut self) {
-        if !self.is_primary() {
-            self.as_primary = None;
-            return;
-        }
-        let term = self.raft.term();
-        if self.as_primary.as_ref().is_some_and(|primary| primary.term == term) {
-            return;
-        }
-        self.as_primary = Some(PrimaryState {
-            term,
-            nonce: term_nonce(self.boot_nonce, term),
-            is_entry_due: true,
-            recent_commit_indexes: [self.raft.last_index(); COMMIT_INDEXES_KEPT],
-            ..PrimaryState::default()
-        });
-        self.note_elected(term);
-    }
-
-    /// Whether this replica has been the primary for so long that no follower still waits for an earlier one to answer.
-    pub fn has_outlasted_predecessors(&self, now: Now) -> bool {
-        let began = self.as_primary.as_ref().and_then(|primary| primary.first_entry_at);
-        began.is_some_and(|at| now.since(at) >= PREDECESSOR_ANSWERS_FOR)
-    }
-
-    /// Whether this replica is the primary, and streams its log to the peer, which is about a second behind at most.
-    pub(super) fn is_caught_up(&self, peer: NodeId) -> bool {
-        let Some(primary) = &self.as_primary else { return false };
-        let Some(progress) = self.raft.peer(peer) else { return false };
-        progress.is_replicating() && progress.matched() >= primary.recent_commit_indexes[0]
-    }
-
-    /// Whether this replica is the primary, and the member is caught up and not recovering. Such a member is fit to
-    /// vote, to take over, or to send a snapshot.
-    pub(super) fn is_healthy_member(&self, member: NodeId) -> bool {
-        let Some(primary) = &self.as_primary else { return false };
-        !primary.recovering_peers.contains(member) && (member == self.node.id || self.is_caught_up(member))
-    }
-}
-
-/// The result differs from term to term, and from one start of a replica to the next. It is never 0, which stands for
-/// "no entry yet".
-fn term_nonce(boot_nonce: u64, term: u64) -> u32 {
-    (xxhash_rust::xxh3::xxh3_64_with_seed(&term.to_le_bytes(), boot_nonce) as u32).max(1)
 }

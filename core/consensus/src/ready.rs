@@ -10,32 +10,17 @@
 //! ([`Consensus::logged`]), which shortens an election on slow disks. Nothing is committed in the new term before a
 //! majority has acknowledged an entry of it, and the second step of that sync covers the vote too.
 
-use std::collections::VecDeque;
+pub(crate) mod syncs;
 
 use liana_engine::WriteBatch;
 use liana_log::LogEntry;
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
 
+use self::syncs::{Messages, UnsyncedReady};
 use crate::Consensus;
 use crate::raft::{self, Outbound, Ready, SenderState};
-
-/// Messages, each with its recipient.
-pub type Messages = Vec<(NodeId, RaftMessage)>;
-
-/// What remains to be done for one of Raft's [`Ready`]s when its writes have been synced.
-struct UnsyncedReady {
-    /// The number of the sync that covers the writes.
-    sync: u64,
-    written_at: Millis,
-    ready_number: u64,
-    /// Raft's term at the time of the writes.
-    term: u64,
-    /// The writes include entries or a snapshot, and not just a term and a vote.
-    has_data: bool,
-    messages: Messages,
-}
 
 /// What one flush must do for Raft. It must reach [`Consensus::write_work`] before Raft takes another message.
 #[must_use]
@@ -64,41 +49,6 @@ impl Work {
 
     pub fn take_committed(&mut self) -> Vec<LogEntry> {
         self.ready.take_committed_entries()
-    }
-}
-
-/// What has been written, and is not yet known to be durable.
-#[derive(Default)]
-pub struct Syncs {
-    /// Oldest first.
-    unsynced: VecDeque<UnsyncedReady>,
-    /// The highest term that a sync has covered since the member was opened.
-    synced_term: u64,
-    /// The sync that has saved the term or the vote, until its second step is done.
-    unconfirmed_vote: Option<u64>,
-}
-
-impl Syncs {
-    pub fn assert_invariants(&self, term: u64) {
-        assert!(self.synced_term <= term, "the term never falls");
-        debug_assert!(
-            self.unsynced.iter().is_sorted_by_key(|ready| ready.sync),
-            "no work overtakes earlier work"
-        );
-    }
-
-    pub fn oldest_write(&self) -> Option<Millis> {
-        self.unsynced.front().map(|oldest| oldest.written_at)
-    }
-
-    pub fn waiting_messages(&self) -> impl Iterator<Item = &(NodeId, RaftMessage)> {
-        self.unsynced.iter().flat_map(|unsynced| &unsynced.messages)
-    }
-
-    pub fn drop_messages_to(&mut self, peer: NodeId) {
-        for unsynced in &mut self.unsynced {
-            unsynced.messages.retain(|(to, _)| *to != peer);
-        }
     }
 }
 

@@ -1,6 +1,7 @@
-//! The one thing that the log knows of an entry's data.
+//! Describes entries and snapshots to raft-rs.
 
-use raft::eraftpb::{Entry, EntryType};
+use liana_model::cluster::LogPosition;
+use raft::eraftpb::{ConfState, Entry, EntryType, Snapshot};
 
 /// Whether the data names new members. They are an option in its second byte, and postcard encodes `Some` as 1.
 pub fn changes_members(data: &[u8]) -> bool {
@@ -14,4 +15,14 @@ pub fn with_entry_type(mut entry: Entry) -> Entry {
         entry.entry_type = EntryType::EntryConfChangeV2;
     }
     entry
+}
+
+/// A snapshot as the library sees it: a position and the members, with no data.
+pub fn snapshot_at(position: LogPosition, members: ConfState) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    metadata.index = position.index;
+    metadata.term = position.term;
+    metadata.set_conf_state(members);
+    snapshot
 }

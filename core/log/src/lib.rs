@@ -33,10 +33,9 @@ use liana_model::{Millis, ShardId};
 pub use raft::eraftpb::Entry as LogEntry;
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState};
 
-pub use self::entry::{changes_members, with_entry_type};
+pub use self::entry::{changes_members, snapshot_at, with_entry_type};
 pub use self::rows::{Header, create, read_entries, read_recent, read_tail, read_term};
 use self::spans::{Size, Span, SpanIndex};
-pub use self::storage::snapshot_at;
 
 /// A restart must read every entry after the log's summary, so the summary is saved sooner if the entries are larger
 /// than this on average.

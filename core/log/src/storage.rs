@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use liana_engine::Result;
-use liana_model::cluster::LogPosition;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
+use super::entry::snapshot_at;
 use super::{Log, rows};
 
 /// An empty peer is sent a snapshot rather than a longer log than this. A snapshot is throttled, and cheap to take in,
@@ -120,14 +120,4 @@ impl Storage for Log {
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Ok(snapshot_at(self.applied, ConfState::default()))
     }
-}
-
-/// A snapshot as the library sees it: a position and the members, with no data.
-pub fn snapshot_at(position: LogPosition, members: ConfState) -> Snapshot {
-    let mut snapshot = Snapshot::default();
-    let metadata = snapshot.mut_metadata();
-    metadata.index = position.index;
-    metadata.term = position.term;
-    metadata.set_conf_state(members);
-    snapshot
 }

@@ -32,19 +32,15 @@
 //!
 //! # Where things are
 //!
-//! Each module uses only those above it in this list.
+//! This crate joins five others: [`liana_engine`], [`liana_log`], [`liana_consensus`], [`liana_lineage`] and [`liana_state`].
+//! Each of its own modules uses only those above it in this list.
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `timeouts`, `settings` | Every timeout, and every limit that can be configured. |
+//! | `settings` | Every limit that can be configured. |
 //! | `assignment` | Divides a node's shards among its workers. |
-//! | `large_entries` | Makes the workers take turns at the entries that need much memory. |
-//! | [`engine`] | The key-value interface, the layout of the keys, and an engine in memory. |
-//! | `read` | Reads items, and scans shards, on any thread. |
-//! | `state` | The state machine: objects, lists, the outbox, `ONCE` keys, and the prefetching of rows. |
-//! | `raft` | The boundary with raft-rs, and the log. |
 //! | `copies` | Quarantines a damaged copy, and starts a new history from a surviving one. |
-//! | `replica` | What Liana adds to Raft: ranked elections, recovering voters, loss detection, idle shards and snapshots. |
+//! | `replica` | Joins one shard's consensus to its state machine: writes, snapshots, and the detection of a loss. |
 //! | `store` | Runs many replicas together, and shares the node's disk, memory and network among them. |
 
 mod assignment;
@@ -67,10 +63,12 @@ pub use liana_state::{
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use copies::{CursorHolder, Inventory};
 pub use event::{Event, ReplyAddress};
-pub use replica::CursorVerdict;
 pub use replica::Replica;
+pub use replica::recovery::cursors::CursorVerdict;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
-pub use store::UnsavedEvidence;
-pub use store::{DamageCount, NodeReadWaits, OperatorResult, PendingRecovery, ReadProbe, Store};
+pub use store::operator::OperatorResult;
+pub use store::recover::PendingRecovery;
+pub use store::unsaved_evidence::UnsavedEvidence;
+pub use store::{DamageCount, NodeReadWaits, ReadProbe, Store};

@@ -24,7 +24,7 @@
 //! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
 //! - [`siblings`] is a model of recoveries that know nothing of each other.
 //!
-//! The server implements these rules in `core/store`. A change to either must be made in both.
+//! The server implements these rules in `core/consensus` and `core/store`. A change to either must be made in both.
 
 pub mod bounds;
 pub mod check;

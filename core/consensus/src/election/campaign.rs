@@ -16,8 +16,6 @@
 //! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late
 //!   votes.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_model::history::HistoryId;
@@ -25,7 +23,7 @@ use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 
 use crate::Consensus;
 use crate::raft::Role;
-use crate::recovery::quorum::{Candidate, VoteTally};
+use crate::recovery::quorum::Candidate;
 use crate::timeouts::{ELECTION_TIMEOUT_TICKS, MAX_LISTEN_TICKS, MIN_LISTEN_TICKS, TICK, TICKS_PER_RANK};
 
 /// Joint consensus between two sets of five voters has ten ranks. The limit keeps the timeout within what raft-rs
@@ -37,60 +35,6 @@ const MAX_DISK_TICKS: usize = 30;
 const TICKS_TO_HEAR_PRIMARY: u64 = 5;
 /// TCP, TLS, the greetings and the request for the config take one each.
 const ROUND_TRIPS_TO_LEARN_CONFIG: u64 = 4;
-
-/// What a voter knows of the election that is going on.
-#[derive(Default)]
-pub struct Election {
-    /// How many ticks have passed since the replica was opened.
-    ticks: u64,
-    pre_votes: VoteTally,
-    votes: VoteTally,
-    /// The votes that arrived before the candidate's own vote was synced, or before its inquiry was answered.
-    early_votes: BTreeMap<NodeId, RaftMessage>,
-    /// The voter has been a candidate in its present term, and has done nothing since but ask for pre-votes.
-    counts_late_votes: bool,
-    /// The voters that have responded since the last request for pre-votes, which shows that they can hear this voter.
-    responded: BTreeSet<NodeId>,
-    /// For how many more ticks each better candidate is given the chance to win.
-    better_rivals: BTreeMap<NodeId, usize>,
-    /// For how many more ticks a vote that was slow to sync is given the chance to elect its candidate.
-    vote_in_flight_ticks: usize,
-    /// The voter has been slow to sync a vote, and has had no primary since.
-    has_voted_slowly: bool,
-    /// Some voter is recovering, so a winner may need every other vote.
-    any_recovering: bool,
-}
-
-impl Election {
-    /// The voter has asked for pre-votes. It counts them afresh, although the term may be the same as last time.
-    fn begin_campaign(&mut self, former_role: Role) {
-        self.counts_late_votes = match former_role {
-            Role::Candidate => true,
-            Role::PreCandidate => self.counts_late_votes,
-            Role::Secondary | Role::Primary => false,
-        };
-        self.pre_votes = VoteTally::default();
-        self.responded.clear();
-    }
-
-    fn tick(&mut self, has_primary: bool, is_syncing_vote: bool) {
-        self.ticks += 1;
-        self.vote_in_flight_ticks =
-            if is_syncing_vote { TICKS_PER_RANK } else { self.vote_in_flight_ticks.saturating_sub(1) };
-        self.better_rivals.values_mut().for_each(|ticks| *ticks -= 1);
-        self.better_rivals.retain(|_, ticks| *ticks > 0);
-        self.has_voted_slowly = !has_primary && (self.has_voted_slowly || is_syncing_vote);
-        if has_primary {
-            self.any_recovering = false;
-        }
-    }
-
-    /// Two candidates that need each other's vote would both lose, so the worse one yields. It does not yield to a
-    /// rival that has not responded, because that may be the former primary, which can send but not receive.
-    fn yields_to_rival(&self) -> bool {
-        self.better_rivals.keys().any(|rival| self.any_recovering || self.responded.contains(rival))
-    }
-}
 
 impl Consensus {
     /// Advances Raft's timers, which starts a campaign when this voter's timeout has passed.

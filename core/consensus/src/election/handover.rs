@@ -9,35 +9,12 @@ use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
+use super::succession::{Handover, Predecessor};
 use crate::Consensus;
 use crate::timeouts::{
     HANDOVER_DRAIN_TIMEOUT, HANDOVER_TIMEOUT, HEALTHY_BEFORE_HANDOVER, PREDECESSOR_ANSWERS_FOR,
     SUCCESSOR_CAMPAIGNS_WITHIN,
 };
-
-/// A handover that is under way.
-#[derive(Clone, Copy)]
-pub struct Handover {
-    successor: NodeId,
-    began: Millis,
-    /// When the successor, which had the whole log, was first told to campaign.
-    told_at: Option<Millis>,
-}
-
-/// The primary that last told this replica to campaign, and when.
-#[derive(Clone, Copy)]
-struct Predecessor {
-    node: NodeId,
-    told_at: Millis,
-}
-
-/// A voter's side of a handover.
-#[derive(Default)]
-pub struct Takeover {
-    predecessor: Option<Predecessor>,
-    /// Since when the voter has been healthy enough to ask for the primary's role.
-    healthy_since: Option<Millis>,
-}
 
 /// What the owner has yet to finish, and a handover may wait for.
 #[derive(Clone, Copy)]

@@ -8,7 +8,11 @@
 //! - [`quorum_check`]: a primary that cannot hear a majority falls silent, so that it is replaced sooner.
 //! - [`slow_disk`]: a primary whose disk hangs passes its role to a voter whose disk works.
 
+pub mod ballots;
 pub mod campaign;
+pub mod disk_waits;
 pub mod handover;
 pub mod quorum_check;
+pub mod responses;
 pub mod slow_disk;
+pub mod succession;

@@ -8,39 +8,12 @@
 //! primary would not help then, since an election needs the same disks. A peer whose response waits for its disk
 //! therefore says so.
 
-use std::collections::BTreeSet;
-
-use liana_model::cluster::Members;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
 use crate::Consensus;
-use crate::timeouts::{QUORUM_LOST_TICKS, TICK};
-
-/// Counts the ticks since a majority last responded.
-#[derive(Default)]
-pub struct QuorumCheck {
-    responded: BTreeSet<NodeId>,
-    ticks_without_quorum: usize,
-}
-
-impl QuorumCheck {
-    pub fn has_failed(&self) -> bool {
-        self.ticks_without_quorum >= QUORUM_LOST_TICKS
-    }
-
-    pub fn note_response(&mut self, from: NodeId) {
-        self.responded.insert(from);
-    }
-
-    pub fn tick(&mut self, me: NodeId, members: &Members) {
-        self.ticks_without_quorum += 1;
-        if members.is_quorum(|voter| voter == me || self.responded.contains(&voter)) {
-            *self = QuorumCheck::default();
-        }
-    }
-}
+use crate::timeouts::TICK;
 
 impl Consensus {
     /// Tells the primary if a response has been waiting for the disk. Must be called on each heartbeat tick.

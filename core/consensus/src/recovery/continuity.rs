@@ -1,42 +1,7 @@
 //! Notices the restarts after which a group must [ask the other shards](super::inquiry) what they have seen of it.
 
-use std::collections::BTreeMap;
-
-use liana_model::NodeId;
-
-use super::inquiry::Inquiry;
+use super::unheard::Inquiry;
 use crate::Consensus;
-
-/// What a replica knows, since it was opened, of whether its voters may have gone back to old disks. They can have done so
-/// only if they have restarted, and have then held an election, or have left their primary without a majority.
-#[derive(Default)]
-pub struct Continuity {
-    /// Counts such restarts. Each outdates the earlier answers about cursors, even within a term.
-    restarts: u64,
-    /// The last boot nonce of each voter, by which a restart counts only once.
-    boot_nonces: BTreeMap<NodeId, u64>,
-    has_uncounted_start: bool,
-    /// It is `None` until the leaders are first asked after such a restart.
-    pub(super) inquiry: Option<Inquiry>,
-    /// In format 10, which has no inquiries: no such restart is known since every shard has answered a probe.
-    is_probed: bool,
-    /// An operator began the history from this replica, and there has been no such restart since, nor a change of voters.
-    is_unbroken: bool,
-}
-
-impl Continuity {
-    /// A voter has shown that it is recovering.
-    pub fn note_start(&mut self, voter: NodeId, boot_nonce: u64) {
-        self.has_uncounted_start |= self.boot_nonces.insert(voter, boot_nonce) != Some(boot_nonce);
-    }
-
-    /// What has been heard of the cursors no longer counts.
-    fn forget_answers(&mut self) {
-        self.restarts += 1;
-        self.inquiry = None;
-        self.is_probed = false;
-    }
-}
 
 impl Consensus {
     /// Rises whenever what has been heard of the other shards' cursors stops counting.

@@ -11,40 +11,18 @@
 //!
 //! Which leaders must be in reach is a matter for [`super::outsiders`].
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use liana_model::cluster::{Role as Tier, Topology};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
 
+use super::unheard::{Contact, UnheardLeader};
 use crate::Consensus;
 use crate::raft::Role;
 
 /// A leader that takes this long to answer is named in the log.
 const SLOW_ANSWER: Millis = 5000;
-
-/// The leaders that have yet to answer a replica's present question.
-pub type Inquiry = BTreeMap<NodeId, UnheardLeader>;
-
-#[derive(Default)]
-pub struct UnheardLeader {
-    contact: Contact,
-    /// Those of its workers that have answered.
-    workers: BTreeSet<u32>,
-    /// It has answered once already, so nothing waits for it.
-    is_asked_again: bool,
-}
-
-#[derive(Default, PartialEq)]
-enum Contact {
-    #[default]
-    Untried,
-    OutOfReach,
-    /// At this time, on the present connection, which loses no message.
-    Asked(Millis),
-}
 
 impl Consensus {
     /// Whether the leader has answered for its cursors since this replica last had a reason to ask.

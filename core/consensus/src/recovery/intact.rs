@@ -2,28 +2,13 @@
 //!
 //! The [rules for recovering voters](super::quorum) then allow no election and no commit, and this module merely reports that.
 
-use std::collections::BTreeSet;
-
 use liana_model::cluster::Members;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::ReplicaStatus;
 
+use super::peer_losses::PeerLosses;
 use crate::Consensus;
 use crate::timeouts::{LEASE_TICKS, LOST_WITHOUT_ELECTION_TICKS};
-
-/// What the peers have said that they lack, since the owner last applied an entry.
-#[derive(Default)]
-pub struct PeerLosses {
-    rebuilding_peers: BTreeSet<NodeId>,
-    /// The connected peers that have not applied the shard's last arrival.
-    peers_before_move: BTreeSet<NodeId>,
-}
-
-impl PeerLosses {
-    pub fn is_any_rebuilding(&self) -> bool {
-        !self.rebuilding_peers.is_empty()
-    }
-}
 
 impl Consensus {
     /// Whether the voters may together lack a committed entry.

@@ -11,9 +11,14 @@
 pub mod acknowledgments;
 pub mod borrowed;
 pub mod continuity;
+pub mod doubt;
 pub mod inquiry;
 pub mod intact;
 pub mod outsiders;
 pub mod own_proposals;
+pub mod own_start;
+pub mod peer_losses;
 pub mod quorum;
 pub mod restart;
+pub mod unheard;
+pub mod voter_starts;

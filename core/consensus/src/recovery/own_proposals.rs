@@ -8,8 +8,6 @@
 //! of them with a peer's entry until that peer has compared their hashes, and no vote from a peer that has not answered. If the
 //! peer has another entry, that is the one which left the primary, and the proposals are dropped.
 
-use std::collections::BTreeMap;
-
 use liana_engine::WriteBatch;
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
@@ -17,19 +15,9 @@ use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{Comparison, GroupMessage, ProposalHashes, RaftMessage, RaftMessageKind};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::doubt::OwnProposals;
 use crate::Consensus;
 use crate::EntryHeader;
-
-/// The doubt about the entries that the replica has proposed in one term.
-#[derive(Default)]
-pub struct OwnProposals {
-    term: u64,
-    /// The log's end at the last start or new connection. The doubt ends when a later entry is committed.
-    doubted_at: u64,
-    /// For each peer that has answered on its present connection, the index up to which it had the same entries.
-    same_through: BTreeMap<NodeId, u64>,
-    are_refuted: bool,
-}
 
 impl Consensus {
     /// Must be called when the replica has been opened. A sole voter has no peer that could have had other entries committed.

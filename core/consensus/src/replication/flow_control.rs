@@ -17,7 +17,7 @@ use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 use super::catch_up_window::Progress;
 use crate::Consensus;
 use crate::raft::MAX_APPENDS_IN_FLIGHT;
-use crate::ready::Messages;
+use crate::ready::syncs::Messages;
 
 /// How many full appends may be on their way to one peer, over all shards, although each shard may have at least one.
 /// It is more than TCP keeps in flight by default.

@@ -26,42 +26,15 @@
 //! request. A [recovering](crate::recovery::quorum) voter always declines, since it may have forgotten a later
 //! term.
 
-use std::collections::BTreeMap;
-
 use liana_model::cluster::LogPosition;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::HeartbeatRound;
 
+use super::rounds::Confirmation;
 use crate::Consensus;
 use crate::raft::{PeerProgress, Role};
 use crate::timeouts::{MAX_TIME_WITHOUT_ENTRY, MEMBER_SILENT_AFTER};
-
-/// A primary's state for the heartbeat rounds of one term. A round is identified by the time at which it began.
-#[derive(Default)]
-pub struct HeartbeatRounds {
-    /// The last heartbeat tick began a round, and no entry has been proposed since.
-    pub is_idle: bool,
-    /// When each member last responded to anything.
-    heard_at: BTreeMap<NodeId, Millis>,
-    /// The latest round to which each member has responded.
-    responses: BTreeMap<NodeId, Millis>,
-    /// The latest round that has been confirmed.
-    confirmed: Millis,
-}
-
-impl HeartbeatRounds {
-    pub fn note_heard(&mut self, member: NodeId, now: Now) {
-        self.heard_at.insert(member, now.steady);
-    }
-}
-
-/// Says that at the wall time `wall_us`, nothing after `index` had been committed.
-#[derive(Clone, Copy)]
-pub struct Confirmation {
-    pub index: u64,
-    pub wall_us: u64,
-}
 
 /// The primary's part.
 impl Consensus {

@@ -9,11 +9,14 @@
 //! - [`membership`]: moves the group, one step at a time, to the nodes that the cluster config names.
 //! - [`snapshot_orders`]: chooses who sends a snapshot to a peer that the log cannot bring up to date.
 
+pub mod active_orders;
 pub mod catch_up_window;
 pub mod flow_control;
 pub mod freshness;
 pub mod idle;
 pub mod membership;
 pub mod peer_positions;
+pub mod reports;
 pub mod retention;
+pub mod rounds;
 pub mod snapshot_orders;

@@ -4,41 +4,16 @@
 //! declines or falls silent, the primary sends the snapshot itself. An order ends with the term, or with the connection
 //! to the receiver. But a sender remembers its progress for a while, so a later order resumes the transfer.
 
-use std::collections::BTreeMap;
-
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{SnapshotOrder, SnapshotProgress};
 
+use super::active_orders::ActiveOrder;
 use crate::Consensus;
 use crate::raft::PeerProgress;
 use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
 
 /// A peer reports the size of a snapshot, and the size is added to a limit of the log, which must not overflow.
 const MAX_REPORTED_BYTES: usize = usize::MAX / 4;
-
-/// The snapshots that a primary has ordered in its term.
-#[derive(Default)]
-pub struct SnapshotOrders {
-    /// The orders that are in force, by receiver.
-    active: BTreeMap<NodeId, ActiveOrder>,
-    orders_given: u64,
-    /// How much of its snapshot each receiver has been sent. A receiver stays here until it has caught up from the log.
-    bytes_sent: BTreeMap<NodeId, usize>,
-    /// Until this time the log is kept for those receivers.
-    keep_log_until: Millis,
-}
-
-struct ActiveOrder {
-    order: SnapshotOrder,
-    sender: NodeId,
-    last_heard: Millis,
-}
-
-impl SnapshotOrders {
-    pub fn cancel(&mut self, receiver: NodeId) {
-        self.active.remove(&receiver);
-    }
-}
 
 impl Consensus {
     /// Orders the healthy member that is nearest to `to` to send it a snapshot. On a tie, the primary sends it.

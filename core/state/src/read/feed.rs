@@ -24,9 +24,9 @@ use liana_model::gaps::VersionGaps;
 use liana_model::history::HistoryId;
 use liana_model::{Version, Watermark};
 
+use super::items::Reader;
 use crate::ended_terms::ended_nonce_at;
 use crate::feed_row;
-use crate::read::Reader;
 
 /// A position that is this far above both a current replica's watermark and its primary's clock is reported as lost. The
 /// versions may just have leapt, so the follower believes that report only after a barrier.

@@ -9,10 +9,10 @@ use liana_model::purge::PurgeTarget;
 use liana_model::scan::{Cursor, Page};
 use liana_model::{Id, Key};
 
+use super::items::Reader;
 use crate::Purges;
 use crate::list_rows::Head;
 use crate::purges::is_newer_than_purge;
-use crate::read::Reader;
 
 /// A page ends once it has this many items and links, or this many bytes.
 const PAGE_ENTRIES: usize = 4096;

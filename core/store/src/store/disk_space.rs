@@ -8,27 +8,12 @@
 //! An inverse or a block's part cannot be refused once its write is committed. So the primary that orders a write also
 //! checks the voters of the write's other shards.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use liana_model::command::{Command, Refusal};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
 use super::Store;
 use crate::TICK;
-
-/// What a store knows about the leaders' disks.
-#[derive(Default)]
-pub struct DiskSpace {
-    is_nearly_full: bool,
-    /// Whether the disk of each connected leader is nearly full.
-    peers: BTreeMap<NodeId, bool>,
-    /// The voters of other shards that a write has needed while they were not connected, each with the tick of the first
-    /// such write.
-    sought_since: BTreeMap<NodeId, u64>,
-    /// Those of them that are to be dialled at the next tick.
-    to_dial: BTreeSet<NodeId>,
-}
 
 /// Another shard's voter counts as unreachable if it has not connected within this many ticks.
 const DIAL_TICKS: u64 = 3000 / TICK;

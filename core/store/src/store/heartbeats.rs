@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_consensus::replication::idle::Confirmation;
+use liana_consensus::replication::rounds::Confirmation;
 use liana_model::cluster::Role;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::raft::{HeartbeatRound, HeartbeatStep, SharedHeartbeat};

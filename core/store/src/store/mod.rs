@@ -17,31 +17,35 @@
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
 
 mod damage;
+mod damage_count;
 mod disk_space;
 mod format;
+mod full_disks;
 pub(crate) mod heartbeats;
 mod inbound;
 mod incarnations;
 mod inquiries;
-mod operator;
+pub(crate) mod operator;
 mod outsiders;
 mod prefetch;
 mod probes;
 mod proposal_budget;
+mod proposal_memory;
+mod read_probe;
 mod read_waits;
-mod recover;
+pub(crate) mod recover;
 mod reminders;
 mod replicas;
 pub(crate) mod snapshots;
 mod tick;
-mod unsaved_evidence;
+pub(crate) mod unsaved_evidence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_consensus::LocalNode;
-use liana_consensus::election::slow_disk::Wait;
+use liana_consensus::election::disk_waits::Wait;
 use liana_engine::{DiskError, Engine, Result, WriteBatch};
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
@@ -53,14 +57,11 @@ use liana_state::PrefetchQueue;
 use liana_state::large_entries::{LargeEntryQueue, LargeEntryTurn};
 use liana_state::read::Reader;
 
-pub use self::damage::DamageCount;
-use self::disk_space::DiskSpace;
-pub use self::operator::OperatorResult;
-use self::proposal_budget::ProposalBudget;
-use self::read_waits::ReadWait;
-pub use self::read_waits::{NodeReadWaits, ReadProbe};
-pub use self::recover::PendingRecovery;
-pub use self::unsaved_evidence::UnsavedEvidence;
+pub use self::damage_count::DamageCount;
+use self::full_disks::DiskSpace;
+use self::proposal_memory::ProposalBudget;
+use self::read_probe::ReadWait;
+pub use self::read_probe::{NodeReadWaits, ReadProbe};
 use crate::assignment::ShardSet;
 use crate::event::{Event, ReplyAddress};
 use crate::replica::{Context, Replica};

@@ -8,33 +8,6 @@ use liana_model::command::Command;
 
 use super::Store;
 
-/// However many workers share the node's budget, each has room for a few of the largest writes.
-const MIN_BYTES: usize = 4 << 20;
-
-pub struct ProposalBudget {
-    limit: usize,
-    /// The memory in use at the last count, plus what has been proposed since. Counting visits every replica, so it
-    /// waits until this figure says that the budget is used up, and is done at most once in an event-loop iteration.
-    used: usize,
-    replicas_with_proposals: usize,
-    is_counted: bool,
-}
-
-impl ProposalBudget {
-    pub fn new(bytes: usize, workers: usize) -> ProposalBudget {
-        ProposalBudget {
-            limit: (bytes / workers).max(MIN_BYTES),
-            used: 0,
-            replicas_with_proposals: 0,
-            is_counted: false,
-        }
-    }
-
-    pub fn end_iteration(&mut self) {
-        self.is_counted = false;
-    }
-}
-
 impl Store {
     /// Returns whether the command may be proposed. Only new writes are turned away, since the other commands finish
     /// work that has already begun.

@@ -2,45 +2,8 @@
 //!
 //! Caches may answer every read for a long time, and an idle node makes none. So the first worker also *probes* the disk.
 
-use std::sync::{Arc, Mutex};
-
-use liana_consensus::election::slow_disk::Wait;
-use liana_engine::Engine;
-
 use super::Store;
-
-/// For each worker of a node, how many ticks it has waited for its prefetches or its probe.
-#[derive(Clone, Default)]
-pub struct NodeReadWaits(Arc<Mutex<Vec<u64>>>);
-
-/// One worker's wait, and its place among the node's.
-#[derive(Default)]
-pub(super) struct ReadWait {
-    own: Wait,
-    probe: Probe,
-    node: NodeReadWaits,
-    worker: usize,
-}
-
-#[derive(Default)]
-enum Probe {
-    #[default]
-    Finished,
-    Due,
-    Running {
-        ticks: u64,
-    },
-}
-
-/// A read that only tests the disk, to be run on any thread.
-pub struct ReadProbe(Arc<dyn Engine>);
-
-impl ReadProbe {
-    /// Blocks until the disk has answered.
-    pub fn run(self) {
-        self.0.probe_read();
-    }
-}
+use super::read_probe::{NodeReadWaits, Probe, ReadProbe, ReadWait};
 
 impl Store {
     /// Each worker of a node must be given a clone of the same `waits`, and its own number.

@@ -21,8 +21,8 @@ use liana_model::{Now, ShardId};
 use liana_protocol::peer::Health;
 use liana_state::once_periods::LOST_KEYS_OUTLIVED_AFTER;
 
-use super::operator::has_quarantined;
-use super::{OperatorResult, Store};
+use super::Store;
+use super::operator::{OperatorResult, has_quarantined};
 use crate::copies::{self, Inventory, RepairedCopy};
 use crate::replica::Replica;
 

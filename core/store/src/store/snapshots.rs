@@ -9,9 +9,9 @@ use liana_protocol::peer::Connections;
 
 use super::Store;
 use crate::replica::Context;
-use crate::replica::snapshot::CHUNK_WINDOW;
 use crate::replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 use crate::replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
+use crate::replica::snapshot::incoming::CHUNK_WINDOW;
 
 /// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. So a receiver sets its
 /// senders' pace, and its memory is bounded.

@@ -1,7 +1,6 @@
 //! Judges what another shard's [outbox cursor](liana_state::OutboxCursor) says of this shard, which may show a
 //! [loss](super::loss).
 
-use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use liana_lineage::CursorAhead;
@@ -29,15 +28,6 @@ pub enum CursorVerdict {
     Observe,
     /// Only a current primary can tell.
     Wait,
-}
-
-/// The cursors that a primary has yet to probe, and those that it has.
-#[derive(Default)]
-pub struct Probes {
-    /// The cursors that the leaders have reported, and that could not be accepted.
-    doubtful: Vec<SeenCursor>,
-    /// The shards that have answered, each with the count of the voters' restarts for which its answer holds.
-    probed: BTreeMap<ShardId, u64>,
 }
 
 impl Replica {

@@ -22,6 +22,7 @@
 pub mod cursors;
 mod forks;
 mod loss;
+pub mod probes;
 pub mod quarantined;
 mod restart;
 pub mod siblings;
@@ -35,7 +36,7 @@ use liana_model::cluster::LogPosition;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::CopyNumber;
 
-use self::cursors::Probes;
+use self::probes::Probes;
 use crate::copies::{Inventory, Traces};
 
 /// What followers, peers, other shards and quarantined copies have shown a replica of its shard's past.

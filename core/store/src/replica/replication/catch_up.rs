@@ -15,21 +15,15 @@ use liana_consensus::timeouts::{CATCH_UP_AFTER, MEMBER_SILENT_AFTER};
 use liana_engine::WriteBatch;
 use liana_model::cluster::LogPosition;
 use liana_model::history::{Relation, ShardPosition};
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind, SnapshotOrder};
 
+use super::catch_up_request::CatchUpRequest;
 use crate::replica::{Context, Replica};
 
 /// How much of the log answers one request. The next request waits while this much is still to be applied.
 const BYTES_PER_REQUEST: usize = 256 << 10;
-
-/// The peer that a replica has last asked, and when. Only one is asked at a time, since snapshots displace each other.
-#[derive(Clone, Copy)]
-pub struct CatchUpRequest {
-    peer: NodeId,
-    at: Millis,
-}
 
 impl Replica {
     /// Takes the position that a peer has reported, and catches up with it if no primary is to be expected soon.

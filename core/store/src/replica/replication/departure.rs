@@ -13,15 +13,6 @@ use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
 use crate::replica::{Context, Replica};
 
-/// What a replica has lately seen of the group that would outlive it.
-#[derive(Default)]
-pub struct Successors {
-    /// The replica was current on the last tick, so a majority of the voters had all that it has applied.
-    are_committing: bool,
-    /// For how many more ticks a holder's answer counts.
-    answer_ticks: usize,
-}
-
 impl Replica {
     /// Must be called on each tick.
     pub(crate) fn watch_successors(&mut self, now: Now) {

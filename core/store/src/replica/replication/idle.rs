@@ -1,7 +1,7 @@
 //! A replica takes part in [heartbeat rounds](liana_consensus::replication::idle) only while it has no evidence of a loss that
 //! an entry must decide.
 
-use liana_consensus::replication::idle::Confirmation;
+use liana_consensus::replication::rounds::Confirmation;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::HeartbeatRound;
 

@@ -5,5 +5,7 @@
 //! - [`idle`]: keeps a replica out of heartbeat rounds while it needs an entry.
 
 pub mod catch_up;
+pub mod catch_up_request;
 pub mod departure;
 mod idle;
+pub mod successors;

@@ -26,6 +26,7 @@
 
 pub mod chunk_read;
 pub mod chunk_write;
+pub mod incoming;
 pub mod receiver;
 mod sender;
 #[cfg(test)]
@@ -37,12 +38,8 @@ use std::collections::BTreeMap;
 use liana_model::NodeId;
 use liana_model::cluster::Members;
 
-use self::receiver::IncomingSnapshot;
+use self::incoming::IncomingSnapshot;
 use self::transfer::OutgoingSnapshot;
-use super::Replica;
-
-/// A sender never has more chunks of one transfer unacknowledged than this, which bounds the receiver's memory.
-pub const CHUNK_WINDOW: u64 = 32;
 
 /// The snapshots that a replica is receiving and sending.
 #[derive(Default)]
@@ -64,13 +61,11 @@ impl Snapshots {
     pub fn keep_only_for(&mut self, members: &Members) {
         self.outgoing.retain(|&to, _| members.has(to));
     }
-}
 
-impl Replica {
     /// An id that differs from that of every other snapshot which this node has sent or received. The boot nonces of
     /// one store differ in their low bits, so the count goes in the high bits.
-    fn next_snapshot_id(&mut self) -> u64 {
-        self.snapshots.begun += 1;
-        self.consensus.boot_nonce().wrapping_add(self.snapshots.begun << 32)
+    fn next_id(&mut self, boot_nonce: u64) -> u64 {
+        self.begun += 1;
+        boot_nonce.wrapping_add(self.begun << 32)
     }
 }

@@ -6,65 +6,20 @@
 use std::sync::Arc;
 
 use liana_consensus::raft::MAX_COUNTER;
-use liana_consensus::timeouts::{SNAPSHOT_RESUME_WITHIN, SNAPSHOT_SENDER_TIMEOUT};
+use liana_consensus::timeouts::SNAPSHOT_SENDER_TIMEOUT;
 use liana_engine::{Engine, Result, Space};
 use liana_model::cluster::{LogPosition, Role};
 use liana_model::history::Relation;
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
-use liana_protocol::peer::raft::{GroupMessage, PackedRows, SnapshotChunk};
+use liana_protocol::peer::raft::{GroupMessage, SnapshotChunk};
 use liana_state::StateMachine;
 
-use super::CHUNK_WINDOW;
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
+use super::incoming::IncomingSnapshot;
 use crate::copies::Traces;
 use crate::event::Event;
 use crate::replica::{Context, Replica, checkpoint};
-
-/// A snapshot that is arriving.
-pub struct IncomingSnapshot {
-    sender: NodeId,
-    /// The sender's id for the transfer.
-    transfer: u64,
-    /// The receiver's own id for it, by which a [`ChunkWrite`] that outlived an earlier snapshot is recognized.
-    local_id: u64,
-    /// The primary that gave the latest order, and its term. If the receiver gave the order itself, this is its own node,
-    /// with the sender's term.
-    primary: NodeId,
-    term: u64,
-    last_heard: Millis,
-    chunks_received: u64,
-    /// How many of the received chunks are in tables.
-    chunks_written: u64,
-    has_last_chunk: bool,
-    /// The received chunks that no [`ChunkWrite`] has taken yet.
-    waiting: Vec<PackedRows>,
-    /// It is `None` while a [`ChunkWrite`] has the table.
-    table: Option<OpenTable>,
-}
-
-impl IncomingSnapshot {
-    /// Whether the sender has by now dropped the view from which it could resume.
-    pub fn is_abandoned(&self, now: Now) -> bool {
-        now.since(self.last_heard) > SNAPSHOT_RESUME_WITHIN
-    }
-
-    /// A chunk may be a repeat, or the next one within the window.
-    fn expects_chunk(&self, number: u64) -> bool {
-        let is_next = number == self.chunks_received && !self.has_last_chunk;
-        number < self.chunks_received || (is_next && number < self.chunks_written + CHUNK_WINDOW)
-    }
-
-    fn is_all_written(&self) -> bool {
-        self.has_last_chunk && self.chunks_written == self.chunks_received
-    }
-
-    /// The last chunk is left out, because it is acknowledged only when the snapshot is given to Raft.
-    fn acknowledgment(&self) -> GroupMessage {
-        let chunks = if self.is_all_written() { self.chunks_written - 1 } else { self.chunks_written };
-        GroupMessage::Received { transfer: self.transfer, chunks: Some(chunks) }
-    }
-}
 
 impl Replica {
     /// Whether the spare copy holds a snapshot that is arriving, or is about to be installed.
@@ -126,7 +81,7 @@ impl Replica {
         self.snapshots.incoming = Some(IncomingSnapshot {
             sender,
             transfer,
-            local_id: self.next_snapshot_id(),
+            local_id: self.snapshots.next_id(self.consensus.boot_nonce()),
             primary: sender,
             term: 0,
             last_heard: context.now.steady,

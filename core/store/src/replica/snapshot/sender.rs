@@ -64,7 +64,7 @@ impl Replica {
         let existing = self.snapshots.outgoing.get_mut(&order.to);
         let is_renewed = existing.is_some_and(|transfer| transfer.renew(primary, order, now));
         if !is_renewed {
-            let id = self.next_snapshot_id();
+            let id = self.snapshots.next_id(self.consensus.boot_nonce());
             self.snapshots.outgoing.insert(order.to, OutgoingSnapshot::new(id, primary, order, now));
             tracing::info!(self.shard, order.to, "sending a snapshot");
         }

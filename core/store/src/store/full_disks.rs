@@ -1,0 +1,18 @@
+//! What a store knows of the nodes that lack [disk space](super::disk_space).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::NodeId;
+
+/// What a store knows about the leaders' disks.
+#[derive(Default)]
+pub struct DiskSpace {
+    pub(super) is_nearly_full: bool,
+    /// Whether the disk of each connected leader is nearly full.
+    pub(super) peers: BTreeMap<NodeId, bool>,
+    /// The voters of other shards that a write has needed while they were not connected, each with the tick of the first
+    /// such write.
+    pub(super) sought_since: BTreeMap<NodeId, u64>,
+    /// Those of them that are to be dialled at the next tick.
+    pub(super) to_dial: BTreeSet<NodeId>,
+}

@@ -9,7 +9,7 @@ That happened without a position if the clocks were behind, and always if the po
 
 - From format 10 on, the position is saved a second time beside the log, in another key space. It is evidence like any other position.
 - In any format, the last version in the change feed was committed, by one of the primaries in the copy's log. If the history has none of those at that version, the shard is lost.
-- Any copy, with a position or without, is deleted only if the history has the very entry of its last write. That is judged by term, index and nonce, from [the rows of ended terms](../../core/state/src/ended_terms.rs), and no longer by a time.
+- Any copy, with a position or without, is deleted only if the history has the very entry of its last write. That is judged by term, index and nonce, from [the rows of ended terms](../../core/lineage/src/terms.rs), and no longer by a time.
 
 **Tests.** `a_damaged_copy_without_a_position_exposes_old_disks`, `a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied`, and the planted defects *damaged-feed-not-evidence* and *unapplied-write-deleted*.
 The simulator's operator now discards a copy only if the true history lacks its last write, or nothing readable says how far it has come, or the write is of an older format and its term has ended.

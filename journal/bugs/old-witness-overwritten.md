@@ -8,7 +8,7 @@
 **Cause.** The failover log remembers 256 terms, and a position from before them was treated as reached.
 
 **Fix.** Such a position is now `Relation::Forgotten`, which proves nothing. A copy at such a position is never deleted unasked: a snapshot quarantines it, and `liana recover` lists it until an operator discards it.
-From format 10 on, the log remembers 1,024 terms, and each term also leaves [a row on the disk](../../core/state/src/ended_terms.rs), against which an older position is judged. So a witness counts however long it was away.
+From format 10 on, the log remembers 1,024 terms, and each term also leaves [a row on the disk](../../core/lineage/src/terms.rs), against which an older position is judged. So a witness counts however long it was away.
 
 **Tests.** `a_learner_exposes_an_old_disk_after_more_terms_than_are_remembered`, `a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_it`, and the planted defect *old-terms-forgotten*.
 

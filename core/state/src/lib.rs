@@ -19,7 +19,6 @@
 //! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
 //! - [`admin_commands`]: the operator's commands.
 //! - [`read`]: reads items and scans shards, on any thread.
-//! - [`ended_terms`]: lets a position of any age be compared with the history.
 //! - [`old_rules`]: how the entries of formats 8 and 9 differ.
 //! - [`prefetch`]: reads an entry's rows before it is applied.
 //! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
@@ -33,7 +32,6 @@ mod assignments;
 mod blocks;
 mod conditions;
 mod cut;
-pub(crate) mod ended_terms;
 mod entry;
 pub(crate) mod feed;
 pub(crate) mod feed_row;
@@ -72,8 +70,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
+use liana_lineage::{ProposedEntry, TermTable};
 use liana_model::change::Change;
-use liana_model::cluster::{LogPosition, Members, TERMS_PER_ERA, Topology};
+use liana_model::cluster::{LogPosition, Members, Topology};
 use liana_model::feed::FeedId;
 use liana_model::format::Format;
 use liana_model::gaps::VersionGaps;
@@ -163,8 +162,7 @@ pub struct StateMachine {
     prefix: CopyPrefix,
     applied: AppliedState,
     members: Members,
-    failover_log: FailoverLog,
-    gaps: Arc<VersionGaps>,
+    terms: TermTable,
     backlogs: BTreeMap<ShardId, OutboxBacklog>,
     /// Their [checksum](outbox_backlog::checksum). It follows each change, since there may be a backlog for every shard.
     backlog_checksum: u64,
@@ -191,8 +189,7 @@ impl StateMachine {
             prefix,
             members: members.unwrap_or_else(|| Members::first(topology.first_group(prefix.shard))),
             applied: AppliedState::load(engine, prefix)?,
-            failover_log: load(engine, &prefix.failover_log())?.unwrap_or_default(),
-            gaps: Arc::new(load(engine, &prefix.version_gaps())?.unwrap_or_default()),
+            terms: TermTable::open(engine, prefix)?,
             backlog_checksum: outbox_backlog::checksum(&backlogs),
             backlogs,
             highest_type: None,
@@ -216,7 +213,7 @@ impl StateMachine {
         let feed_end = applied.feed.info.last;
         let last_purge = Purges::read(engine, prefix)?.unfinished.into_keys().next_back();
         let last_write = feed_end.version.max(last_purge.unwrap_or(0));
-        Ok((feed_end, last_write, load(engine, &prefix.failover_log())?.unwrap_or_default()))
+        Ok((feed_end, last_write, TermTable::read_failover_log(engine, prefix)?))
     }
 
     pub fn prefix(&self) -> CopyPrefix {
@@ -242,12 +239,16 @@ impl StateMachine {
         self.applied.format
     }
 
+    pub fn terms(&self) -> &TermTable {
+        &self.terms
+    }
+
     pub fn failover_log(&self) -> &FailoverLog {
-        &self.failover_log
+        self.terms.failover_log()
     }
 
     pub fn version_gaps(&self) -> &Arc<VersionGaps> {
-        &self.gaps
+        self.terms.version_gaps()
     }
 
     /// Whether the entry was proposed on top of the last entry that this state machine has applied.
@@ -288,7 +289,7 @@ impl StateMachine {
         changes: &mut Vec<Change>,
     ) -> Result<Vec<CommandResult>> {
         if position.term != self.applied.term {
-            self.record_end_of_term(batch);
+            self.terms.end_term(self.position(), self.applied.format, batch);
         }
         self.applied.index = position.index;
         self.applied.term = position.term;
@@ -300,19 +301,7 @@ impl StateMachine {
                 batch.save(Space::Graph, self.prefix.members(), &members);
                 self.members = members;
             }
-            if !self.applied.has_old_rules() {
-                self.record_term(&payload, batch);
-            }
-            if payload.nonce != self.applied.nonce {
-                self.failover_log.end_term(
-                    self.applied.nonce,
-                    self.applied.watermark.version,
-                    self.applied.format,
-                );
-                self.applied.watermark.version = self.version_after_leap(&payload);
-                self.applied.nonce = payload.nonce;
-                batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
-            }
+            self.follow_proposer(&payload, batch);
             let begun_cut = self.cut_begun_by(&payload);
             let mut applier = self.applier(topology, batch, changes);
             applier.advance_clocks(&payload);
@@ -336,29 +325,20 @@ impl StateMachine {
         self.applied.save(self.prefix, batch);
     }
 
-    /// Records the versions that a new primary's first entry skips, and whether most voters have restarted.
-    fn record_term(&mut self, payload: &EntryPayload, batch: &mut WriteBatch) {
-        fail::fail_point!("skipped-versions-forgotten", |_| ());
-        let is_new = self.gaps.last_nonce() != Some(payload.nonce);
-        if is_new {
-            let is_first_of_history = self.failover_log == FailoverLog::default();
-            let before = if is_first_of_history { 0 } else { self.applied.watermark.version };
-            let first = payload.wall_us.max(self.version_after_leap(payload).saturating_add(1));
-            Arc::make_mut(&mut self.gaps).begin_term(payload.nonce, before, first);
-        }
-        // A primary lists only its peers as recovering, but a sole voter needs a new term only when it restarts.
-        let voters = self.members.voters.len();
-        let have_most_restarted = 2 * payload.recovery_nonces.len() >= voters || (is_new && voters == 1);
-        // Once the voters have changed, the former ones may restart on their own, and this history would never know.
-        let has_former_voters =
-            self.applied.term >= TERMS_PER_ERA && !self.gaps.has_restart_before(Version::MAX);
-        let follows_restart = (have_most_restarted || has_former_voters) && self.gaps.lacks_restart();
-        if follows_restart {
-            Arc::make_mut(&mut self.gaps).note_restart();
-        }
-        if is_new || follows_restart {
-            batch.save(Space::Graph, self.prefix.version_gaps(), &*self.gaps);
-        }
+    /// Records the entry's primary, and continues from the first of its versions if it is a new one.
+    fn follow_proposer(&mut self, payload: &EntryPayload, batch: &mut WriteBatch) {
+        let version = self.version_after_leap(payload);
+        let entry = ProposedEntry {
+            format: self.applied.format,
+            term: self.applied.term,
+            nonce: payload.nonce,
+            first_version: payload.wall_us.max(version.saturating_add(1)),
+            voters: self.members.voters.len(),
+            recovering_peers: payload.recovery_nonces.len(),
+        };
+        self.terms.note_entry(self.position(), &entry, batch);
+        self.applied.watermark.version = version;
+        self.applied.nonce = payload.nonce;
     }
 
     /// The version from which the entry continues. See [`lanes`].

@@ -11,7 +11,7 @@
 use liana_engine::{Result, Space, WriteBatch};
 use liana_model::cluster::{Members, Topology};
 use liana_model::command::OutboxWrite;
-use liana_model::history::{FailoverLog, HistoryId};
+use liana_model::history::HistoryId;
 use liana_model::recovery::BacklogEnd;
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
@@ -70,12 +70,8 @@ impl StateMachine {
             self.keep_latest_config(topology, batch)?;
             self.reserve_type_numbers(new.highest_type, batch)?;
         }
-        self.failover_log = FailoverLog::default();
-        batch.clear(Space::Graph, self.prefix.ended_terms_from(0));
-        self.gaps = Default::default();
-        batch.delete(Space::Graph, self.prefix.version_gaps());
+        self.terms.clear(batch);
         self.members = Members::sole_voter(new.voter, topology.epoch());
-        batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
         batch.save(Space::Graph, self.prefix.members(), &self.members);
         self.save_applied_state(batch);
         Ok(())

@@ -89,7 +89,7 @@ impl StateMachine {
     pub fn lineage(&self, to: ShardId, accepted: Option<ShardPosition>) -> Lineage {
         Lineage {
             position: self.position(),
-            ended_terms: self.failover_log.last_terms(TERMS_IN_LINEAGE),
+            ended_terms: self.failover_log().last_terms(TERMS_IN_LINEAGE),
             accepted,
             cut: self.cut_marker(to),
         }

@@ -14,18 +14,18 @@
 //! unless a clock was fast. So it checks the later positions in the same way, once most of its voters have restarted together.
 //! It also does once its voters have changed, since a position may then come from a [fork](liana_model::cluster::VoterChanges).
 //! A new change may still get a lost one's version. Only a position's [stamp](liana_model::feed::StampedId) shows that.
-//! The recent terms are in memory, and the stamp of an older position is read from the [ended terms](crate::ended_terms).
+//! The recent terms are in memory, and the stamp of an older position is read from the [ended terms](liana_lineage::TermTable).
 
 use std::sync::Arc;
 
 use liana_engine::{CopyPrefix, Result, Space, keys};
+use liana_lineage::ended_nonce_at;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery, PageStamps};
 use liana_model::gaps::VersionGaps;
 use liana_model::history::HistoryId;
 use liana_model::{Version, Watermark};
 
 use super::items::Reader;
-use crate::ended_terms::ended_nonce_at;
 use crate::feed_row;
 
 /// A position that is this far above both a current replica's watermark and its primary's clock is reported as lost. The

@@ -182,8 +182,13 @@ fn a_later_primary_vouches_for_a_change_after_the_failover_log_has_forgotten_bot
         versions.push(shard.state.watermark().version);
     }
     shard.batch.write().unwrap();
-    let may_have =
-        |nonce| shard.state.may_have_had_primary_since(&*shard.engine, nonce, versions[9]).unwrap();
+    let may_have = |nonce| {
+        shard
+            .state
+            .terms()
+            .may_have_had_primary_since(&*shard.engine, shard.state.position(), nonce, versions[9])
+            .unwrap()
+    };
     assert!(may_have(10) && may_have(12) && may_have(1000));
     assert!(!may_have(9) && !may_have(5000));
 }

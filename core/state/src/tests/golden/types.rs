@@ -30,7 +30,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
         purge::Purge, state::cut::Cut, liana_model::cut::LateWrite, state::link_watches::Watch, feed::FeedEntry, feed::FeedChange,
         liana_model::incarnation::Incarnations, liana_model::seal::SealKey,
-        state::ended_terms::EndedTerm, liana_model::incarnation::PeerRecord,
+        liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
         // Messages.
         peer::Objection, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,

@@ -51,7 +51,7 @@ impl Replica {
         let present = now.wall_us.max(self.watermark().version);
         let seen_at = present.saturating_sub(age.saturating_mul(1000));
         let may_be_older = !self.is_fork(&ShardPosition { version: seen_at, ..*position })
-            || self.state.has_ended_term_before(position)
+            || self.state.failover_log().has_ended_before(position)
             || position.version > seen_at.saturating_add(MAX_VERSION_LEAD_US);
         if self.is_fork(position) && position.history == self.history() && may_be_older {
             self.recovery.evidence.set_proof(*position);

@@ -54,7 +54,12 @@ impl Replica {
         }
         let Some(nonces) = nonces else { return Ok(false) };
         for &nonce in nonces {
-            if self.state.may_have_had_primary_since(self.consensus.raft().log().engine(), nonce, version)? {
+            if self.state.terms().may_have_had_primary_since(
+                self.consensus.raft().log().engine(),
+                self.state.position(),
+                nonce,
+                version,
+            )? {
                 return Ok(false);
             }
         }
@@ -91,7 +96,13 @@ impl Replica {
         let least_version =
             if is_in_log { Some(wall_us) } else { follows_version.map(|it| it.saturating_add(1)) };
         Ok(least_version.is_some_and(|version| self.relation_to_version(nonce, version) == Relation::Reached)
-            || self.state.has_applied(self.consensus.raft().log().engine(), entry, nonce, wall_us)?)
+            || self.state.terms().has_applied(
+                self.consensus.raft().log().engine(),
+                self.state.position(),
+                entry,
+                nonce,
+                wall_us,
+            )?)
     }
 
     fn relation_to_version(&self, nonce: u32, version: Version) -> Relation {

@@ -195,7 +195,7 @@ impl Replica {
     fn has_diverged_from(&self, snapshot: &StateMachine) -> bool {
         let theirs = snapshot.position();
         let own = self.position();
-        match snapshot.relation(self.consensus.raft().log().engine(), &theirs, &own) {
+        match snapshot.terms().relation(self.consensus.raft().log().engine(), &theirs, &own) {
             Relation::Diverged => true,
             // A new term's first entry has no nonce and no version, so only its place in the log shows the divergence.
             Relation::NotReached => {

@@ -382,6 +382,13 @@ pub fn version_of_feed_row(key: &[u8]) -> Version {
     key.last_chunk().map_or(0, |id| (u128::from_be_bytes(*id) >> 64) as Version)
 }
 
+/// The period and the digest, if this key of the graph space is that of a `ONCE` key's row.
+pub fn parse_once_key(key: &[u8]) -> Option<(u64, &Digest)> {
+    let (period, digest) =
+        key.get(CopyPrefix::LENGTH..)?.strip_prefix(&[Table::Once as u8])?.split_first_chunk()?;
+    Some((u64::from_be_bytes(*period), digest.try_into().ok()?))
+}
+
 /// An inverse write's destination and sequence number.
 pub fn parse_outbox_key(key: &[u8]) -> (ShardId, u64) {
     let [high, low, sequence @ ..] = key.last_chunk::<10>().copied().unwrap_or_default();

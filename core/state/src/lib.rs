@@ -366,7 +366,7 @@ impl StateMachine {
             purges: &mut self.purges,
             cut: &mut self.cut,
             topology,
-            rows: Rows::new(batch, &mut self.lookahead.rows),
+            rows: Rows::new(batch, &mut self.lookahead),
             ids: &mut self.ids,
             changes,
             feed: &mut self.feed,

@@ -121,7 +121,7 @@ impl Applier<'_> {
             // The range leaves out the periods that are already gone. RocksDB's memory for range deletions that contain
             // each other grows with the square of their number.
             let oldest_kept = period_of(age_before).saturating_sub(1);
-            self.rows.clear(self.prefix.once_in(oldest_kept..period - 1));
+            self.rows.clear_once_keys(self.prefix, oldest_kept..period - 1);
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Settings {
     pub snapshot_bytes_per_second: usize,
     /// The node's memory for entries that are about to be applied, and for the rows that have been read for them.
     pub prefetch_bytes: usize,
+    /// The node's memory for the filters that save it from looking up new `ONCE` keys.
+    pub once_filter_bytes: usize,
     /// The node's memory for commands that have been proposed and have no result yet.
     pub proposal_bytes: usize,
     /// How much of its change feed each shard keeps, on all of its replicas, while this node has its primary.
@@ -76,6 +78,7 @@ impl Default for Settings {
             snapshot_table_bytes: 64 << 20,
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
+            once_filter_bytes: 32 << 20,
             proposal_bytes: 64 << 20,
             feed: FeedRetention::default(),
             start: StartMode::Recovering,

@@ -103,6 +103,8 @@ pub struct LeaderBudget {
     pub proposals: usize,
     /// Committed writes that are about to be applied, with the rows that they need.
     pub prefetch: usize,
+    /// The filters of `ONCE` keys.
+    pub once_filters: usize,
     pub store: StoreBudget,
 }
 
@@ -131,13 +133,14 @@ impl LeaderBudget {
         let replay = (setting / 16).max(8 * MIB);
         let proposals = (setting / 32).max(16 * MIB);
         let prefetch = (setting / 32).clamp(8 * MIB, 32 * MIB);
+        let once_filters = setting / 32;
         let items = setting
-            .saturating_sub(blocks + 3 * write_buffer + replay + proposals + prefetch)
+            .saturating_sub(blocks + 3 * write_buffer + replay + proposals + prefetch + once_filters)
             .max(setting / 4);
         let page_cache = available.saturating_sub(setting);
         let store =
             StoreBudget { blocks, borrowable: items / 4 * 3, write_buffer, page_cache, is_disk_small: false };
-        LeaderBudget { items, replay, proposals, prefetch, store }
+        LeaderBudget { items, replay, proposals, prefetch, once_filters, store }
     }
 }
 
@@ -150,10 +153,10 @@ mod tests {
     #[test]
     fn a_leaders_parts_add_up_to_its_setting() {
         for setting in [256 * MIB, 1024 * MIB, 64 * 1024 * MIB] {
-            let LeaderBudget { items, replay, proposals, prefetch, store } =
+            let LeaderBudget { items, replay, proposals, prefetch, once_filters, store } =
                 LeaderBudget::new(setting, usize::MAX);
             assert_eq!(
-                items + replay + proposals + prefetch + store.blocks + 3 * store.write_buffer,
+                items + replay + proposals + prefetch + once_filters + store.blocks + 3 * store.write_buffer,
                 setting
             );
         }

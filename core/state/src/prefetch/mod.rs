@@ -12,10 +12,13 @@
 //! 2. Every later write of the state machine also goes to the cache, if the row is there.
 //! 3. The result of a read fills only a row that no such write has reached.
 //!
+//! Nearly every `ONCE` key is new, and the [`OnceFilter`] saves the reads for those.
+//!
 //! A prefetch never changes what an entry does. A row that is not in the cache is read on the spot. That happens
 //! when a read set was mispredicted, when memory is short, and when the read met damage, which the replica then
 //! meets and handles itself. The cache belongs to the [`StateMachine`], so it goes when a snapshot replaces the state.
 
+mod once_filter;
 mod queue;
 mod read_set;
 mod rows;
@@ -25,8 +28,9 @@ use std::collections::VecDeque;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::list::List;
 
+use self::once_filter::OnceFilter;
 pub use self::queue::{FetchedRows, PrefetchQueue, PrefetchRead, PrefetchResults};
-use self::queue::{PrefetchMemory, Request, ReservedRow, WantedRows};
+use self::queue::{PageRequest, PrefetchMemory, Request, ReservedRow, WantedRows};
 use self::read_set::Lookup;
 use self::rows::RowHandle;
 pub use self::rows::{RowCache, Rows};
@@ -37,6 +41,7 @@ use crate::large_entries;
 #[derive(Default)]
 pub struct Lookahead {
     pub rows: RowCache,
+    once_filter: OnceFilter,
     /// The prepared entries, which are consecutive, and start with the next to be applied.
     entries: VecDeque<PreparedEntry>,
     entry_bytes: usize,
@@ -66,7 +71,7 @@ impl Lookahead {
     /// The log has a new entry at that index. If it overwrites one that was prepared, the lookahead starts again.
     pub fn note_appended(&mut self, index: u64) {
         if self.last().is_some_and(|last| index <= last.index) {
-            *self = Lookahead::default();
+            *self = Lookahead { once_filter: std::mem::take(&mut self.once_filter), ..Lookahead::default() };
         }
     }
 
@@ -74,6 +79,7 @@ impl Lookahead {
         PrefetchMemory {
             entries: self.entry_bytes + self.rows.table_bytes(),
             values: self.rows.value_bytes(),
+            filters: self.once_filter.bytes(),
         }
     }
 
@@ -104,6 +110,9 @@ impl Lookahead {
     }
 
     pub fn finish_read(&mut self, fetched: FetchedRows) {
+        if let Some(page) = fetched.once_page {
+            return self.once_filter.finish_page(fetched.entry, *page);
+        }
         let Ok(offset) = self.entries.binary_search_by_key(&fetched.entry, |prepared| prepared.number) else {
             return;
         };
@@ -122,7 +131,7 @@ impl Lookahead {
             (ReservedRow { key, handle }, is_new)
         };
         match lookup {
-            Lookup::Row(key) => {
+            Lookup::Row(key) | Lookup::Once(key) => {
                 let (row, is_new) = reserve(key);
                 if is_new { Some(WantedRows::Row(row)) } else { None }
             }
@@ -168,6 +177,14 @@ impl StateMachine {
 
         let lookahead = &mut self.lookahead;
         let number = queue.next_entry_number();
+        if !queue.has_room_for_filters() {
+            lookahead.once_filter.give_up_newest();
+        }
+        if lookups.iter().any(|lookup| matches!(lookup, Lookup::Once(_)))
+            && let Some(first) = lookahead.once_filter.begin_page(self.prefix, number)
+        {
+            queue.push_page(PageRequest { prefix: self.prefix, number, first });
+        }
         let mut read_set = Vec::with_capacity(2 * lookups.len());
         let mut unfinished_reads = 0;
         for lookup in lookups {

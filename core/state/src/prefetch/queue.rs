@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_engine::{DiskError, Engine, RawKey, Read, Result, Space};
+use liana_engine::{CopyPrefix, DiskError, Engine, RawKey, Read, Result, Space};
 use liana_model::list::List;
 use liana_model::{Map, ShardId};
 use smallvec::{SmallVec, smallvec};
 
+use super::once_filter::OncePage;
 use super::rows::RowHandle;
 
 /// One reader thread takes this many lookups at a time.
@@ -28,6 +29,13 @@ pub struct Request {
     /// The number of the prepared entry that waits for it.
     pub entry: u64,
     pub wanted: WantedRows,
+}
+
+/// A page of `ONCE` keys that a replica's filter lacks. No entry waits for it.
+pub struct PageRequest {
+    pub prefix: CopyPrefix,
+    pub number: u64,
+    pub first: RawKey,
 }
 
 /// A row's key, and the place in the replica's cache that is reserved for its value.
@@ -63,6 +71,8 @@ pub struct FetchedRows {
     pub shard: ShardId,
     pub entry: u64,
     pub rows: SmallVec<[(RowHandle, Option<Bytes>); 2]>,
+    /// Set if this answers a [`PageRequest`], whose number is then in `entry`.
+    pub(super) once_page: Option<Box<OncePage>>,
 }
 
 /// The bytes that prepared entries hold.
@@ -72,6 +82,8 @@ pub struct PrefetchMemory {
     pub entries: usize,
     /// The rows' values.
     pub values: usize,
+    /// The filters of `ONCE` keys, which outlast the entries.
+    pub filters: usize,
 }
 
 /// The lookups that a store's replicas wait for, and the memory that they hold.
@@ -80,6 +92,8 @@ pub struct PrefetchMemory {
 /// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
     waiting: RequestQueues,
+    /// A replica asks for one page at a time. Each batch of lookups takes one along.
+    pages: VecDeque<PageRequest>,
     /// The weight of the lookups that have been started and not finished.
     in_flight: usize,
     /// The numbers of the reads that have been started and not finished, in rising order.
@@ -91,13 +105,15 @@ pub struct PrefetchQueue {
     held: Map<ShardId, PrefetchMemory>,
     total: PrefetchMemory,
     limit: usize,
+    filter_limit: usize,
 }
 
 impl PrefetchQueue {
-    /// `limit` is in bytes, for all of the node's `workers`.
-    pub fn new(limit: usize, workers: usize) -> PrefetchQueue {
+    /// The limits are in bytes, for all of the node's `workers`.
+    pub fn new(limit: usize, filter_limit: usize, workers: usize) -> PrefetchQueue {
         PrefetchQueue {
             waiting: RequestQueues::default(),
+            pages: VecDeque::new(),
             in_flight: 0,
             unfinished: VecDeque::new(),
             reads_numbered: 0,
@@ -106,6 +122,7 @@ impl PrefetchQueue {
             held: Map::default(),
             total: PrefetchMemory::default(),
             limit: limit / workers,
+            filter_limit: filter_limit / workers,
         }
     }
 
@@ -118,6 +135,10 @@ impl PrefetchQueue {
         self.total.values < self.limit
     }
 
+    pub(super) fn has_room_for_filters(&self) -> bool {
+        self.total.filters <= self.filter_limit
+    }
+
     /// Records how much a replica holds now.
     pub fn note_memory(&mut self, shard: ShardId, memory: PrefetchMemory) {
         let before = if memory == PrefetchMemory::default() {
@@ -128,6 +149,7 @@ impl PrefetchQueue {
         let before = before.unwrap_or_default();
         self.total.entries = self.total.entries - before.entries + memory.entries;
         self.total.values = self.total.values - before.values + memory.values;
+        self.total.filters = self.total.filters - before.filters + memory.filters;
     }
 
     pub(super) fn next_entry_number(&mut self) -> u64 {
@@ -137,6 +159,10 @@ impl PrefetchQueue {
 
     pub(super) fn push(&mut self, request: Request) {
         self.waiting.push(request);
+    }
+
+    pub(super) fn push_page(&mut self, request: PageRequest) {
+        self.pages.push_back(request);
     }
 
     /// The engine must have been given every write of the entries applied so far.
@@ -149,7 +175,8 @@ impl PrefetchQueue {
             let (requests, weight) = self.waiting.next_batch(self.max_in_flight - self.in_flight);
             self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
-            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, weight });
+            let page = self.pages.pop_front();
+            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, page, weight });
             self.unfinished.push_back(self.reads_numbered);
             self.reads_numbered += 1;
         }
@@ -221,6 +248,7 @@ pub struct PrefetchRead {
     number: u64,
     snapshot: Arc<dyn Read>,
     requests: Vec<Request>,
+    page: Option<PageRequest>,
     weight: usize,
 }
 
@@ -255,9 +283,21 @@ impl PrefetchRead {
                     smallvec![(head.handle, first), (time.handle, second)]
                 }
             };
-            FetchedRows { shard, entry, rows }
+            FetchedRows { shard, entry, rows, once_page: None }
         };
-        let rows = self.requests.into_iter().map(answer).collect();
+        let mut rows: Vec<_> = self.requests.into_iter().map(answer).collect();
+        if let Some(PageRequest { prefix, number, first }) = self.page {
+            match OncePage::read(&*self.snapshot, prefix, &first) {
+                // The filter then never answers.
+                Err(DiskError::Damaged(_)) => {}
+                page => rows.push(FetchedRows {
+                    shard: prefix.shard,
+                    entry: number,
+                    rows: SmallVec::new(),
+                    once_page: Some(page?.into()),
+                }),
+            }
+        }
         Ok(PrefetchResults { number: self.number, rows, weight: self.weight })
     }
 
@@ -298,7 +338,7 @@ mod tests {
     #[test]
     fn a_node_reads_no_more_than_128_objects_at_a_time() {
         let (handle, _) = RowCache::default().reserve(&RawKey::default());
-        let mut queue = PrefetchQueue::new(1 << 20, 4);
+        let mut queue = PrefetchQueue::new(1 << 20, 0, 4);
         for _ in 0..1000 {
             let wanted = WantedRows::Object(ReservedRow { key: RawKey::default(), handle });
             queue.push(Request { shard: 1, entry: 1, wanted });

@@ -18,10 +18,13 @@ use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::PurgeStep;
 use liana_model::{Id, Key, Millis};
 
+use super::once_filter::OnceFilter;
 use crate::{StateMachine, assignments, once_periods};
 
 pub enum Lookup {
     Row(RawKey),
+    /// The row of a `ONCE` key that the shard may have.
+    Once(RawKey),
     /// An object's row, which may be far larger than any other.
     Object(RawKey),
     /// A list's head, and the time of one of its links. The time exists only if the list is too long for its head.
@@ -35,6 +38,7 @@ struct ReadSet<'a> {
     prefix: CopyPrefix,
     topology: &'a Topology,
     age: Millis,
+    once_filter: &'a OnceFilter,
     lookups: Vec<Lookup>,
     new_objects: usize,
 }
@@ -45,7 +49,14 @@ impl StateMachine {
         let prefix = self.prefix;
         let age = self.applied.watermark.age;
         let lookups = Vec::with_capacity(commands.len());
-        let mut set = ReadSet { prefix, topology, age, lookups, new_objects: 0 };
+        let mut set = ReadSet {
+            prefix,
+            topology,
+            age,
+            once_filter: &self.lookahead.once_filter,
+            lookups,
+            new_objects: 0,
+        };
         for command in commands {
             match command {
                 Command::Write(write) => set.add_write(write),
@@ -198,8 +209,7 @@ impl ReadSet<'_> {
     }
 
     fn add_once(&mut self, digest: &Digest) {
-        let rows = once_periods::periods_remembered(self.age)
-            .map(|period| Lookup::Row(self.prefix.once(period, digest)));
-        self.lookups.extend(rows);
+        let rows = once_periods::periods_remembered(self.age).map(|period| self.prefix.once(period, digest));
+        self.lookups.extend(rows.filter(|key| !self.once_filter.excludes(key)).map(Lookup::Once));
     }
 }

@@ -6,11 +6,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use liana_engine::{RawKey, Result, Space, WriteBatch, decode};
+use liana_engine::{CopyPrefix, RawKey, Result, Space, WriteBatch, decode};
 use liana_model::SeededState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
+
+use super::Lookahead;
+use super::once_filter::OnceFilter;
 
 /// A cache that has grown past this many rows is freed when it empties.
 const FEW_ROWS: usize = 64;
@@ -129,14 +132,18 @@ impl RowCache {
 pub struct Rows<'a> {
     batch: &'a mut WriteBatch,
     cache: &'a mut RowCache,
+    once_filter: &'a mut OnceFilter,
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(batch: &'a mut WriteBatch, cache: &'a mut RowCache) -> Rows<'a> {
-        Rows { batch, cache }
+    pub fn new(batch: &'a mut WriteBatch, lookahead: &'a mut Lookahead) -> Rows<'a> {
+        Rows { batch, cache: &mut lookahead.rows, once_filter: &mut lookahead.once_filter }
     }
 
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
+        if self.once_filter.excludes(&key) {
+            return Ok(None);
+        }
         match self.cache.get(&key) {
             Some(value) => Ok(value.clone()),
             None => self.batch.get(key),
@@ -150,6 +157,7 @@ impl<'a> Rows<'a> {
     pub fn put(&mut self, key: RawKey, value: impl Into<Bytes>) {
         let value = value.into();
         self.cache.note_put(&key, &value);
+        self.once_filter.note_put(&key);
         self.batch.put(Space::Graph, key, value);
     }
 
@@ -178,6 +186,12 @@ impl<'a> Rows<'a> {
     pub fn delete(&mut self, key: RawKey) {
         self.cache.update(&key, || None);
         self.batch.delete(Space::Graph, key);
+    }
+
+    /// Deletes the `ONCE` keys of these periods. Those of all earlier periods must be gone already.
+    pub fn clear_once_keys(&mut self, prefix: CopyPrefix, periods: Range<u64>) {
+        self.once_filter.forget_before(periods.end);
+        self.clear(prefix.once_in(periods));
     }
 
     pub fn clear(&mut self, range: Range<RawKey>) {

@@ -134,7 +134,11 @@ impl Store {
         settings: Settings,
     ) -> Result<Store> {
         let mut store = Store {
-            prefetches: PrefetchQueue::new(settings.prefetch_bytes, shards.workers()),
+            prefetches: PrefetchQueue::new(
+                settings.prefetch_bytes,
+                settings.once_filter_bytes,
+                shards.workers(),
+            ),
             proposal_budget: ProposalBudget::new(settings.proposal_bytes, shards.workers()),
             node: Arc::new(LocalNode {
                 id: me,

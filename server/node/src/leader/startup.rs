@@ -51,6 +51,7 @@ pub fn run(
             feed: context.options.feed,
             proposal_bytes: budget.proposals,
             prefetch_bytes: budget.prefetch,
+            once_filter_bytes: budget.once_filters,
             ..Default::default()
         },
     };

@@ -43,6 +43,7 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
     }
     setup.unsubscribe_policy = unsubscribe_policy(random);
     setup.leader.store.prefetch_bytes = random.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
+    setup.leader.store.once_filter_bytes = random.clone().fork().pick(&[0, 1 << 10, 32 << 20, 32 << 20]);
     setup.follower_page_bytes = random.pick(&[400, 4000, 1 << 20]);
     setup.leader.purge_links_per_tick = random.pick(&[3, 10, 40, 1000]);
     setup.leader.store.feed.bytes = random.pick(&[0, 2 << 10, 16 << 10, 256 << 20, 256 << 20, 256 << 20]);

@@ -58,3 +58,36 @@ fn no_replica_reads_the_disk_on_its_own_thread_to_apply_ordinary_writes() -> Che
     assert_eq!(blocking_reads(&cluster), before);
     cluster.audit()
 }
+
+/// The keys fill several pages, so retries come before, during and after the scan that rebuilds the filter.
+#[test]
+fn every_retry_finds_its_key_while_restarted_replicas_rebuild_their_filters() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let register = |number| cluster.model.registry.register(put(id, number), true).expect("the write is new");
+    let writes: Vec<_> = (0..2500).map(register).collect();
+    let send_all = |cluster: &mut Cluster| -> Checked<Vec<_>> {
+        let client = cluster.connect(HOME.follower);
+        let mut replies = Vec::new();
+        for writes in writes.chunks(100) {
+            let sent: Vec<_> = writes.iter().map(|&write| cluster.send_write(client, write, None)).collect();
+            let kept: Vec<_> = sent.into_iter().map(|command| cluster.keep_reply(command)).collect();
+            for command in kept {
+                replies.push(cluster.reply(command)?);
+            }
+        }
+        Ok(replies)
+    };
+    let first = send_all(&mut cluster)?;
+
+    for region in [HOME, NEAR, FAR] {
+        cluster.world.kill(region.leader);
+        cluster.world.start(region.leader)?;
+    }
+    cluster.await_healthy()?;
+
+    for (again, first) in send_all(&mut cluster)?.iter().zip(&first) {
+        assert_eq!(first.code(), None);
+        assert_eq!(again.parts()[..2], first.parts()[..2]);
+    }
+    cluster.audit()
+}

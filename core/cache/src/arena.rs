@@ -7,12 +7,16 @@ use std::collections::VecDeque;
 use liana_model::Key;
 use prefetch_index::prefetch_index;
 
+use crate::frames::{Frame, Frames, HUGE_PAGE};
+
 const HEADER: usize = 16;
 const OFFSET_BITS: u32 = 18;
 const SEGMENT_BITS: u32 = 22;
 /// A small cache has about this many segments, so that evicting one frees only a little of it.
 const TARGET_SEGMENTS: usize = 256;
 const MIN_SEGMENT_BYTES: usize = 128;
+/// A smaller cache does without huge pages, because the unused part of its last one would be too large a share.
+const HUGE_PAGES_FROM_BYTES: usize = 12 * HUGE_PAGE;
 /// Eviction allocates segments for the entries that it reinserts, so some segment numbers are kept free.
 const SPARE_SEGMENT_NUMBERS: usize = 1024;
 const PAD_FROM_BYTES: usize = 1024;
@@ -65,10 +69,11 @@ pub struct Entry<'a> {
     pub state: &'a [u8],
 }
 
-/// A segment that has left its queue. Its number is not used again until it is released.
-pub struct EvictedSegment {
-    number: u32,
-    bytes: Vec<u8>,
+enum Segment {
+    /// The first `len` bytes of the frame hold entries.
+    Frame { frame: Frame, len: usize },
+    /// A segment of a small cache, or for one large entry.
+    Heap(Vec<u8>),
 }
 
 #[derive(Default)]
@@ -81,7 +86,9 @@ struct Queue {
 
 pub struct Arena {
     segment_size: usize,
-    segments: Vec<Vec<u8>>,
+    segments: Vec<Segment>,
+    has_huge_pages: bool,
+    frames: Frames,
     /// The segment numbers that are free.
     unused: Vec<u32>,
     queues: [Queue; QUEUES],
@@ -92,10 +99,14 @@ pub struct Arena {
 
 impl Arena {
     pub fn new(limit: usize) -> Arena {
-        let segment_size = (limit / TARGET_SEGMENTS).clamp(MIN_SEGMENT_BYTES, 1 << OFFSET_BITS);
+        let has_huge_pages = limit >= HUGE_PAGES_FROM_BYTES;
+        let size = (limit / TARGET_SEGMENTS).clamp(MIN_SEGMENT_BYTES, 1 << OFFSET_BITS);
+        let segment_size = if has_huge_pages { size.next_power_of_two() } else { size };
         Arena {
             segment_size,
             segments: vec![],
+            has_huge_pages,
+            frames: Frames::new(segment_size),
             unused: vec![],
             queues: Default::default(),
             bytes: 0,
@@ -113,14 +124,23 @@ impl Arena {
 
     #[inline]
     pub fn entry(&self, at: Location) -> Entry<'_> {
-        Entry::decode(&self.segments[at.segment as usize][at.offset as usize..])
+        Entry::decode(self.bytes_from(at))
+    }
+
+    /// The rest of a segment's entries.
+    #[inline]
+    pub fn bytes_from(&self, at: Location) -> &[u8] {
+        match &self.segments[at.segment as usize] {
+            Segment::Frame { frame, len } => &self.frames.get(*frame)[at.offset as usize..*len],
+            Segment::Heap(bytes) => &bytes[at.offset as usize..],
+        }
     }
 
     #[inline]
     pub fn prefetch_start(&self, at: Location) {
-        let segment = &self.segments[at.segment as usize];
-        prefetch_index(segment, at.offset as usize);
-        prefetch_index(segment, at.offset as usize + CPU_CACHE_LINE);
+        let bytes = self.bytes_from(at);
+        prefetch_index(bytes, 0);
+        prefetch_index(bytes, CPU_CACHE_LINE);
     }
 
     /// Prefetches the state's first `bytes`, apart from the two lines that [`Arena::prefetch_start`] has loaded.
@@ -156,16 +176,23 @@ impl Arena {
                 *self.queues[queue].open.insert(open)
             }
         };
-        let bytes = &mut self.segments[segment as usize];
-        let offset = bytes.len();
-        debug_assert!(
-            offset + size <= bytes.capacity(),
-            "a segment never grows, or the byte count would be wrong"
-        );
-        bytes.extend_from_slice(&entry.header());
-        bytes.extend_from_slice(entry.state);
-        bytes.resize(offset + size, 0);
-        Location { segment, offset: offset as u32 }
+        let at = Location { segment, offset: self.segments[segment as usize].len() as u32 };
+        match &mut self.segments[segment as usize] {
+            Segment::Frame { len, .. } => *len += size,
+            Segment::Heap(bytes) => {
+                debug_assert!(bytes.len() + size <= bytes.capacity(), "growth would falsify the byte count");
+                bytes.resize(bytes.len() + size, 0);
+            }
+        }
+        self.write(at, entry);
+        at
+    }
+
+    /// Appends a copy of the entry, by way of `buffer`.
+    pub fn append_again(&mut self, at: Location, buffer: &mut Vec<u8>) -> Location {
+        let Entry { key, generation, state } = self.entry(at);
+        state.clone_into(buffer);
+        self.append(Entry { key, generation, state: buffer }, Retention::Full)
     }
 
     /// Overwrites the entry if the new one has the same size. Otherwise it appends the new one, and the old bytes are
@@ -174,15 +201,24 @@ impl Arena {
         if self.entry(at).size() != entry.size() {
             return self.append(entry, Retention::Full);
         }
-        let (header, rest) = self.segments[at.segment as usize][at.offset as usize..].split_at_mut(HEADER);
+        self.write(at, entry);
+        at
+    }
+
+    fn write(&mut self, at: Location, entry: Entry) {
+        let bytes = match &mut self.segments[at.segment as usize] {
+            Segment::Frame { frame, .. } => self.frames.get_mut(*frame),
+            Segment::Heap(bytes) => bytes,
+        };
+        let (header, rest) = bytes[at.offset as usize..].split_at_mut(HEADER);
         header.copy_from_slice(&entry.header());
         rest[..entry.state.len()].copy_from_slice(entry.state);
-        at
     }
 
     /// The entry that holds a byte chosen by `random`.
     pub fn any_entry(&self, random: u64) -> Option<Entry<'_>> {
-        let segment = &self.segments[(random as u32 as usize).checked_rem(self.segments.len())?];
+        let segment = (random as u32).checked_rem(self.segments.len() as u32)?;
+        let segment = self.bytes_from(Location { segment, offset: 0 });
         let byte = ((random >> 32) as usize).checked_rem(segment.len())?;
         let mut end = 0;
         loop {
@@ -194,8 +230,9 @@ impl Arena {
         }
     }
 
-    /// Takes the oldest segment of the queue in which age times entry size is greatest.
-    pub fn take_victim(&mut self) -> Option<EvictedSegment> {
+    /// Takes the oldest segment of the queue in which age times entry size is greatest, and returns its
+    /// start. Nothing more is appended to it, and it can be read until it is released.
+    pub fn take_victim(&mut self) -> Option<Location> {
         let weight = |queue: usize| if queue == SIZE_CLASSES { queue + 2 } else { queue };
         let weighted_age = |queue: usize| {
             Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << weight(queue))
@@ -204,48 +241,74 @@ impl Arena {
         let queue = &mut self.queues[victim];
         let (number, _) = queue.segments.pop_front()?;
         queue.open.take_if(|open| *open == number);
-        let bytes = std::mem::take(&mut self.segments[number as usize]);
-        self.bytes -= bytes.capacity();
-        Some(EvictedSegment { number, bytes })
+        Some(Location { segment: number, offset: 0 })
     }
 
-    /// Frees the segment, and returns its size.
-    pub fn release(&mut self, segment: EvictedSegment) -> usize {
-        self.unused.push(segment.number);
-        segment.bytes.capacity()
+    /// Walks over a segment's entries, including the dead ones. Returns the one at the cursor, and moves past it.
+    #[inline]
+    pub fn step(&self, cursor: &mut Location) -> Option<(Location, Key)> {
+        let at = *cursor;
+        let bytes = Some(self.bytes_from(at)).filter(|bytes| !bytes.is_empty())?;
+        let entry = Entry::decode(bytes);
+        // Each header says where the next is, so without prefetching the walk would wait for memory at every step.
+        (PREFETCH_BYTES..PREFETCH_BYTES + entry.size().min(PREFETCH_BYTES))
+            .step_by(CPU_CACHE_LINE)
+            .for_each(|ahead| prefetch_index(bytes, ahead));
+        cursor.offset += entry.size() as u32;
+        Some((at, entry.key))
+    }
+
+    /// Frees a victim, and returns its size.
+    pub fn release(&mut self, Location { segment, .. }: Location) -> usize {
+        self.unused.push(segment);
+        let size = match std::mem::replace(&mut self.segments[segment as usize], Segment::UNUSED) {
+            Segment::Frame { frame, .. } => {
+                self.frames.release(frame);
+                self.segment_size
+            }
+            Segment::Heap(bytes) => bytes.capacity(),
+        };
+        self.bytes -= size;
+        size
+    }
+
+    /// Returns to the system the huge pages that are no longer needed.
+    pub fn shrink(&mut self) {
+        self.frames.shrink(self.segments.iter_mut().filter_map(|segment| match segment {
+            Segment::Frame { frame, .. } => Some(frame),
+            Segment::Heap(_) => None,
+        }));
+    }
+
+    #[cfg(test)]
+    pub fn mapped_bytes(&self) -> usize {
+        self.frames.bytes()
     }
 
     fn allocate(&mut self, queue: usize, size: usize) -> u32 {
         let number = self.unused.pop().unwrap_or_else(|| {
-            self.segments.push(Vec::new());
+            self.segments.push(Segment::UNUSED);
             self.segments.len() as u32 - 1
         });
-        let bytes = Vec::with_capacity(size);
+        let frame = if self.has_huge_pages && size == self.segment_size { self.frames.take() } else { None };
+        self.segments[number as usize] = match frame {
+            Some(frame) => Segment::Frame { frame, len: 0 },
+            None => Segment::Heap(Vec::with_capacity(size)),
+        };
         self.queues[queue].segments.push_back((number, self.clock));
-        self.bytes += bytes.capacity();
-        self.segments[number as usize] = bytes;
+        self.bytes += size;
         number
     }
 }
 
-impl EvictedSegment {
-    /// Every entry in the segment, including the dead ones.
-    pub fn entries(&self) -> impl Iterator<Item = (Location, Entry<'_>)> {
-        let mut offset = 0;
-        std::iter::from_fn(move || {
-            if offset >= self.bytes.len() {
-                return None;
-            }
-            let entry = Entry::decode(&self.bytes[offset..]);
-            // Each header says where the next is, so without prefetching the walk would wait for memory at every step.
-            let ahead = offset + PREFETCH_BYTES;
-            (ahead..ahead + entry.size().min(PREFETCH_BYTES))
-                .step_by(CPU_CACHE_LINE)
-                .for_each(|at| prefetch_index(&self.bytes, at));
-            let at = Location { segment: self.number, offset: offset as u32 };
-            offset += entry.size();
-            Some((at, entry))
-        })
+impl Segment {
+    const UNUSED: Segment = Segment::Heap(Vec::new());
+
+    fn len(&self) -> usize {
+        match self {
+            Segment::Frame { len, .. } => *len,
+            Segment::Heap(bytes) => bytes.len(),
+        }
     }
 }
 

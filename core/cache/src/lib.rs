@@ -8,7 +8,8 @@
 //! ```
 //!
 //! **Storage** is log-structured, as in Segcache. Entries are appended to segments, and memory is reclaimed one whole
-//! segment at a time. So the limit is exact, and nothing fragments.
+//! segment at a time. So nothing fragments. A large cache cuts its segments from huge pages, and the unused part of one
+//! such page is all that the limit does not count.
 //!
 //! **Eviction** is FIFO with reinsertion. Each entry counts up to three reads. When its segment is evicted, an entry
 //! that has any reads counted loses one and is appended again, and the other entries are dropped. So a scan over cold
@@ -25,6 +26,7 @@
 //! do not contend.
 
 mod arena;
+mod frames;
 mod generations;
 mod index;
 
@@ -44,8 +46,6 @@ use crate::index::{Bucket, Index};
 const LARGEST_ENTRY_DIVISOR: usize = 8;
 /// After evicting this many bytes, one insert stops reinserting entries, which bounds its pause.
 const MAX_REINSERTION_BYTES: usize = 4 << 20;
-/// Eviction prefetches each entry's bucket this many entries before it needs the bucket.
-const PREFETCH_DISTANCE: usize = 8;
 
 /// A map from an item's key to its state, which drops entries to stay within a limit of bytes.
 pub struct Cache {
@@ -244,27 +244,26 @@ impl Cache {
             let Some(size) = self.evict_segment(evicted < MAX_REINSERTION_BYTES) else { break };
             evicted += size;
         }
+        self.arena.shrink();
     }
 
     /// Frees a segment, and returns its size. If `may_reinsert`, the entries that were read are appended again.
     fn evict_segment(&mut self, may_reinsert: bool) -> Option<usize> {
         let segment = self.arena.take_victim()?;
-        let mut ahead = segment.entries().skip(PREFETCH_DISTANCE);
-        for (at, entry) in segment.entries() {
-            if let Some((_, later)) = ahead.next() {
-                self.index.prefetch(later.key);
-            }
-            match self.index.bucket_pointing_to(entry.key, at) {
+        let (mut cursor, mut buffer) = (segment, Vec::new());
+        let entries = std::iter::from_fn(|| self.arena.step(&mut cursor));
+        let entries: Vec<_> = entries.inspect(|&(_, key)| self.index.prefetch(key)).collect();
+        for (at, key) in entries {
+            match self.index.bucket_pointing_to(key, at) {
                 Some(bucket) if may_reinsert && bucket.reads() > 0 => {
                     bucket.set_reads(bucket.reads() - 1);
-                    bucket.move_to(self.arena.append(entry, Retention::Full));
+                    bucket.move_to(self.arena.append_again(at, &mut buffer));
                 }
-                Some(_) => self.index.remove(entry.key, at),
+                Some(_) => self.index.remove(key, at),
                 // The entry has been replaced or removed, so its bytes were already dead.
                 None => {}
             }
         }
-        drop(ahead);
         Some(self.arena.release(segment))
     }
 }

@@ -65,6 +65,20 @@ fn an_invalidated_entry_stays_invalid_when_the_generations_wrap() {
     }
 }
 
+#[test]
+fn a_cache_gives_back_its_huge_pages_and_keeps_the_entries_that_lay_in_them() {
+    let state = |id: u64| id.to_le_bytes().repeat(1 + id as usize % 200);
+    let mut cache = Cache::new(32 << 20, 1, 0);
+    (0..60_000).for_each(|id| cache.insert(0, Key::object(id), &state(id)));
+    assert!(cache.arena.mapped_bytes() >= 30 << 20);
+    cache.set_limit(16 << 20);
+    // Large entries come from the allocator, and displace the others.
+    (1..=8).for_each(|kind| cache.insert(0, Key::list(0, kind), &vec![0; 1 << 20]));
+    assert!(cache.arena.mapped_bytes() <= 12 << 20);
+    let kept = (0..60_000).filter_map(|id| Some((id, cache.get(0, Key::object(id))?)));
+    assert!(kept.inspect(|&(id, found)| assert_eq!(found, state(id))).count() > 5000);
+}
+
 proptest! {
     #[test]
     fn the_cache_returns_the_last_state_or_none_and_keeps_to_its_limit(

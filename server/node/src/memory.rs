@@ -64,15 +64,12 @@ pub fn client_memory(setting: usize) -> usize {
     (setting / 4).clamp(128 * MIB, 512 * MIB).min(available() / 8)
 }
 
-/// Allows transparent huge pages only for a follower that has a sizeable cache and plenty of spare memory.
-///
-/// A cache hit mostly waits for page tables and memory, so huge pages make it faster. But they keep freed memory
-/// resident, which adds a tenth to a follower's memory and a third to that of a small leader.
-pub fn choose_page_size(is_follower: bool, setting: usize) {
-    let is_wanted = is_follower && setting >= 64 * MIB && available() >= setting / 4 * 5 + 1024 * MIB;
+/// Allows transparent huge pages only for a follower, whose cache asks for them. A system that gives them unasked would
+/// spend one on the stack of each of a leader's many threads.
+pub fn choose_page_size(has_follower: bool) {
     #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(!is_wanted);
-    tracing::debug!(huge_pages = is_wanted, "chose the size of pages");
+    let _ = rustix::thread::disable_transparent_huge_pages(!has_follower);
+    tracing::debug!(huge_pages = has_follower, "chose the size of pages");
 }
 
 /// Returns the lowest memory limit among the process's control groups and their ancestors. `memory.high` counts too,

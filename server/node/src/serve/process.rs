@@ -61,7 +61,7 @@ pub fn run(
     let roles: Vec<_> = tiers.iter().map(|tier| topology.node(tier.node).role).collect();
     liana_model::seed_hash_tables(rand::random());
     descriptors::raise_file_limit();
-    memory::choose_page_size(roles == [Role::Follower], options.memory);
+    memory::choose_page_size(roles.contains(&Role::Follower));
     options.threads = options.threads.min(descriptors::max_threads());
     let connection_limits =
         ConnectionLimits::for_this_process(&roles, options.threads, options.limits.clients)?;

@@ -20,7 +20,7 @@ const HUGE_PAGES_FROM_BYTES: usize = 12 * HUGE_PAGE;
 /// Eviction allocates segments for the entries that it reinserts, so some segment numbers are kept free.
 const SPARE_SEGMENT_NUMBERS: usize = 1024;
 const PAD_FROM_BYTES: usize = 1024;
-const CPU_CACHE_LINE: usize = 64;
+pub const CPU_CACHE_LINE: usize = 64;
 /// How far ahead a walk over a segment prefetches.
 const PREFETCH_BYTES: usize = 2048;
 
@@ -133,24 +133,6 @@ impl Arena {
         match &self.segments[at.segment as usize] {
             Segment::Frame { frame, len } => &self.frames.get(*frame)[at.offset as usize..*len],
             Segment::Heap(bytes) => &bytes[at.offset as usize..],
-        }
-    }
-
-    #[inline]
-    pub fn prefetch_start(&self, at: Location) {
-        let bytes = self.bytes_from(at);
-        prefetch_index(bytes, 0);
-        prefetch_index(bytes, CPU_CACHE_LINE);
-    }
-
-    /// Prefetches the state's first `bytes`, apart from the two lines that [`Arena::prefetch_start`] has loaded.
-    #[inline]
-    pub fn prefetch_rest(&self, at: Location, bytes: usize) {
-        let state = self.entry(at).state;
-        let mut ahead = 2 * CPU_CACHE_LINE - HEADER;
-        while ahead < state.len().min(bytes) + CPU_CACHE_LINE {
-            (0..4).for_each(|line| prefetch_index(state, ahead + line * CPU_CACHE_LINE));
-            ahead += 4 * CPU_CACHE_LINE;
         }
     }
 
@@ -314,7 +296,7 @@ impl Segment {
 
 impl<'a> Entry<'a> {
     #[inline]
-    fn decode(bytes: &'a [u8]) -> Self {
+    pub fn decode(bytes: &'a [u8]) -> Self {
         let (header, rest) = bytes.split_first_chunk::<HEADER>().expect("a location names an entry");
         let header = u128::from_le_bytes(*header);
         let key = Key { id: header as u64, kind: (header >> 64) as u16 };

@@ -33,6 +33,11 @@ impl Bucket {
         Location::from_bits(self.0.load(Relaxed) >> READ_BITS)
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_index(std::slice::from_ref(self), 0);
+    }
+
     pub fn move_to(&self, at: Location) {
         self.0.store(self.tag() << (64 - HASH_BITS) | at.bits() << READ_BITS | self.reads(), Relaxed);
     }
@@ -133,14 +138,6 @@ impl Table {
     }
 }
 
-/// Where a prefetch found a key's bucket, which saves the later lookup from probing again. A hint may be out of date,
-/// or may lead to another key's bucket.
-#[derive(Clone, Copy)]
-pub struct Hint {
-    table: u32,
-    position: u32,
-}
-
 pub struct Index {
     hasher: FixedState,
     tables: Vec<Table>,
@@ -183,27 +180,18 @@ impl Index {
         self.tables[table].probe(tag, |_, bucket| (bucket.location() == at).then_some(bucket))
     }
 
+    /// The bucket at which a probe for the hash starts.
     #[inline]
-    pub fn prefetch(&self, key: Key) {
-        let (table, tag) = self.locate(key);
-        prefetch_index(&self.tables[table].buckets, self.tables[table].ideal_position(tag));
+    pub fn first_bucket(&self, hash: u64) -> &Bucket {
+        let (table, tag) = self.split(hash);
+        &self.tables[table].buckets[self.tables[table].ideal_position(tag)]
     }
 
-    /// Returns the first bucket with the key's tag, without touching the entry to check the key.
+    /// Returns the first bucket with the hash's tag, without touching the entry to check the key.
     #[inline]
-    pub fn guess(&self, key: Key) -> Option<(Hint, Location)> {
-        let (table, tag) = self.locate(key);
-        let hint = |position| Hint { table: table as u32, position: position as u32 };
-        self.tables[table].probe(tag, |position, bucket| Some((hint(position), bucket.location())))
-    }
-
-    /// Returns the hinted bucket, unless it is empty.
-    #[inline]
-    pub fn bucket_at(&self, hint: Hint) -> Option<&Bucket> {
-        self.tables[hint.table as usize]
-            .buckets
-            .get(hint.position as usize)
-            .filter(|bucket| bucket.tag() != 0)
+    pub fn guess(&self, hash: u64) -> Option<&Bucket> {
+        let (table, tag) = self.split(hash);
+        self.tables[table].probe(tag, |_, bucket| Some(bucket))
     }
 
     /// The key must not be in the index already.
@@ -233,7 +221,11 @@ impl Index {
     /// Returns the number of the key's table, and the key's tag.
     #[inline]
     fn locate(&self, key: Key) -> (usize, u64) {
-        let hash = self.hash(key);
+        self.split(self.hash(key))
+    }
+
+    #[inline]
+    fn split(&self, hash: u64) -> (usize, u64) {
         (hash as usize & (self.tables.len() - 1), (hash >> (64 - HASH_BITS)).max(1))
     }
 }

@@ -29,6 +29,7 @@ mod arena;
 mod frames;
 mod generations;
 mod index;
+mod lookup;
 
 use liana_model::change::Change;
 use liana_model::list::Capacity;
@@ -39,8 +40,8 @@ use liana_model::{Key, ShardId};
 pub use crate::arena::Retention;
 use crate::arena::{Arena, Entry};
 use crate::generations::Generations;
-pub use crate::index::Hint;
 use crate::index::{Bucket, Index};
+pub use crate::lookup::Lookup;
 
 /// An entry is not cached if it is larger than the cache divided by this.
 const LARGEST_ENTRY_DIVISOR: usize = 8;
@@ -80,41 +81,9 @@ impl Cache {
     }
 
     /// Starts to load the key's bucket into the CPU's cache.
-    ///
-    /// A hit waits for memory three times: for the bucket, for the start of the entry, and for the rest of the entry. A
-    /// caller with many keys calls each of the three prefetch methods for all of its keys in turn, so the waits
-    /// overlap.
     #[inline]
     pub fn prefetch_bucket(&self, key: Key) {
-        self.index.prefetch(key);
-    }
-
-    /// Starts to load the beginning of the key's entry. Returns `None` if the key is certainly absent.
-    #[inline]
-    pub fn prefetch_start(&self, key: Key) -> Option<Hint> {
-        let (hint, at) = self.index.guess(key)?;
-        self.arena.prefetch_start(at);
-        Some(hint)
-    }
-
-    /// Starts to load the first `bytes` of the state that the hint leads to.
-    #[inline]
-    pub fn prefetch_rest(&self, hint: Hint, bytes: usize) {
-        if let Some(bucket) = self.index.bucket_at(hint) {
-            self.arena.prefetch_rest(bucket.location(), bytes);
-        }
-    }
-
-    /// Like [`Cache::get`], but quicker if the hint is still right. `slot` must be the slot of the key's id.
-    #[inline]
-    pub fn get_with_hint(&self, hint: Hint, shard: ShardId, slot: Slot, key: Key) -> Option<&[u8]> {
-        if let Some(bucket) = self.index.bucket_at(hint) {
-            let entry = self.arena.entry(bucket.location());
-            if entry.key == key {
-                return read(self.generations.of_slot(shard, slot), (bucket, entry));
-            }
-        }
-        self.get(shard, key)
+        self.index.first_bucket(self.index.hash(key)).prefetch();
     }
 
     /// Caches the state with full retention, in place of any earlier state.
@@ -252,7 +221,7 @@ impl Cache {
         let segment = self.arena.take_victim()?;
         let (mut cursor, mut buffer) = (segment, Vec::new());
         let entries = std::iter::from_fn(|| self.arena.step(&mut cursor));
-        let entries: Vec<_> = entries.inspect(|&(_, key)| self.index.prefetch(key)).collect();
+        let entries: Vec<_> = entries.inspect(|&(_, key)| self.prefetch_bucket(key)).collect();
         for (at, key) in entries {
             match self.index.bucket_pointing_to(key, at) {
                 Some(bucket) if may_reinsert && bucket.reads() > 0 => {

@@ -1,21 +1,22 @@
 //! Batches reads, so that their cache lookups overlap.
 //!
-//! A hit spends most of its time waiting for memory, so the entries are prefetched in three stages: each hash
-//! bucket as its item is parsed, then the start of every entry, and then the rest of each entry while the few
-//! before it are being answered.
+//! A hit spends most of its time waiting for memory, so each step of a [`Lookup`] is taken for all of a batch's items
+//! in turn. The last step, which loads the rest of an entry, is taken while the few items before it are being answered.
 
 use std::ops::Range;
 
-use liana_cache::Hint;
+use liana_cache::Lookup;
 use liana_model::query::Query;
-use liana_model::slot::{Slot as HashSlot, slot_of};
-use liana_model::{Now, ShardId};
+use liana_model::slot::slot_of;
+use liana_model::{Key, Now, ShardId};
 use liana_protocol::resp::{CommandId, ReadRequest};
 use smallvec::SmallVec;
 
 use crate::reads::lost_floors::Witnesses;
-use crate::shared::{NodeView, PartitionView, ShardFreshness};
+use crate::shared::{NodeView, ShardFreshness};
 
+/// A session's limits do not count the reads of its batch, so a batch must not hold many large queries.
+const MAX_INPUT_BYTES: usize = 16 << 10;
 /// How many items ahead the rest of an entry is prefetched.
 const PREFETCH_DISTANCE: usize = 3;
 /// How much of an entry is prefetched. The processor's own prefetcher takes over from there.
@@ -29,30 +30,29 @@ pub(super) struct Batch {
     reads: Vec<(ReadRequest, Range<usize>)>,
     len: usize,
     items: usize,
-    /// The shard and hash slot of each item.
-    shards: Vec<(ShardId, HashSlot)>,
+    input_bytes: usize,
 }
 
-pub(super) type PrefetchedItems<'a> = SmallVec<[PrefetchedItem<'a>; 64]>;
+/// An item is `None` if it is certainly not cached, or if its partition's view is withdrawn or unattended.
+pub(super) type PrefetchedItems<'a> = SmallVec<[Option<PrefetchedItem<'a>>; 96]>;
 
-/// Where an item's entry probably is, and how much of it to prefetch.
+/// An item that is probably cached.
 pub(super) struct PrefetchedItem<'a> {
-    /// `None` if the item is certainly not cached, or if its partition's view is withdrawn.
-    found: Option<(&'a PartitionView, Hint)>,
-    shard: ShardId,
-    hash_slot: HashSlot,
+    pub lookup: Lookup<'a>,
+    pub shard: ShardId,
+    pub freshness: &'a ShardFreshness,
+    /// How much of the entry to prefetch.
     bytes: u16,
 }
 
 /// A read of the batch.
-#[derive(Clone, Copy)]
 pub(super) struct BatchedRead<'a> {
     pub request: &'a ReadRequest,
     /// The command's place in the input.
     pub span: &'a Range<usize>,
     pub witnesses: Witnesses,
     /// The items of this read, followed by those of the later reads.
-    prefetched: &'a [PrefetchedItem<'a>],
+    prefetched: &'a [Option<PrefetchedItem<'a>>],
 }
 
 impl Batch {
@@ -67,19 +67,11 @@ impl Batch {
 
     /// Adds the read that was parsed into [`Batch::next_request_buffer`] to the batch.
     #[inline]
-    pub fn keep(&mut self, span: Range<usize>, view: &NodeView) {
+    pub fn keep(&mut self, span: Range<usize>) {
+        self.input_bytes += span.len();
         self.reads[self.len].1 = span;
-        let items = &self.reads[self.len].0.items;
-        for &(key, _) in items {
-            let hash_slot = slot_of(key.id);
-            let shard = view.topology().shard_of_slot(hash_slot);
-            self.shards.push((shard, hash_slot));
-            if let Some(view) = view.of(shard) {
-                view.cache.prefetch_bucket(key);
-            }
-        }
+        self.items += self.reads[self.len].0.items.len();
         self.len += 1;
-        self.items += items.len();
     }
 
     /// Adds a read that has been shed, as a read of no items, so that its error keeps its place among the
@@ -97,6 +89,11 @@ impl Batch {
         Some((self.len, request.command, span.clone()))
     }
 
+    #[inline]
+    pub fn is_full(&self, max_items: usize) -> bool {
+        self.items >= max_items || self.input_bytes >= MAX_INPUT_BYTES
+    }
+
     pub fn items(&self) -> usize {
         self.items
     }
@@ -106,24 +103,20 @@ impl Batch {
     pub fn take<'a, 'v: 'a, 'n>(
         &'a mut self,
         view: &'v NodeView<'n>,
+        now: Now,
         prefetched: &'a mut PrefetchedItems<'v>,
     ) -> impl Iterator<Item = BatchedRead<'a>> + use<'a, 'v, 'n> {
         let reads = &self.reads[..self.len];
-        let mut shards = self.shards.drain(..);
         self.len = 0;
         self.items = 0;
+        self.input_bytes = 0;
         for (read, _) in reads {
-            prefetched.extend(read.items.iter().zip(&mut shards).map(
-                |((key, query), (shard, hash_slot))| PrefetchedItem {
-                    found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
-                    shard,
-                    hash_slot,
-                    bytes: if matches!(query, Query::Count) { 0 } else { PREFETCH_BYTES },
-                },
-            ));
+            for (key, query) in &read.items {
+                prefetched.push(PrefetchedItem::new(*key, query, view, now));
+            }
         }
-        let mut prefetched: &'a [PrefetchedItem<'a>] = &prefetched[..];
-        prefetched.iter().take(PREFETCH_DISTANCE).for_each(PrefetchedItem::fetch);
+        prefetch(prefetched);
+        let mut prefetched: &'a [_] = &prefetched[..];
         reads.iter().map(move |(request, span)| {
             let entries = request.freshness.session.as_ref().map_or(&[][..], |token| token.witnesses());
             let witnesses = Witnesses::judge(entries, |entry| view.fate_of(entry));
@@ -134,14 +127,33 @@ impl Batch {
     }
 }
 
-impl PrefetchedItem<'_> {
+#[inline(never)]
+fn prefetch(items: &mut [Option<PrefetchedItem>]) {
+    items.iter().flatten().for_each(|item| item.lookup.prefetch_bucket());
+    for item in items.iter_mut() {
+        item.take_if(|item| !item.lookup.probe());
+    }
+    items.iter().flatten().for_each(|item| item.lookup.prefetch_start());
+    items.iter().take(PREFETCH_DISTANCE).flatten().for_each(PrefetchedItem::prefetch_rest);
+}
+
+impl<'a> PrefetchedItem<'a> {
     #[inline]
-    fn fetch(&self) {
-        if let Some((view, hint)) = self.found
-            && self.bytes > 0
-        {
-            view.cache.prefetch_rest(hint, self.bytes.into());
-        }
+    fn new(key: Key, query: &Query, view: &'a NodeView, now: Now) -> Option<Self> {
+        let slot = slot_of(key.id);
+        let shard = view.topology().shard_of_slot(slot);
+        let view = view.of(shard).filter(|view| !view.is_unattended(now))?;
+        Some(PrefetchedItem {
+            lookup: Lookup::new(&view.cache, shard, slot, key),
+            shard,
+            freshness: view.shard(shard),
+            bytes: if matches!(query, Query::Count) { 0 } else { PREFETCH_BYTES },
+        })
+    }
+
+    #[inline]
+    fn prefetch_rest(&self) {
+        self.lookup.prefetch_rest(self.bytes.into());
     }
 }
 
@@ -151,23 +163,12 @@ impl<'a> BatchedRead<'a> {
         self.request.items.is_empty()
     }
 
-    /// The shard of the item at that position, or `None` if the item cannot be a hit. Also prefetches a later
-    /// item.
+    /// The item at that position, unless it cannot be a hit. Also prefetches a later item.
     #[inline]
-    pub fn shard(&self, position: usize, now: Now) -> Option<(ShardId, &'a ShardFreshness)> {
-        if let Some(later) = self.prefetched.get(position + PREFETCH_DISTANCE) {
-            later.fetch();
+    pub fn item(&self, position: usize) -> Option<&'a PrefetchedItem<'a>> {
+        if let Some(Some(later)) = self.prefetched.get(position + PREFETCH_DISTANCE) {
+            later.prefetch_rest();
         }
-        let PrefetchedItem { found, shard, .. } = self.prefetched[position];
-        let (view, _) = found.filter(|(view, _)| !view.is_unattended(now))?;
-        Some((shard, view.shard(shard)))
-    }
-
-    /// The cached state of the item at that position.
-    #[inline]
-    pub fn state(&self, position: usize) -> Option<&'a [u8]> {
-        let PrefetchedItem { found, shard, hash_slot, .. } = self.prefetched[position];
-        let (view, hint) = found?;
-        view.cache.get_with_hint(hint, shard, hash_slot, self.request.items[position].0)
+        self.prefetched[position].as_ref()
     }
 }

@@ -143,6 +143,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [A thousand nodes](a-thousand-nodes.md): why packets limit a large region, and how losing a region brought the largest cluster down.
 - [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.
 - [Making the code readable by a stranger](readable-code.md): the layout, four readings by newcomers, import cycles, and a target that we missed.
+- [Splitting the store into six crates](splitting-the-store.md): what consensus may know, and why terms are still stored three ways.
 - [What the fixes to a2adec98 cost in speed](cost-of-the-fixes.md): the feed benchmark and a standalone server's writes, before and after.
 - [Three delays that break no promise](slow-but-within-the-promises.md): each was suspected of being a bug.
 - [Earlier benchmark figures](earlier-figures.md): the results that later runs replaced, and those that have not been repeated.

@@ -8,7 +8,7 @@ use liana_protocol::peer::raft::RaftMessage;
 /// Messages, each with its recipient.
 pub type Messages = Vec<(NodeId, RaftMessage)>;
 
-/// What remains to be done for one of Raft's [`Ready`]s when its writes have been synced.
+/// What remains to be done for one of Raft's `Ready`s when its writes have been synced.
 pub(super) struct UnsyncedReady {
     /// The number of the sync that covers the writes.
     pub(super) sync: u64,

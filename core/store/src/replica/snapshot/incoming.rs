@@ -14,7 +14,7 @@ pub struct IncomingSnapshot {
     pub(super) sender: NodeId,
     /// The sender's id for the transfer.
     pub(super) transfer: u64,
-    /// The receiver's own id for it, by which a [`ChunkWrite`] that outlived an earlier snapshot is recognized.
+    /// The receiver's own id for it, by which a `ChunkWrite` that outlived an earlier snapshot is recognized.
     pub(super) local_id: u64,
     /// The primary that gave the latest order, and its term. If the receiver gave the order itself, this is its own node,
     /// with the sender's term.
@@ -25,9 +25,9 @@ pub struct IncomingSnapshot {
     /// How many of the received chunks are in tables.
     pub(super) chunks_written: u64,
     pub(super) has_last_chunk: bool,
-    /// The received chunks that no [`ChunkWrite`] has taken yet.
+    /// The received chunks that no `ChunkWrite` has taken yet.
     pub(super) waiting: Vec<PackedRows>,
-    /// It is `None` while a [`ChunkWrite`] has the table.
+    /// It is `None` while a `ChunkWrite` has the table.
     pub(super) table: Option<OpenTable>,
 }
 

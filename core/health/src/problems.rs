@@ -32,7 +32,7 @@ pub fn of_node(report: &Report) -> Option<String> {
 }
 
 fn worst_but_clock(report: &Report) -> Option<String> {
-    let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
+    let any = |condition| report.replicas_in_use().any(|replica| replica.condition == condition);
     let follower = report.follower.clone().unwrap_or_default();
     let problems = [
         (report.is_stuck(), "stuck"),
@@ -45,7 +45,7 @@ fn worst_but_clock(report: &Report) -> Option<String> {
         (follower.unreadable > 0, "cannot read some shards"),
         (follower.unwritable > 0, "cannot write to some shards"),
         (report.damage.rebuilding > 0, "some replicas are being rebuilt"),
-        (report.replicas.iter().any(|replica| !replica.may_answer), "has restarted, and has not caught up"),
+        (report.replicas_in_use().any(|replica| !replica.may_answer), "has restarted, and has not caught up"),
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "cache misses go to another region"),

@@ -213,11 +213,17 @@ impl Report {
         self.replicas.iter().any(|replica| is_catalog(replica) && replica.primary_term.is_some())
     }
 
+    /// Leaves out those that have moved away and answer nothing. A node keeps such a replica until an operator discards its
+    /// quarantined copies, and it never catches up.
+    pub fn replicas_in_use(&self) -> impl Iterator<Item = &ReplicaReport> {
+        self.replicas.iter().filter(|replica| replica.may_answer || !replica.is_leaving)
+    }
+
     /// Each lag of the node, with the home region of its shards. A region may appear more than
     /// once.
     pub fn lags(&self) -> impl Iterator<Item = (&str, Millis)> {
         let of_follower = self.follower.iter().flat_map(|follower| &follower.lag_ms);
-        let of_replicas = self.replicas.iter().map(|replica| (&replica.home, &replica.lag_ms));
+        let of_replicas = self.replicas_in_use().map(|replica| (&replica.home, &replica.lag_ms));
         of_follower.chain(of_replicas).map(|(home, &lag)| (home.as_str(), lag))
     }
 

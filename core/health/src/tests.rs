@@ -49,6 +49,25 @@ fn a_replica_that_is_leaving_does_not_stand_in_for_one_that_is_missing() {
 }
 
 #[test]
+fn a_replica_that_is_kept_only_for_its_quarantined_copies_holds_up_neither_health_nor_an_upgrade() {
+    let mut cluster = cluster();
+    let mut kept = report(&mut cluster[2]).replicas[0].clone();
+    (kept.condition, kept.may_answer, kept.is_leaving, kept.lag_ms) =
+        (Condition::CatchingUp, false, true, 60_000);
+    for answer in &mut cluster {
+        report(answer).format = liana_model::format::Format::FLEET;
+        report(answer).known_formats = liana_model::format::Formats::KNOWN;
+        report(answer).replicas[0].format = report(answer).format;
+    }
+    let mut former = cluster[2].clone();
+    former.0.name = "former-leader".into();
+    report(&mut former).replicas = vec![kept];
+    cluster.push(former);
+    let status = Status::new(&cluster);
+    assert_eq!((status.problems, status.upgrade.behind), (vec![], vec![]));
+}
+
+#[test]
 fn a_wrong_clock_is_named_beside_the_problem_that_it_may_have_caused() {
     let mut cluster = cluster();
     report(&mut cluster[1]).clock_offset_ms = 60_000;

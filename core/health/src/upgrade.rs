@@ -44,7 +44,7 @@ impl UpgradeStatus {
             };
             releases.entry((report.known_formats, report.version.clone())).or_default().push(name.clone());
             let oldest =
-                report.replicas.iter().map(|replica| replica.format).fold(report.format, Format::min);
+                report.replicas_in_use().map(|replica| replica.format).fold(report.format, Format::min);
             if Some(oldest) < format {
                 status.behind.push(name.clone());
             }

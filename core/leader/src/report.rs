@@ -49,7 +49,7 @@ pub struct Stats {
 
 impl Stats {
     /// Counts one more replica in the gauges that describe it.
-    pub(crate) fn count_replica(&mut self, replica: &Replica, now: Now) {
+    pub(crate) fn count_replica(&mut self, replica: &Replica, (me, topology): (NodeId, &Topology), now: Now) {
         self.replicas += 1;
         self.copies_quarantined += replica.quarantined_copies();
         match replica.health(now) {
@@ -64,7 +64,8 @@ impl Stats {
                 self.purge_links_left += purges.links_left;
             }
         }
-        if replica.is_rebuilding() {
+        // Nothing rebuilds the replica of a shard that has moved away.
+        if replica.is_rebuilding() && topology.placement(replica.shard()).holders().any(|node| node == me) {
             self.replicas_rebuilding += 1;
         }
         if replica.is_transferring() {

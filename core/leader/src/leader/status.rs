@@ -49,7 +49,7 @@ impl Leader {
             ..Stats::default()
         };
         for replica in self.store().replicas() {
-            stats.count_replica(replica, now);
+            stats.count_replica(replica, (self.router.me, &self.topology), now);
         }
         stats
     }

@@ -110,7 +110,7 @@ fn shard_at_risk(config: &Topology, me: NodeId, reports: &BTreeMap<NodeId, Repor
 /// A replica that is catching up counts, because after a power cut none can do so until this leader has started.
 fn intact_shards(report: &Report) -> impl Iterator<Item = ShardId> {
     let is_whole = !report.may_lack_rows && report.damage.rebuilding == 0;
-    let intact = report.replicas.iter().filter(move |replica| {
+    let intact = report.replicas_in_use().filter(move |replica| {
         is_whole && matches!(replica.condition, Condition::Current | Condition::CatchingUp)
     });
     intact.map(|replica| replica.shard)

@@ -82,7 +82,8 @@ fn restore_disk_snapshot(data: &Path) {
 
 /// Returns some unused ids that belong to the shard.
 fn ids_on(db: &mut Client, shard: u64) -> Vec<u64> {
-    (5000..5040)
+    // Recorded writes count their ids up from 0, and a lost shard refuses thousands of them in a second.
+    (1_000_000_000..1_000_000_040)
         .filter(|id| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).0 == shard)
         .collect()
 }

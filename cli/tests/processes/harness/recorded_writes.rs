@@ -45,7 +45,10 @@ impl RecordedWrites {
     fn verify_one(&self, db: &mut Client, id: usize) -> redis::RedisResult<()> {
         let answer = self.replies[id].as_str();
         match db.try_call::<Option<(u64, String, String)>>(&format!("OBJ.GET {id}"))? {
-            Some((_, _, found)) => assert!(found == data(id) && ["OK", "UNKNOWN"].contains(&answer)),
+            Some((_, _, found)) => assert!(
+                found == data(id) && ["OK", "UNKNOWN"].contains(&answer),
+                "{id} has {found:.20} after {answer}"
+            ),
             None => assert_ne!(answer, "OK", "the acknowledged write of {id} is lost"),
         }
         Ok(())

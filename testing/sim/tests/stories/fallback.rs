@@ -437,6 +437,29 @@ fn after_a_fallback_an_object_that_a_write_found_absent_is_answered_as_absent() 
     Ok(())
 }
 
+/// The local replica has the deletion, so its answer could not go back.
+#[test]
+#[ignore = "a known issue"]
+fn after_a_fallback_an_object_that_its_reader_had_deleted_before_the_fault_is_answered() -> Checked {
+    let (mut cluster, [id, ..]) =
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    let client = cluster.connect(FAR.follower);
+    save_on(&mut cluster, client, put(id, "deleted"))?;
+    save_on(&mut cluster, client, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
+    cluster.world.reconnect_all();
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    assert_eq!(read_on(&mut cluster, client, id)?, "nil");
+    evict_all(&mut cluster, 3)?;
+    fall_back(&mut cluster)?;
+
+    cluster.clients.allow_failures();
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "nil");
+    assert_eq!(read_on(&mut cluster, client, id)?, "nil", "the defect");
+    Ok(())
+}
+
 #[test]
 fn after_a_fallback_the_evicted_lists_of_a_block_are_answered() -> Checked {
     let (mut cluster, [liker, liked, other]) =

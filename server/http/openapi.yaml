@@ -215,7 +215,11 @@ paths:
               type: object
               description: By default the time is now, in Unix milliseconds, and the data is empty.
               additionalProperties: false
-              properties: {time: *decimal, <<: *data}
+              properties:
+                <<: *data
+                time: *decimal
+                if_absent: &ifAbsent {type: boolean, description: "Leave a link that exists as it is, and answer 200 (NX)."}
+                keep: &keep {type: integer, minimum: 1, maximum: 10000, description: "Then delete up to 16 of the list's last links, until it has this many (KEEP). The type must have no inverse."}
               not: {required: [data, data_base64]}
       responses: *createdOrReplaced
     delete:
@@ -237,6 +241,29 @@ paths:
             example: {type: close-friend}
             schema: {type: object, additionalProperties: false, required: [type], properties: {type: *name}}
       responses: *foundOrNot
+
+  /v1/links/{id1}/{type}/{id2}/increment:
+    parameters: *link
+    post:
+      operationId: incrementLink
+      summary: Add to the time of a link whose type has no inverse (LINK.INCR)
+      description: An absent link starts from 0. The time stops at 0 and at 2^63-1.
+      parameters: *writeOptions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {delta: "1"}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [delta]
+              properties: {delta: &delta {type: string, pattern: "^-?[0-9]{1,19}$", description: From -2^63 to 2^63-1.}}
+      responses:
+        "200":
+          description: The link's new time.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [time], properties: {time: *decimal}}]}}}
+        <<: *errors
 
   /v1/read:
     post:
@@ -279,8 +306,9 @@ paths:
       operationId: write
       summary: Make several writes, so that all of them take effect or none does (MULTI and EXEC)
       description: |
-        The writes may be on any shards, and have up to 4 MiB of data. Those with `if_version`, and merges, must all
-        name ids of one shard. A write that finds nothing does not stop the block. The block is atomic but not isolated:
+        The writes may be on any shards, and have up to 4 MiB of data. Those with `if_version`, merges and checks must all
+        name ids of one shard. A check of a link with an inverse goes only with such checks between the same two ids.
+        A write that finds nothing does not stop the block. The block is atomic but not isolated:
         only a read with its token, or a fresh read, is sure to see all of it.
       parameters: *writeOptions
       requestBody:
@@ -307,7 +335,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      description: "`result` is the new id for `add`, 1 if new for `put` and `link`, and 1 if found for the rest."
+                      description: "`result` is the new id for `add`, the new time for `increment`, 1 if new for `put` and `link`, and 1 if found for the rest."
                       required: [result, version]
                       properties: {result: *decimal, version: *decimal}
         <<: *errors
@@ -494,7 +522,7 @@ components:
         - 400, 413, 415 `ERR`: the request does not follow this document.
         - 401, 403 `NOAUTH`, `WRONGPASS`, `NOPERM`.
         - 404 `NOTFOUND`.
-        - 409 `CONFLICT`: `if_version` did not match.
+        - 409 `CONFLICT`: `if_version` or a `check` did not match.
         - 410 `TRIMMED`: the change feed no longer reaches back that far.
         - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
         - 422 `EXECABORT`: the block is too large, or has conditions on two shards.
@@ -608,7 +636,7 @@ components:
           properties: {write: {const: delete}, <<: *ofObject}
         - <<: *closed
           required: [write, id1, type, id2]
-          properties: {write: {const: link}, id2: *decimal, time: *decimal, <<: [*ofList, *data]}
+          properties: {write: {const: link}, id2: *decimal, time: *decimal, if_absent: *ifAbsent, keep: *keep, <<: [*ofList, *data]}
           not: {required: [data, data_base64]}
         - <<: *closed
           required: [write, id1, type, id2]
@@ -616,6 +644,12 @@ components:
         - <<: *closed
           required: [write, id1, type, id2, new_type]
           properties: {write: {const: retype}, id2: *decimal, new_type: *name, <<: *ofList}
+        - <<: *closed
+          required: [write, id1, type, id2, delta]
+          properties: {write: {const: increment}, id2: *decimal, delta: *delta, <<: *ofList}
+        - <<: *closed
+          required: [write, id1, type, id2, exists]
+          properties: {write: {const: check}, id2: *decimal, exists: {type: boolean}, <<: *ofList}
     Error:
       type: object
       required: [code, message]

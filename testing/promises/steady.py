@@ -10,6 +10,7 @@ import multiprocessing
 import subprocess
 
 from clients import HOT, Workload
+from everyday import Everyday
 from wire import BROKEN, code, connect, now
 
 FANS = range(400, 600)
@@ -21,7 +22,7 @@ def position(text):
     return int(version), int(count or 0)
 
 
-class Steady(Workload):
+class Steady(Workload, Everyday):
     def __init__(self, folder, phase, plan, stop, cluster):
         super().__init__(folder, f"steady{phase}", plan["seed"], plan, stop)
         self.cluster, self.new_ids = cluster, itertools.count(FIRST_NEW_ID * (phase + 1))

@@ -261,3 +261,32 @@ fn a_backup_makes_no_block_or_purge_wait_at_any_of_its_steps() {
     env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), write, |replies| replies)));
     assert_eq!(failures.load(Relaxed), 0);
 }
+
+#[test]
+fn a_backup_counts_and_caps_as_if_a_late_block_had_come_before_the_writes_that_it_lacks() {
+    let mut scene = Scene::new(0);
+    let shard = scene.shard;
+    let is_late = |db: &mut Client, id| {
+        db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {id}")).0 == shard
+    };
+    let coordinator = (0..).find(|&id: &u64| !is_late(&mut scene.db, id)).unwrap();
+    scene.db.call::<()>("LINK.DEFINE inbox");
+    scene.db.write_all((1..=100).map(|n| format!("LINK.ADD {PERSON} inbox {n} TIME {n}")));
+    let (_server, mut restored) = scene.back_up_without_pause(move |db, number| {
+        db.write(&format!("SHARD.OPENCUT {shard} {number}"));
+        db.write_all([format!("LINK.INCR {PERSON} inbox 1 5000"), format!("LINK.ADD {PERSON} inbox 200")]);
+        let block = [
+            format!("OBJ.PUT {coordinator} user name ONCE late"),
+            format!("LINK.INCR {PERSON} inbox 1 300"),
+            format!("LINK.INCR {PERSON} inbox 50 -50"),
+            format!("LINK.ADD {PERSON} inbox 60 TIME 900 NX"),
+            format!("LINK.ADD {PERSON} inbox 200 TIME 200 NX KEEP 99"),
+        ];
+        eventually("the block is made", || db.block::<redis::Value>(&block).is_ok());
+    });
+    let mut time_of =
+        |id2| restored.call::<(u64, u64, String)>(&format!("LINK.INCR {PERSON} inbox {id2} 0")).0;
+    assert_eq!([1, 3, 60, 200].map(&mut time_of), [301, 3, 60, 200]);
+    assert_eq!([2, 50].map(time_of), [0, 0]);
+    assert_eq!(count(&mut restored, PERSON, "inbox"), 99 + 2);
+}

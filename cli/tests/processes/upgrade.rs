@@ -81,6 +81,26 @@ fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_i
 }
 
 #[test]
+fn the_writes_of_format_11_are_refused_until_it_is_finalised() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 10");
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE saw");
+    let writes = [
+        "LINK.ADD 1 saw 2 NX",
+        "LINK.ADD 1 saw 2 KEEP 1",
+        "LINK.INCR 1 saw 2 1",
+        "LINK.CHECK 1 saw 2 EXISTS",
+    ];
+    for write in writes {
+        let error = db.try_call::<redis::Value>(write).unwrap_err().to_string();
+        assert!(error.contains("needs format 11; see liana upgrade finalize"), "{error}");
+    }
+    env.run(&format!("upgrade finalize --connect {}", env.address()));
+    eventually("the writes are made", || db.block::<redis::Value>(writes).is_ok());
+}
+
+#[test]
 fn a_folder_of_an_unknown_format_is_refused_and_not_touched() {
     let env = TestEnv::new();
     let mut server = env.serve("");

@@ -10,7 +10,7 @@ import pytest
 import liana
 from liana import query
 from liana._core.reads import Reads
-from liana._core.sessions import windows
+from liana._core.sessions import next_round
 from liana._core.writes import Write
 from liana._io.connection import encode
 
@@ -104,4 +104,4 @@ def test_arguments_that_hiredis_would_crash_on_or_garble_are_refused(connect, id
 
 def test_a_batch_of_large_writes_is_sent_a_few_megabytes_at_a_time():
     writes = [Write(1, ("OBJ.PUT", 1, "post", "x" * size), None, liana.Put) for size in [1 << 20] * 20]
-    assert list(map(len, windows(writes))) == [8, 8, 4]
+    assert [len(next_round(writes, start, 4)) for start in (0, 8, 16)] == [8, 8, 4]

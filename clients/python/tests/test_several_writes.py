@@ -72,3 +72,26 @@ def test_the_token_of_a_large_batch_fits_a_cookie_and_shows_it_abroad(connect, i
 
     abroad = connect(region="frankfurt").session(session.token)
     assert [int(note.data) for note in abroad.read(*map(query.obj, ids))] == list(ids)
+
+
+def test_a_batch_of_several_rounds_counts_each_increment_and_its_token_shows_them(connect, id):
+    session = connect().session()
+    batch = session.batch()
+    for number in range(6000):
+        batch.increment_link(id + number // 1000, "saved", 1, 2)
+    assert sorted(result.time for result in batch.send()) == sorted([*range(2, 2001, 2)] * 6)
+    abroad = connect(region="frankfurt").session(session.token)
+    assert [link.time for link in abroad.read(*(query.link(id + n, "saved", 1) for n in range(6)))] == [
+        2000
+    ] * 6
+
+
+def test_a_link_can_be_added_once_capped_and_checked(graph, id):
+    session = graph.session()
+    assert [session.add_link(id, "saved", 1, time=n, if_absent=True).created for n in (1, 9)] == [True, False]
+    block = session.block()
+    block.check_link(id, "saved", 1, exists=True)
+    block.add_link(id, "saved", 2, time=5, keep=1)
+    assert block.commit()[0] == liana.Changed(found=True, version=0)
+    with pytest.raises(liana.Conflict, match="command 1"):
+        block.commit()

@@ -12,7 +12,7 @@ use crate::hedging::Counts;
 use crate::pool::Pool;
 use crate::read::{Batch, List, Read};
 use crate::reply::parse;
-use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, PurgeObject};
+use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, IncrementLink, PurgeObject};
 use crate::write::{Block, Write, WriteBatch};
 
 const ATTEMPTS_AT_ONE_FOLLOWER: usize = 5;
@@ -94,6 +94,18 @@ impl Client {
     /// Moves a link to another of `id1`'s lists. The result is whether it was found.
     pub fn retype_link(&self, id1: Id, kind: &str, id2: Id, new_kind: &str) -> Write<'_, EditLink> {
         Write::new(&self.pool, id1, ("LINK.RETYPE", id1, kind, id2, new_kind))
+    }
+
+    /// Adds to a link's time, which starts at 0, and stops at 0 and at 2^63-1. The type must have no inverse. The result
+    /// is the new time.
+    pub fn increment_link(&self, id1: Id, kind: &str, id2: Id, delta: i64) -> Write<'_, IncrementLink> {
+        Write::new(&self.pool, id1, ("LINK.INCR", id1, kind, id2, delta))
+    }
+
+    /// Only for a [`Block`], which then fails with [`Error::Conflict`] unless the link exists, or is absent, as `exists`
+    /// says. The check sees the block's earlier writes.
+    pub fn check_link(&self, id1: Id, kind: &str, id2: Id, exists: bool) -> Write<'_, EditLink> {
+        Write::new(&self.pool, id1, ("LINK.CHECK", id1, kind, id2, if exists { "EXISTS" } else { "ABSENT" }))
     }
 
     /// Deletes all of a list's links, and their inverses, in the background. The result is how many links it had.

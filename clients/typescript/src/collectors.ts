@@ -1,7 +1,8 @@
 // Blocks and batches, which collect writes for their session to send.
 
 import { InvalidCommand, type LianaError } from "./errors.js";
-import { type PendingWrite, type Write, type WriteResult, Writes } from "./writes.js";
+import type { Int } from "./values.js";
+import { type PendingWrite, type Write, type WriteResult, Writes, check } from "./writes.js";
 
 /** Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`. */
 export class Block extends Writes<"collects"> {
@@ -9,6 +10,11 @@ export class Block extends Writes<"collects"> {
 
   constructor(private readonly run: (writes: PendingWrite[], once?: string) => Promise<WriteResult[]>) {
     super();
+  }
+
+  /** The block fails with `Conflict` unless the link, after the block's earlier writes, is as `exists` says. */
+  checkLink(id1: Int, type: string, id2: Int, { exists }: { exists: boolean }): void {
+    this.submit(() => check(id1, type, id2, exists));
   }
 
   /** Gives each write's result, in order. An error speaks of the whole block. */

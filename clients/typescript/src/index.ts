@@ -17,7 +17,7 @@ export type { Query } from "./query.js";
 export type { Batch, Block } from "./collectors.js";
 export type { Changes, ChangesOptions } from "./feed.js";
 export type { Answers, ReadOptions, Session } from "./session.js";
-export type { ObjectWrite, Placement, Write, WriteResult } from "./writes.js";
+export type { NewLink, ObjectWrite, Placement, Write, WriteResult } from "./writes.js";
 export type {
   Added,
   Change,
@@ -26,6 +26,7 @@ export type {
   Count,
   Data,
   GraphObject,
+  Incremented,
   Int,
   Link,
   Links,

@@ -7,18 +7,16 @@ import type { Int, Link } from "./values.js";
 import { intOption, option } from "./wire.js";
 import { type PendingWrite, type WriteResult, Writes } from "./writes.js";
 
-/** The most writes and bytes of a batch that are in flight. More would wait until they timed out. */
-const [WINDOW_WRITES, WINDOW_BYTES] = [1000, 8 << 20];
+/** A batch is sent in rounds of several windows. A window's tokens are merged together. */
+const [WINDOW_WRITES, FIRST_WINDOWS, MAX_WINDOWS, ROUND_BYTES] = [1000, 4, 16, 8 << 20];
+/** A round has the windows that the cluster, at its last pace, saves in this time. More might time out. */
+const ROUND_MS = 2500;
 
-export function* windows(writes: readonly PendingWrite[]): Generator<PendingWrite[]> {
-  let [window, size] = [[] as PendingWrite[], 0];
-  for (const write of writes) {
-    size += sizeOf(write.words);
-    if (window.push(write) < WINDOW_WRITES && size < WINDOW_BYTES) continue;
-    yield window;
-    [window, size] = [[], 0];
-  }
-  if (window.length > 0) yield window;
+export function nextRound(writes: readonly PendingWrite[], start: number, windows: number): PendingWrite[] {
+  let [size, end] = [0, start];
+  while (end < Math.min(writes.length, start + windows * WINDOW_WRITES) && size < ROUND_BYTES)
+    size += sizeOf(writes[end++]!.words);
+  return writes.slice(start, end);
 }
 
 export interface ReadOptions {
@@ -113,17 +111,23 @@ export class Session extends Writes<"sends"> {
 
   async #writeBatch(writes: readonly PendingWrite[]): Promise<(WriteResult | LianaError)[]> {
     const results: (WriteResult | LianaError)[] = [];
-    for (const window of windows(writes)) {
-      const tokens = new Set<string>();
-      for (const [at, outcome] of (await this.calls.writeBatch(window, this.#token)).entries()) {
-        if (outcome instanceof LianaError) {
-          results.push(outcome);
-        } else {
-          results.push(window[at]!.decode(BigInt(outcome[0]), BigInt(outcome[1])));
-          tokens.add(String(outcome[2]));
-        }
+    let windows = FIRST_WINDOWS;
+    while (results.length < writes.length) {
+      const [sent, began] = [nextRound(writes, results.length, windows), performance.now()];
+      const outcomes = await this.calls.writeBatch(sent, this.#token);
+      const affordable = (sent.length * ROUND_MS) / (performance.now() - began);
+      windows = Math.min(Math.max(Math.floor(affordable / WINDOW_WRITES), 1), MAX_WINDOWS);
+      for (const [at, it] of outcomes.entries())
+        results.push(it instanceof LianaError ? it : sent[at]!.decode(BigInt(it[0]), BigInt(it[1])));
+      for (let start = 0; start < sent.length; start += WINDOW_WRITES) {
+        const saved = outcomes
+          .slice(start, start + WINDOW_WRITES)
+          .filter((it) => !(it instanceof LianaError));
+        const tokens = new Set(saved.map((reply) => String(reply[2])));
+        // These writes were sent without the tokens of the round's earlier windows.
+        if (start > 0 && this.#token) tokens.add(this.#token);
+        if (tokens.size > 0) await this.#adoptTokens(sent[start]!.id, [...tokens]);
       }
-      if (tokens.size > 0) await this.#adoptTokens(window[0]!.id, [...tokens]);
     }
     return results;
   }

@@ -35,7 +35,7 @@ export interface Added {
 }
 
 export interface Put {
-  /** False if the write replaced something. */
+  /** False if the object or the link was there already. */
   created: boolean;
   version: bigint;
 }
@@ -49,6 +49,12 @@ export interface Changed {
 export interface Cleared {
   /** How many links the list had. They are deleted in the background. */
   count: number;
+  version: bigint;
+}
+
+export interface Incremented {
+  /** The link's new time, which is the counter's value. */
+  time: bigint;
   version: bigint;
 }
 
@@ -76,6 +82,6 @@ export interface Location {
 
 export function exact(value: Int): bigint {
   if (typeof value === "bigint") return value;
-  if (typeof value === "number" ? Number.isSafeInteger(value) : /^\d+$/.test(value)) return BigInt(value);
+  if (typeof value === "number" ? Number.isSafeInteger(value) : /^-?\d+$/.test(value)) return BigInt(value);
   throw new InvalidCommand(`${value} is not an exact integer; pass a bigint, or a string of digits`);
 }

@@ -1,7 +1,16 @@
 // The write commands, spelled once for sessions, blocks and batches.
 
 import { randomInt } from "node:crypto";
-import { type Added, type Changed, type Cleared, type Data, type Int, type Put, exact } from "./values.js";
+import {
+  type Added,
+  type Changed,
+  type Cleared,
+  type Data,
+  type Incremented,
+  type Int,
+  type Put,
+  exact,
+} from "./values.js";
 import { type Word, bytes, intOption, option } from "./wire.js";
 
 export interface Write {
@@ -21,7 +30,16 @@ export interface Placement extends Write {
   near?: Int;
 }
 
-export type WriteResult = Added | Put | Changed | Cleared | bigint;
+export interface NewLink extends Write {
+  time?: Int;
+  data?: Data;
+  /** Leaves a link that exists as it is. */
+  ifAbsent?: boolean;
+  /** Then deletes up to 16 of the list's last links, until it has this many. The type must have no inverse. */
+  keep?: number;
+}
+
+export type WriteResult = Added | Put | Changed | Cleared | Incremented | bigint;
 
 /** A write that has not been sent. `id` only chooses the follower. */
 export interface PendingWrite<T = WriteResult> {
@@ -77,12 +95,24 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
     id1: Int,
     type: string,
     id2: Int,
-    { time, data = "", once }: Write & { time?: Int; data?: Data } = {},
+    { time, data = "", ifAbsent, keep, once }: NewLink = {},
   ): Returns<Put>[Mode] {
     return this.submit(() => {
       const rest = [type, exact(id2), ...intOption("TIME", time), "DATA", bytes(data)];
+      rest.push(...intOption("KEEP", keep), ...(ifAbsent ? ["NX"] : []));
       return write("LINK.ADD", id1, rest, { once }, put);
     });
+  }
+
+  /** Adds to a link's time, which starts at 0 and never goes below it. The type must have no inverse. */
+  incrementLink(
+    id1: Int,
+    type: string,
+    id2: Int,
+    delta: Int = 1,
+    options: Write = {},
+  ): Returns<Incremented>[Mode] {
+    return this.submit(() => write("LINK.INCR", id1, [type, exact(id2), exact(delta)], options, incremented));
   }
 
   deleteLink(id1: Int, type: string, id2: Int, options: Write = {}): Returns<Changed>[Mode] {
@@ -108,6 +138,11 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
 const put: Decode<Put> = (result, version) => ({ created: result === 1n, version });
 const changed: Decode<Changed> = (result, version) => ({ found: result === 1n, version });
 const cleared: Decode<Cleared> = (result, version) => ({ count: Number(result), version });
+const incremented: Decode<Incremented> = (time, version) => ({ time, version });
+
+export function check(id1: Int, type: string, id2: Int, exists: boolean): PendingWrite<Changed> {
+  return write("LINK.CHECK", id1, [type, exact(id2), exists ? "EXISTS" : "ABSENT"], {}, changed);
+}
 
 function write<T>(
   command: string,

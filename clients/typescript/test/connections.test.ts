@@ -8,7 +8,7 @@ import { split } from "../src/connection.js";
 import { Connections } from "../src/connections.js";
 import { InvalidCommand } from "../src/index.js";
 import { encode } from "../src/resp.js";
-import { windows } from "../src/session.js";
+import { nextRound } from "../src/session.js";
 import { LIANA_ADDR, connect, followers, graph, newId } from "./cluster.js";
 
 test("no write goes to an address that has moved to another region", async (context) => {
@@ -77,7 +77,7 @@ test("a write that is too large fails alone, however late in its batch", async (
 test("a batch of large writes is sent a few megabytes at a time", () => {
   const writes = Array(20).fill({ words: ["OBJ.PUT", 1n, "post", "x".repeat(1 << 20)] });
   deepEqual(
-    [...windows(writes)].map((window) => window.length),
+    [0, 8, 16].map((start) => nextRound(writes, start, 4).length),
     [8, 8, 4],
   );
 });

@@ -80,3 +80,25 @@ test("the token of a large batch fits a cookie, and shows it abroad", async () =
     ids.map(String),
   );
 });
+
+test("a batch of several rounds counts each increment, and its token shows them", async () => {
+  const [session, ids] = [graph.session(), newIds(6)];
+  const batch = session.batch();
+  for (const id of ids) for (let n = 0; n < 1000; n++) batch.incrementLink(id, "saved", 1, 2);
+  equal((await batch.send()).length, 6000);
+  const abroad = connect({ region: "frankfurt" }).session(session.token);
+  const counters = await abroad.read(ids.map((id) => query.link(id, "saved", 1)));
+  ok(counters.every((link) => link?.time === 2000n));
+  equal((await session.incrementLink(ids[0]!, "saved", 1, -5)).time, 1995n);
+});
+
+test("a link can be added once, capped and checked", async () => {
+  const [session, id] = [graph.session(), newId()];
+  ok((await session.addLink(id, "saved", 1, { time: 1, ifAbsent: true })).created);
+  ok(!(await session.addLink(id, "saved", 1, { time: 9, ifAbsent: true })).created);
+  const block = session.block();
+  block.checkLink(id, "saved", 1, { exists: true });
+  block.addLink(id, "saved", 2, { time: 5, keep: 1 });
+  deepEqual((await block.commit())[0], { found: true, version: 0n });
+  await rejects(block.commit(), Conflict);
+});

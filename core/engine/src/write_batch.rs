@@ -59,6 +59,22 @@ impl WriteBatch {
         self.engine.get(key.0, &key.1)
     }
 
+    /// Whether the batch sets or deletes this key of the graph space, so that the engine's row is out of date.
+    pub fn is_pending(&self, key: &[u8]) -> bool {
+        self.pending.find(&(Space::Graph, key.into())).is_some()
+    }
+
+    /// The keys that the batch sets in a range of the graph space, in order. It looks at every key of the batch.
+    pub fn pending_puts(&self, range: &Range<RawKey>) -> Vec<RawKey> {
+        let puts =
+            self.pending.values.iter().filter(|((space, key), value)| {
+                *space == Space::Graph && value.is_some() && range.contains(key)
+            });
+        let mut keys: Vec<_> = puts.map(|((_, key), _)| key.clone()).collect();
+        keys.sort_unstable();
+        keys
+    }
+
     /// How many reads the batch has had to pass on to the engine.
     pub fn engine_reads(&self) -> u64 {
         self.engine_reads.get()

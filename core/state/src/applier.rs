@@ -155,8 +155,8 @@ impl Applier<'_> {
             }
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command)?,
-            Operation::Link { id1, kind, id2, edit } => match self.link_conflict((id1, kind, id2), &edit)? {
-                Some(conflict) => conflict.into(),
+            Operation::Link { id1, kind, id2, edit } => match self.link_refusal((id1, kind, id2), &edit)? {
+                Some(refusal) => refusal.into(),
                 None => self.edit_link((id1, kind, id2), edit, inverse_shard, once)?,
             },
         };

@@ -45,6 +45,9 @@ impl Applier<'_> {
         if *self.cost > MAX_COST && writes.iter().any(|(_, write)| write.is_merge()) {
             return Ok(Verdict::Refused(Outcome::Refused(Refusal::Costly)));
         }
+        if let Some(index) = self.first_failed_check(&writes)? {
+            return Ok(Verdict::Refused(Outcome::CheckFailed(index)));
+        }
         let conditional_ids = BTreeSet::from_iter(ids_with_conditions(&writes));
         let mut objects = Map::default();
         let mut accepted = Vec::with_capacity(writes.len());
@@ -62,9 +65,12 @@ impl Applier<'_> {
                 }
                 BlockWrite::Object { .. } | BlockWrite::Add { .. } | BlockWrite::NewId { .. } => Some(write),
                 BlockWrite::Link { ref edit, .. } => match edit {
-                    // An `AddIf` has a condition, but is refused before its block enters the log.
+                    // An `AddIf` has a condition, but is refused before its block enters the log. The checks have passed.
                     LinkEdit::Add { .. }
                     | LinkEdit::Delete
+                    | LinkEdit::AddWith { .. }
+                    | LinkEdit::Increment(_)
+                    | LinkEdit::Check { .. }
                     | LinkEdit::Retype(_)
                     | LinkEdit::AddIf { .. } => Some(write),
                 },

@@ -160,7 +160,17 @@ impl Applier<'_> {
                 let time = Some(self.default_link_time());
                 Some(BlockWrite::Link { id1, kind, id2, edit: LinkEdit::Add { time, data } })
             }
-            BlockWrite::NewId { .. } => None,
+            // The view may lack the link that this has found, so the backup decides `NX` and `KEEP` again.
+            BlockWrite::Link { id1, kind, id2, edit: LinkEdit::AddWith { time, data, if_absent, keep } } => {
+                let time = time.or(Some(self.default_link_time()));
+                Some(BlockWrite::Link {
+                    id1,
+                    kind,
+                    id2,
+                    edit: LinkEdit::AddWith { time, data, if_absent, keep },
+                })
+            }
+            BlockWrite::NewId { .. } | BlockWrite::Link { edit: LinkEdit::Check { .. }, .. } => None,
             BlockWrite::Object { edit: ObjectEdit::Update(_), .. }
             | BlockWrite::Link { edit: LinkEdit::Retype(_), .. } => (result == 1).then_some(write),
             BlockWrite::Object {
@@ -168,7 +178,8 @@ impl Applier<'_> {
                 ..
             }
             | BlockWrite::Link {
-                edit: LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Delete,
+                edit:
+                    LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Increment(_) | LinkEdit::Delete,
                 ..
             } => Some(write),
         }

@@ -7,11 +7,14 @@
 // A new kind of write must not get a silent default.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+use bytes::Bytes;
 use liana_engine::Result;
 use liana_model::command::{
-    Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, Outcome, Receipt, VersionRequest, link_digest,
+    Digest, InverseWrite, LinkAssignment, LinkEdit, Operation, OutboxPayload, Outcome, Receipt, Refusal,
+    VersionRequest, link_digest,
 };
-use liana_model::{Id, Key, ShardId};
+use liana_model::list::{Link, LinkPosition, incremented};
+use liana_model::{Id, Key, ShardId, Version};
 
 use super::applier::Applier;
 use super::assignments::{Assignments, LinkId, both_directions};
@@ -27,10 +30,30 @@ impl Applier<'_> {
         inverse_shard: Option<ShardId>,
         once: Option<Digest>,
     ) -> Result<CommandResult> {
-        let (id1, kind, _) = link;
+        let (id1, kind, id2) = link;
         let named_list = Key::list(id1, kind.id);
         let (is_add, is_retype) = match edit {
-            LinkEdit::Add { .. } | LinkEdit::AddIf { .. } => (true, false),
+            LinkEdit::AddWith { if_absent: true, .. } if self.keeps_link(link)? => {
+                let is_named_here = self.is_local(id1);
+                let version = if is_named_here { self.list_version(named_list)? } else { 0 };
+                let request = (!is_named_here).then_some(VersionRequest::Version { list: named_list, once });
+                return Ok(self.leave_link((0, version), inverse_shard, request));
+            }
+            // The block would have been refused if the link were otherwise.
+            LinkEdit::Check { exists } => {
+                return Ok(self.leave_link((exists.into(), 0), inverse_shard, None));
+            }
+            LinkEdit::Increment(delta) => return Ok(self.increment_link(named_list, id2, delta)?.into()),
+            LinkEdit::AddWith { time, data, keep: Some(keep), .. } => {
+                let position = LinkPosition { time: time.unwrap_or(self.default_link_time()), id2 };
+                let version = self.next_version();
+                *self.cost += data.len();
+                let existed = self.set_link_and_cap(named_list, (position, data), keep, version)?;
+                return Ok(self.receipt((!existed).into(), version).into());
+            }
+            LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::AddWith { keep: None, .. } => {
+                (true, false)
+            }
             LinkEdit::Retype(_) => (false, true),
             LinkEdit::Delete => (false, false),
         };
@@ -85,11 +108,77 @@ impl Applier<'_> {
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 
-    /// Returns the conflict, if the edit has a condition that a side of the link on this shard does not meet.
-    pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
+    /// Whether a side of the link on this shard exists.
+    fn has_link(&self, link: LinkId) -> Result<bool> {
+        for side in both_directions(link, None).iter().filter(|side| self.is_local(side.list.id)) {
+            if self.link_version(side.list, side.id2)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an add with `NX` must change nothing.
+    fn keeps_link(&self, link: LinkId) -> Result<bool> {
+        fail::fail_point!("nx-replaces-link", |_| Ok(false));
+        self.has_link(link)
+    }
+
+    /// Answers a write that changes nothing. Its token must cover what it found, and an earlier write to the link may still
+    /// be in the outbox. So the reply waits for an empty inverse write.
+    fn leave_link(
+        &mut self,
+        (result, version): (u64, Version),
+        inverse_shard: Option<ShardId>,
+        version_request: Option<VersionRequest>,
+    ) -> CommandResult {
+        let source_version = self.next_version();
+        let receipt = self.receipt(result, version);
+        let Some(to) = inverse_shard else { return receipt.into() };
+        self.add_to_outbox(
+            to,
+            InverseWrite { version_request, source_version, ..InverseWrite::default() },
+            receipt,
+        )
+    }
+
+    fn increment_link(&mut self, list: Key, id2: Id, delta: i64) -> Result<Receipt> {
+        let (time, data) = self.find_counter(list, id2)?.unwrap_or_default();
+        let (time, version) = (incremented(time, delta), self.next_version());
+        *self.cost += data.len();
+        self.set_or_remove_link(
+            LinkAssignment { list, inverse: None, id2, value: Some((time, data)) },
+            version,
+        )?;
+        Ok(self.receipt(time, version))
+    }
+
+    fn find_counter(&self, list: Key, id2: Id) -> Result<Option<(u64, Bytes)>> {
+        let found = self.find_link(list, id2)?;
+        fail::fail_point!("increment-drops-data", |_| Ok(found
+            .as_ref()
+            .map(|(time, _)| (*time, Bytes::new()))));
+        Ok(found)
+    }
+
+    /// For an edit outside a block, returns the outcome if it must not be made: it has a condition that a side of the link
+    /// on this shard does not meet, or it would cost its entry too much.
+    pub fn link_refusal(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
         let expected = match *edit {
             LinkEdit::AddIf { expected, .. } => expected,
-            LinkEdit::Add { .. } | LinkEdit::Delete | LinkEdit::Retype(_) => return Ok(None),
+            LinkEdit::Check { exists } => {
+                return Ok((self.has_link(link)? != exists).then_some(Outcome::CheckFailed(0)));
+            }
+            LinkEdit::Increment(_) if !self.may_spend(Link::MAX_DATA) => {
+                let (id1, kind, id2) = link;
+                let (_, data) = self.find_link(Key::list(id1, kind.id), id2)?.unwrap_or_default();
+                return Ok((!self.may_spend(data.len())).then_some(Outcome::Refused(Refusal::Costly)));
+            }
+            LinkEdit::Add { .. }
+            | LinkEdit::AddWith { .. }
+            | LinkEdit::Increment(_)
+            | LinkEdit::Delete
+            | LinkEdit::Retype(_) => return Ok(None),
         };
         for (side, expected) in both_directions(link, None).iter().zip(expected) {
             if self.is_local(side.list.id) && !self.is_as_expected(side.list, side.id2, expected)? {
@@ -119,7 +208,8 @@ impl Applier<'_> {
         let (Some(inverse_shard), Operation::Link { id1, edit, .. }) = (inverse_shard, operation) else {
             return Ok(receipt.into());
         };
-        let version_request = if self.is_local(*id1) {
+        // The reply to a check names no version.
+        let version_request = if self.is_local(*id1) || matches!(edit, LinkEdit::Check { .. }) {
             (self.deletes_either_side(edit) && receipt.result == 0)
                 .then_some(VersionRequest::RetryFound(digest))
         } else {
@@ -141,9 +231,12 @@ impl Applier<'_> {
 
     fn assignments_for(&self, link: LinkId, edit: LinkEdit) -> Result<Assignments> {
         match edit {
-            LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
+            LinkEdit::Add { time, data }
+            | LinkEdit::AddIf { time, data, .. }
+            | LinkEdit::AddWith { time, data, .. } => {
                 Ok(both_directions(link, Some((time.unwrap_or(self.default_link_time()), data))))
             }
+            LinkEdit::Increment(_) | LinkEdit::Check { .. } => unreachable!("the caller handles these"),
             LinkEdit::Delete => Ok(both_directions(link, None)),
             LinkEdit::Retype(new_kind) => {
                 let (id1, _, id2) = link;

@@ -12,6 +12,7 @@ use liana_model::list::{Link, LinkPosition, List};
 use liana_model::{Id, Key, TypeId, Version};
 
 use super::list_rows::{Head, LinkTime};
+use super::list_tails::Tail;
 use super::lists::HEAD_CAPACITY;
 
 /// A page is longer than any head.
@@ -54,13 +55,20 @@ impl ListRepair<'_> {
     fn is_consistent(&self, head: &Head) -> Result<bool> {
         let mut held = head.list.links;
         let mut starts_alike = true;
+        let (mut tail, mut ends_alike) = (Tail::decode(head.tail), true);
         let links = self.tally(self.link_rows(), |key, data| {
             let position = keys::position_of_link_row(key);
             starts_alike &= held.next().is_none_or(|link| link == Link { position, data });
+            ends_alike &= !tail.covers(position) || tail.positions.pop_front() == Some(position);
             Ok(position)
         })?;
         let times = self.tally(self.link_times(), position_of_link_time)?;
-        Ok(starts_alike && !head.list.is_whole() && head.list.count == links.count && links == times)
+        Ok(starts_alike
+            && ends_alike
+            && tail.positions.is_empty()
+            && !head.list.is_whole()
+            && head.list.count == links.count
+            && links == times)
     }
 
     fn restore_rows_from(&mut self, head: &Head, inverse: Option<TypeId>) -> Result<()> {

@@ -6,14 +6,21 @@
 //! ```text
 //!   | the list's state | the version of each link that it holds, 8 bytes each | the inverse type or 0, 2 bytes |
 //! ```
+//!
+//! A capped list has no inverse. If it is long, its [tail](super::list_tails) and a marker take the place of the last field.
 
 use bytes::Bytes;
 use liana_model::list::{Link, LinkPosition, List};
 use liana_model::{Key, TypeId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::list_tails::Tail;
+
 const VERSION_BYTES: usize = size_of::<Version>();
 const INVERSE_BYTES: usize = size_of::<TypeId>();
+
+/// It is also the highest type's number. Such a head has no bytes between its versions and the marker.
+const TAIL_MARKER: [u8; INVERSE_BYTES] = TypeId::MAX.to_le_bytes();
 
 /// A decoded head, which borrows its row.
 #[derive(Clone, Copy, Default)]
@@ -22,6 +29,8 @@ pub struct Head<'a> {
     /// The inverse of the list's type.
     pub inverse: Option<TypeId>,
     versions: &'a [[u8; VERSION_BYTES]],
+    /// The encoded [`Tail`].
+    pub tail: &'a [u8],
 }
 
 /// The row by which a long list's link is found. It repeats the inverse type, in case damage takes the head.
@@ -38,11 +47,10 @@ impl<'a> Head<'a> {
     pub fn decode(row: &'a [u8]) -> Head<'a> {
         let (state, trailer) = row.split_at(state_length(row));
         let Some((versions, inverse)) = trailer.split_last_chunk() else { return Head::default() };
-        let inverse = match TypeId::from_le_bytes(*inverse) {
-            0 => None,
-            kind => Some(kind),
-        };
-        Head { list: List::decode(state), inverse, versions: versions.as_chunks().0 }
+        let list = List::decode(state);
+        let (versions, tail) = versions.split_at(versions_length(&list).min(versions.len()));
+        let inverse = Some(TypeId::from_le_bytes(*inverse)).filter(|&kind| kind != 0 && tail.is_empty());
+        Head { list, inverse, versions: versions.as_chunks().0, tail }
     }
 
     /// The links that the head holds, each with its version.
@@ -50,7 +58,7 @@ impl<'a> Head<'a> {
         self.list.links.zip(self.versions.iter().map(|bytes| Version::from_le_bytes(*bytes)))
     }
 
-    /// Returns the row that replaces this one. `state` is this head's state after the link at `removed` has gone, and
+    /// Returns the row that replaces this one, without a tail. `state` is this head's state after the link at `removed` has gone, and
     /// the link at `added` has come.
     pub fn encode_successor(
         &self,
@@ -85,7 +93,26 @@ pub fn cached_state(key: Key, mut row: Bytes) -> Bytes {
     row
 }
 
+/// Adds the tail to a head that has none. A list that fits in its head needs none.
+pub(crate) fn with_tail(mut head: Vec<u8>, tail: &Tail) -> Vec<u8> {
+    if tail.bytes() > 0 && !List::decode(&head).is_whole() {
+        head.reserve_exact(tail.bytes());
+        head.truncate(head.len() - INVERSE_BYTES);
+        tail.encode(&mut head);
+        head.extend(TAIL_MARKER);
+    }
+    head
+}
+
+fn versions_length(list: &List) -> usize {
+    (list.held as usize).saturating_mul(VERSION_BYTES)
+}
+
 fn state_length(head: &[u8]) -> usize {
-    let versions = (List::decode(head).held as usize).saturating_mul(VERSION_BYTES);
-    head.len().saturating_sub(versions).saturating_sub(INVERSE_BYTES)
+    let mut list = List::decode(head);
+    if head.ends_with(&TAIL_MARKER) {
+        list.links.by_ref().take(list.held as usize).for_each(drop);
+        return head.len() - list.links.0.len();
+    }
+    head.len().saturating_sub(versions_length(&list)).saturating_sub(INVERSE_BYTES)
 }

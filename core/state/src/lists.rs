@@ -10,19 +10,24 @@
 //!
 //! The head and the link times also hold each link's version. [`super::list_rows`] has their formats.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use liana_engine::Result;
 use liana_model::change::{Change, Effect};
 use liana_model::command::LinkAssignment;
 use liana_model::feed::FeedChange;
-use liana_model::list::{Capacity, Link, LinkPosition, List};
+use liana_model::list::{Capacity, Link, LinkPosition, List, excess};
 use liana_model::{Id, Key, TypeId, Version};
 
 use super::applier::Applier;
-use super::list_rows::{Head, LinkTime};
+use super::list_rows::{Head, LinkTime, with_tail};
+use super::list_tails::Tail;
 
 /// A head holds no more than this, since every write to the list rewrites it.
 pub const HEAD_CAPACITY: Capacity = Capacity { links: 64, bytes: 4 << 10 };
+/// What each link that `KEEP` deletes adds to its entry's cost.
+const COST_PER_EXCESS_LINK: usize = 128;
 
 impl Applier<'_> {
     pub fn list_version(&self, list: Key) -> Result<Version> {
@@ -79,38 +84,84 @@ impl Applier<'_> {
             return Ok(false);
         }
         self.note_type_used(key.kind)?;
+        let mut tail = Tail::decode(old.tail);
+        tail.patch(removed, added.as_ref().map(|(position, _)| *position));
+        self.record_in_feed(version, feed_change(key, id2, &added));
+        let head = self.change_list(key, &old, removed, added, (version, link_version));
+        self.rows.put(self.prefix.item(key), with_tail(head, &tail));
+        Ok(removed.is_some())
+    }
+
+    /// Sets a link that has no inverse, and deletes the links that then [exceed](excess) the cap. Returns whether the link
+    /// existed before.
+    pub fn set_link_and_cap(
+        &mut self,
+        key: Key,
+        (position, data): (LinkPosition, Bytes),
+        keep: u64,
+        version: Version,
+    ) -> Result<bool> {
+        let row = self.head(key)?;
+        let old = Head::decode(&row);
+        let replaced = self.locate(key, &old, position.id2)?.map(|(position, _)| position);
+        let excess = excess(old.list.count + u64::from(replaced.is_none()), keep);
+        // One link more, since the replaced link may leave the tail.
+        let mut tail = if excess > 0 { self.tail_of(key, &old, excess + 1)? } else { Tail::decode(old.tail) };
+        tail.patch(replaced, Some(position));
+        self.note_type_used(key.kind)?;
+        self.end_watch(key, position.id2);
+        let mut added = Some((position, data));
+        self.record_in_feed(version, feed_change(key, position.id2, &added));
+
+        // The deletes are stored first. Otherwise a list that just fills its head would outgrow it at every add.
+        let mut head = Cow::Borrowed(&row[..]);
+        for last in std::iter::from_fn(|| tail.positions.pop_back()).take(excess) {
+            *self.cost += COST_PER_EXCESS_LINK;
+            self.end_watch(key, last.id2);
+            self.record_in_feed(version, feed_change(key, last.id2, &None));
+            if added.take_if(|_| last == position).is_none() {
+                head =
+                    self.change_list(key, &Head::decode(&head), Some(last), None, (version, version)).into();
+            }
+        }
+        let head = self.change_list(key, &Head::decode(&head), replaced, added, (version, version));
+        self.rows.put(self.prefix.item(key), with_tail(head, &tail));
+        Ok(replaced.is_some())
+    }
+
+    /// Changes the link rows and tells the caches. Returns the new head, which the caller must save.
+    fn change_list(
+        &mut self,
+        key: Key,
+        old: &Head,
+        removed: Option<LinkPosition>,
+        added: Option<(LinkPosition, Bytes)>,
+        (version, link_version): (Version, Version),
+    ) -> Vec<u8> {
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
         let state = old.list.patched(version, removed, link, HEAD_CAPACITY);
         self.update_rows(
             key,
-            &old,
+            old,
             List::decode(&state).is_whole(),
             removed,
             added.clone().map(|(position, data)| (position, data, link_version)),
         );
         let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
-        self.rows.put(self.prefix.item(key), head);
-        let feed_change = match &added {
-            Some((position, data)) => {
-                FeedChange::Link { list: key, id2, time: position.time, data: data.clone() }
-            }
-            None => FeedChange::Unlink { list: key, id2 },
-        };
-        self.record_in_feed(version, feed_change);
         self.changes.push(Change {
             key,
             version,
             effect: Effect::List { follows: old.list.version, removed, added },
         });
-        Ok(removed.is_some())
+        head
     }
 
-    fn head(&self, list: Key) -> Result<Bytes> {
+    pub(crate) fn head(&self, list: Key) -> Result<Bytes> {
         Ok(self.rows.get(self.prefix.item(list))?.unwrap_or_default())
     }
 
     /// Where the link to `id2` is in the list, and the link's version, if it exists.
-    fn locate(&self, key: Key, head: &Head, id2: Id) -> Result<Option<(LinkPosition, Version)>> {
+    pub(crate) fn locate(&self, key: Key, head: &Head, id2: Id) -> Result<Option<(LinkPosition, Version)>> {
         if let Some((link, version)) = head.links().find(|(link, _)| link.position.id2 == id2) {
             return Ok(Some((link.position, version)));
         }
@@ -159,5 +210,12 @@ impl Applier<'_> {
     fn delete_row(&mut self, list: Key, position: LinkPosition) {
         self.rows.delete(self.prefix.link_row(list, position));
         self.rows.delete(self.prefix.link_time(list, position.id2));
+    }
+}
+
+fn feed_change(list: Key, id2: Id, added: &Option<(LinkPosition, Bytes)>) -> FeedChange {
+    match added {
+        Some((position, data)) => FeedChange::Link { list, id2, time: position.time, data: data.clone() },
+        None => FeedChange::Unlink { list, id2 },
     }
 }

@@ -102,12 +102,17 @@ impl Applier<'_> {
     /// Adds a command's cost to its entry's. Returns false, and adds nothing, if the command must be left for a later
     /// entry.
     fn charge(&mut self, bytes: usize) -> bool {
-        let limit = if bytes <= MEDIUM_COST { MAX_MEDIUM_COST } else { MAX_COST };
-        let is_allowed = *self.cost <= limit || bytes <= SMALL_COST;
+        let is_allowed = self.may_spend(bytes);
         if is_allowed {
             *self.cost += bytes;
         }
         is_allowed
+    }
+
+    /// Whether the entry has room for a command of this cost.
+    pub(crate) fn may_spend(&self, bytes: usize) -> bool {
+        let limit = if bytes <= MEDIUM_COST { MAX_MEDIUM_COST } else { MAX_COST };
+        *self.cost <= limit || bytes <= SMALL_COST
     }
 
     /// Writes an object, and returns its new version.

@@ -74,6 +74,24 @@ def test_a_block_is_saved_whole_or_not_at_all(server):
     assert ids(server("GET", f"/v1/lists/{post}/liked-by", fresh="true")) == ["70"]
 
 
+def test_a_link_is_added_once_counted_checked_and_capped(server):
+    server("PUT", "/v1/link-types/scores", {})
+    path, link = "/v1/links/8/scores/1", {"id1": "8", "type": "scores", "id2": "1"}
+    assert [server("PUT", path, {"time": time, "if_absent": True}).status_code for time in "59"] == [201, 200]
+    assert server("POST", f"{path}/increment", {"delta": "-2"}).json()["time"] == "3"
+    assert server("POST", f"{path}/increment", {"delta": "ONCE"}).status_code == 400
+    writes = [
+        {"write": "check", **link, "exists": True},
+        {"write": "increment", **link, "delta": "4"},
+        {"write": "link", **link, "id2": "2", "keep": 1},
+    ]
+    results = server("POST", "/v1/write", {"writes": writes}).json()["writes"]
+    assert [write["result"] for write in results] == ["1", "7", "1"]
+    assert server("POST", "/v1/write", {"writes": writes}).status_code == 409
+    assert server("PUT", path, {"time": "0", "keep": 1}).status_code == 201
+    assert ids(server("GET", "/v1/lists/8/scores")) == ["2"]
+
+
 def test_a_list_is_read_in_every_way(server):
     for post in range(11, 16):
         assert server("PUT", f"/v1/links/7/likes/{post}", {"time": str(post * 10)}).status_code == 201

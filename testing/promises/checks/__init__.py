@@ -8,7 +8,7 @@ from collections import namedtuple
 
 import judge
 
-from checks import backups, feed, follow, loss, purges, writes
+from checks import backups, conditions, feed, follow, loss, purges, writes
 
 Selection = namedtuple("Selection", "required optional")
 
@@ -62,6 +62,7 @@ SELECTIONS = {
     ),
     "tools": Selection(WITH_TOOLS, INCIDENTAL + SPEED),
     "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),
+    "everyday": Selection([*checks_in(conditions), judge.nodes_and_tools_work], []),
     "retention": Selection(WITHOUT_THE_FINAL_FEED, []),
     "loss": Selection(checks_in(loss) + WITHOUT_THE_FINAL_FEED, []),
 }

@@ -15,7 +15,20 @@ from .errors import (
     UnknownOutcome,
     WrongPassword,
 )
-from .values import Added, Change, Changed, Cleared, Count, Link, Links, Location, Node, Object, Put
+from .values import (
+    Added,
+    Change,
+    Changed,
+    Cleared,
+    Count,
+    Incremented,
+    Link,
+    Links,
+    Location,
+    Node,
+    Object,
+    Put,
+)
 
 __all__ = [
     "Added",
@@ -28,6 +41,7 @@ __all__ = [
     "Client",
     "Conflict",
     "Count",
+    "Incremented",
     "InvalidCommand",
     "InvalidToken",
     "LianaError",

@@ -14,7 +14,7 @@ from ._io.forks import PerProcess
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError
 from .query import Query, page
-from .values import Added, Change, Changed, Cleared, Link, Location, Node, Put
+from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
 
 Later = Coroutine[Any, Any, A]
 
@@ -66,7 +66,9 @@ class Client:
         await self.close()
 
 
-class Session(BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], Later[Cleared]]):
+class Session(
+    BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], Later[Cleared], Later[Incremented]]
+):
     """One user's view of the graph, in which they always see their own writes."""
 
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:

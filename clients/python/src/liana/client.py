@@ -14,7 +14,7 @@ from ._io.forks import PerProcess
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError
 from .query import Query, page
-from .values import Added, Change, Changed, Cleared, Link, Location, Node, Put
+from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
 
 
 class Client:
@@ -78,7 +78,7 @@ class Client:
         self.close()
 
 
-class Session(BaseSession[Added, int, Put, Changed, Cleared]):
+class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
     """One user's view of the graph, in which they always see their own writes."""
 
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:

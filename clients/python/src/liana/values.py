@@ -41,7 +41,7 @@ class Added:
 
 @dataclass(frozen=True, slots=True)
 class Put:
-    """`created` is false if the write replaced something."""
+    """`created` is false if the object or the link was there already."""
 
     created: bool
     version: int
@@ -60,6 +60,14 @@ class Cleared:
     """`count` is how many links the list had. They are deleted in the background."""
 
     count: int
+    version: int
+
+
+@dataclass(frozen=True, slots=True)
+class Incremented:
+    """`time` is the link's new time, which is the counter's value."""
+
+    time: int
     version: int
 
 

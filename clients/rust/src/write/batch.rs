@@ -1,6 +1,7 @@
 //! Batches of independent writes, which share one round trip and one session.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 
@@ -11,9 +12,13 @@ use crate::pool::{Command, ConnectionKind, Pool};
 use crate::reply::parse;
 use crate::session::Session;
 
-/// The most writes and bytes of a batch that are in flight. More would wait until they timed out.
+/// A batch is sent in rounds of several windows. A window has at most this many writes, whose tokens are merged together.
 const WINDOW_WRITES: usize = 1000;
-const WINDOW_BYTES: usize = 8 << 20;
+const FIRST_WINDOWS: usize = 4;
+const MAX_WINDOWS: usize = 16;
+const ROUND_BYTES: usize = 8 << 20;
+/// A round has the windows that the cluster, at its last pace, saves in this time. More might wait until they timed out.
+const ROUND_TIME: Duration = Duration::from_millis(2500);
 
 /// Any number of writes that succeed or fail each by itself, in any order.
 ///
@@ -45,39 +50,49 @@ impl<'a> WriteBatch<'a> {
     }
 
     /// Sends the writes together, and adds those that succeed to the writes that the session's reads see. Returns
-    /// each write's error or result, in order. A result is a number: an id, a count, or 1 for true and 0 for false.
+    /// each write's error or result, in order. A result is a number: an id, a count, a time, or 1 for true and 0 for false.
     #[must_use = "any of the writes may have failed"]
     pub async fn send(self, session: &mut Session) -> Vec<Result<Written<u64>>> {
         let pool = self.pool;
         let mut results = Vec::with_capacity(self.writes.len());
         let mut writes = self.writes.into_iter();
+        let mut windows = FIRST_WINDOWS;
         while writes.len() > 0 {
-            let token = session.as_str();
-            let window = window_length(writes.as_slice());
+            let (token, began) = (session.as_str(), Instant::now());
+            let length = round_length(writes.as_slice(), windows);
             let sent =
-                writes.by_ref().take(window).map(|write| async move { write?.send(pool, token).await });
-            let mut tokens = BTreeSet::new();
-            for reply in join_all(sent).await {
-                results.push(reply.map(|(result, version, token)| {
-                    tokens.insert(token);
-                    Written { result, version }
-                }));
+                writes.by_ref().take(length).map(|write| async move { write?.send(pool, token).await });
+            let replies = join_all(sent).await;
+            let affordable = length as f64 * ROUND_TIME.div_duration_f64(began.elapsed());
+            windows = (affordable as usize / WINDOW_WRITES).clamp(1, MAX_WINDOWS);
+            for (index, window) in replies.chunks(WINDOW_WRITES).enumerate() {
+                let mut tokens: BTreeSet<_> =
+                    window.iter().flatten().map(|(_, _, token)| token.clone()).collect();
+                // These writes were sent without the tokens of the round's earlier windows.
+                if index > 0 && !session.token.is_empty() {
+                    tokens.insert(session.token.clone());
+                }
+                adopt_tokens(pool, session, Vec::from_iter(tokens)).await;
             }
-            adopt_tokens(pool, session, Vec::from_iter(tokens)).await;
+            results.extend(
+                replies
+                    .into_iter()
+                    .map(|reply| reply.map(|(result, version, _)| Written { result, version })),
+            );
         }
         results
     }
 }
 
 /// How many of these writes are sent next.
-fn window_length(writes: &[Result<PendingWrite>]) -> usize {
+fn round_length(writes: &[Result<PendingWrite>], windows: usize) -> usize {
     let mut bytes = 0;
     let has_room = |write: &&Result<PendingWrite>| {
-        let has_room = bytes < WINDOW_BYTES;
+        let has_room = bytes < ROUND_BYTES;
         bytes += write.as_ref().map_or(0, |write| Command::from(&write.command).size());
         has_room
     };
-    writes.iter().take(WINDOW_WRITES).take_while(has_room).count()
+    writes.iter().take(windows * WINDOW_WRITES).take_while(has_room).count()
 }
 
 /// The writes of a batch each return a token that lacks the others. A follower merges them, and needs no other node.
@@ -104,12 +119,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_window_ends_at_its_limit_of_writes_or_of_bytes() {
+    fn a_round_ends_at_its_limit_of_writes_or_of_bytes() {
         let writes = |count: usize, bytes: usize| {
             let command = redis::cmd("OBJ.UPDATE").arg(1).arg(vec![0u8; bytes]).take();
             let write =
                 |_| Ok(PendingWrite { command: command.clone(), id: 1, once: None, if_version: None });
-            window_length(&Vec::from_iter((0..count).map(write)))
+            round_length(&Vec::from_iter((0..count).map(write)), 1)
         };
         assert_eq!([writes(1500, 10), writes(20, 1 << 20), writes(2, 9 << 20)], [1000, 8, 1]);
     }

@@ -11,7 +11,8 @@ use crate::session::Session;
 /// Up to 1,000 writes and 4 MiB, on any shards, that take effect all together or not at all.
 ///
 /// A block is atomic, but not isolated: only a read with its session is sure to see all of it. Its conditions
-/// ([`if_version`](Write::if_version) and JSON merge patches) must all name ids of one shard. It cannot clear or purge.
+/// ([`if_version`](Write::if_version), JSON merge patches and checks of links) must all name ids of one shard. It
+/// cannot clear or purge.
 ///
 /// ```no_run
 /// # async fn post(client: liana_client::Client, mut session: liana_client::Session) -> liana_client::Result<()> {
@@ -50,7 +51,7 @@ impl<'a> Block<'a> {
     }
 
     /// Sends the block, and adds it to the writes that the session's reads see. Returns each write's result as a
-    /// number, in order: an id, or 1 for true and 0 for false. An error applies to the whole block.
+    /// number, in order: an id, a time, or 1 for true and 0 for false. An error applies to the whole block.
     pub async fn commit(&self, session: &mut Session) -> Result<Vec<Written<u64>>> {
         let writes = self.writes.iter().map(|write| write.as_ref().map_err(Error::clone));
         let writes = writes.collect::<Result<Vec<_>>>()?;

@@ -114,6 +114,17 @@ impl Write<'_, verb::AddLink> {
         self.option("DATA", data.as_ref())
     }
 
+    /// Leaves a link that exists as it is.
+    pub fn if_absent(mut self) -> Self {
+        self.pending.command.arg("NX");
+        self
+    }
+
+    /// Then deletes up to 16 of the list's last links, until it has this many (1 to 10,000). The type must have no inverse.
+    pub fn keep(self, links: u64) -> Self {
+        self.option("KEEP", links)
+    }
+
     /// Fails with [`Error::Conflict`] unless the link and its inverse have these digests. Liana's tools use this.
     #[doc(hidden)]
     pub fn if_link(self, [link, inverse]: [u64; 2]) -> Self {

@@ -6,8 +6,10 @@ pub struct AddObject;
 pub struct EditObject;
 /// A write that adds or replaces a link.
 pub struct AddLink;
-/// A write that deletes or retypes a link.
+/// A write that deletes, retypes or checks a link.
 pub struct EditLink;
+/// A write that adds to a link's time.
+pub struct IncrementLink;
 /// A write that deletes all the links of a list.
 pub struct ClearLinks;
 /// A write that deletes an object and all of its lists.
@@ -15,7 +17,8 @@ pub struct PurgeObject;
 
 /// Determines the result of a kind of write.
 pub trait Verb: Send + 'static {
-    /// The new id for [`AddObject`], the number of links for [`ClearLinks`], and a `bool` for the others.
+    /// The new id for [`AddObject`], the number of links for [`ClearLinks`], the new time for [`IncrementLink`],
+    /// and a `bool` for the others.
     type Result;
 
     #[doc(hidden)]
@@ -35,6 +38,14 @@ impl Verb for ClearLinks {
 
     fn result(count: u64) -> u64 {
         count
+    }
+}
+
+impl Verb for IncrementLink {
+    type Result = u64;
+
+    fn result(time: u64) -> u64 {
+        time
     }
 }
 

@@ -1,10 +1,10 @@
 //! The reply to `SHARD.READCUT`.
 
-use liana_model::Id;
 use liana_model::block::BlockWrite;
 use liana_model::catalog::Catalog;
 use liana_model::command::{LinkEdit, ObjectEdit};
 use liana_model::cut::LateWrite;
+use liana_model::{Id, MAX_NUMBER};
 use liana_protocol::resp::{Protocol, Reply};
 
 /// The operation, the id, the type, id2, the time and the data.
@@ -17,9 +17,20 @@ pub fn render(writes: &[LateWrite], catalog: &Catalog) -> Option<Vec<u8>> {
     reply.array(writes.len());
     for write in writes {
         let (operation, id, kind, id2, time, data) = fields(write, catalog)?;
-        reply.array(6).bulk(operation).integer(id).bulk(kind).integer(id2).integer(time).bulk(data);
+        let limit = limit_of(write);
+        reply.array(6 + usize::from(limit.is_some()));
+        reply.bulk(operation).integer(id).bulk(kind).integer(id2).integer(time).bulk(data);
+        limit.into_iter().for_each(|limit| _ = reply.integer(limit));
     }
     Some(bytes)
+}
+
+/// The seventh field, which only an add with `KEEP` has.
+fn limit_of(write: &LateWrite) -> Option<u64> {
+    let LateWrite::OfBlock(BlockWrite::Link { edit: LinkEdit::AddWith { keep, .. }, .. }) = write else {
+        return None;
+    };
+    *keep
 }
 
 /// No shard records a write with a condition, or one that leaves it a choice.
@@ -37,7 +48,14 @@ fn fields<'a>(write: &'a LateWrite, catalog: &'a Catalog) -> Option<Fields<'a>> 
                 LinkEdit::Add { time, data } => ("link", (*time)?, data),
                 LinkEdit::Delete => ("unlink", 0, b""),
                 LinkEdit::Retype(new_kind) => ("retype", 0, catalog.name(new_kind.id)?.as_bytes()),
-                LinkEdit::AddIf { .. } => return None,
+                LinkEdit::AddWith { time, data, if_absent, keep: _ } => {
+                    (if *if_absent { "linknx" } else { "link" }, (*time)?, data)
+                }
+                // No time is higher, so the lowest delta loses nothing by this.
+                LinkEdit::Increment(delta) => {
+                    (if *delta < 0 { "decr" } else { "incr" }, delta.unsigned_abs().min(MAX_NUMBER), b"")
+                }
+                LinkEdit::AddIf { .. } | LinkEdit::Check { .. } => return None,
             };
             (operation, *id1, catalog.name(kind.id)?, *id2, time, data)
         }

@@ -46,10 +46,12 @@ impl PendingFill {
     /// Applies the concurrent changes to the state that the store returned. Returns `None` if there is a gap in them.
     pub fn bring_up_to_date(&self, mut state: Bytes) -> Option<Bytes> {
         fail::fail_point!("fill-skips-concurrent-changes", |_| Some(state.clone()));
+        // One write may make several changes, which share a version.
+        let version_read = List::decode(&state).version;
         for change in &self.concurrent_changes {
             // The read began some time after it was queued, so it may have seen the first few changes.
-            let is_already_applied = matches!(change.effect, Effect::List { .. })
-                && change.version <= List::decode(&state).version;
+            let is_already_applied =
+                matches!(change.effect, Effect::List { .. }) && change.version <= version_read;
             if !is_already_applied {
                 state = change.patch(&state, Capacity::CACHE)?;
             }

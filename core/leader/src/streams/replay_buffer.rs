@@ -121,7 +121,10 @@ impl ReplayBuffer {
             Some(_) => None,
             None => Some(change.clone()),
         };
-        changes.filter_map(keep_or_replace).collect()
+        let mut changes: Vec<_> = changes.filter_map(keep_or_replace).collect();
+        // A run may end in several changes of one write, which share a version.
+        changes.dedup_by(|next, last| next.key == last.key && merged.contains_key(&next.key));
+        changes
     }
 
     /// Returns one change for each item whose run is longer than its state would be, and whose state is cached.

@@ -130,7 +130,7 @@ impl Operation {
             Operation::Add { kind: _, data } => SingleAccess::of_new_object(None, data),
             Operation::NewId => SingleAccess::of_new_id(None),
             Operation::Object { id, if_version, edit } => edit.access(*id, if_version.is_some()),
-            Operation::Link { id1, kind, id2, edit } => edit.access(*id1, *kind, *id2),
+            Operation::Link { id1, kind, id2, edit } => edit.access(*id1, *kind, *id2, false),
             Operation::Purge(target) => SingleAccess {
                 target: Target::Purge(*target),
                 action: Action::Delete,
@@ -183,7 +183,7 @@ impl BlockWrite {
             BlockWrite::Add { shard, kind: _, data } => SingleAccess::of_new_object(Some(*shard), data),
             BlockWrite::NewId { shard } => SingleAccess::of_new_id(Some(*shard)),
             BlockWrite::Object { id, if_version, edit } => edit.access(*id, if_version.is_some()),
-            BlockWrite::Link { id1, kind, id2, edit } => edit.access(*id1, *kind, *id2),
+            BlockWrite::Link { id1, kind, id2, edit } => edit.access(*id1, *kind, *id2, true),
         }
     }
 
@@ -237,8 +237,8 @@ impl ObjectEdit {
 
 impl LinkEdit {
     #[inline(always)]
-    fn access(&self, id1: Id, kind: LinkType, id2: Id) -> SingleAccess {
-        use Action::{Delete, Store};
+    fn access(&self, id1: Id, kind: LinkType, id2: Id, is_in_block: bool) -> SingleAccess {
+        use Action::{Delete, Nothing, Store};
         let (new_kind, action, is_conditional, cost, format) = match self {
             LinkEdit::Add { time: _, data } => {
                 (None, Store, false, Cost::of_write(data.len()), Format::FIRST)
@@ -246,14 +246,23 @@ impl LinkEdit {
             LinkEdit::AddIf { time: _, data, expected: _ } => {
                 (None, Store, true, Cost::of_write(data.len()), Format::SAFEGUARDS)
             }
+            LinkEdit::AddWith { time: _, data, if_absent: _, keep: _ } => {
+                (None, Store, false, Cost::of_write(data.len()), Format::FLEET)
+            }
+            LinkEdit::Increment(_) => {
+                (None, Store, false, Cost { retypes: is_in_block.into(), ..Cost::of_write(0) }, Format::FLEET)
+            }
+            LinkEdit::Check { exists: _ } => (None, Nothing, true, Cost::of_write(0), Format::FLEET),
             LinkEdit::Delete => (None, Delete, false, Cost::of_write(0), Format::FIRST),
             LinkEdit::Retype(new) => {
                 (Some(*new), Store, false, Cost { retypes: 1, ..Cost::of_write(0) }, Format::FIRST)
             }
         };
         let target = Target::Link { id1, kind, id2, new_kind };
-        // The cost of these edits is limited before they enter the log.
-        SingleAccess { target, action, is_conditional, may_be_turned_away: false, cost, format }
+        // The cost of these edits is limited before they enter the log. An increment moves its link's data as a retype does,
+        // but a counter seldom has any. So outside a block it is charged for what it finds.
+        let may_be_turned_away = matches!(self, LinkEdit::Increment(_)) && !is_in_block;
+        SingleAccess { target, action, is_conditional, may_be_turned_away, cost, format }
     }
 }
 

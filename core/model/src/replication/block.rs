@@ -34,6 +34,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::access::Target;
 use super::operation::Digest;
 pub use super::operation::{Block, BlockWrite, WriteIndex};
 pub use super::outcome::BlockReceipt;
@@ -71,11 +72,19 @@ pub fn digest_at_delegate(block: Digest) -> Digest {
 }
 
 impl Block {
-    /// Whether the coordinator can check every condition by itself.
+    /// Whether the coordinator can check every condition by itself. A client cannot tell which shard orders a link with an
+    /// inverse. So a check of one goes only with others between the same ids, and never passes by luck.
     pub fn has_conditions_on_one_shard(&self, topology: &Topology) -> bool {
-        let coordinator = self.coordinator(topology);
-        let mut conditional = self.0.iter().filter(|write| write.is_conditional());
-        conditional.all(|write| Some(write.shards(topology).0) == coordinator)
+        let place = |write: &BlockWrite| {
+            let pair = if let Target::Link { id1, kind, id2, .. } = write.access().target {
+                kind.inverse.map(|_| Topology::ordering_id_first(id1, id2))
+            } else {
+                None
+            };
+            (write.shards(topology).0, pair)
+        };
+        let mut places = self.0.iter().filter(|write| write.is_conditional()).map(place);
+        places.next().is_none_or(|first| places.all(|other| other == first))
     }
 
     /// Divides the writes among the shards that order them.

@@ -35,7 +35,7 @@ pub enum Operation {
         /// What to do to the object.
         edit: ObjectEdit,
     },
-    /// Adds, deletes or retypes a link, together with its inverse.
+    /// Edits a link, together with its inverse.
     Link {
         /// The id that the link starts from.
         id1: Id,
@@ -220,6 +220,24 @@ pub enum LinkEdit {
         /// [watch](AdminCommand::WatchLink) instead.
         expected: [u64; 2],
     },
+    /// `Add` with the option `NX`, or `KEEP`, or both.
+    AddWith {
+        /// As for `Add`.
+        time: Option<u64>,
+        /// As for `Add`.
+        data: Bytes,
+        /// If the link exists, the write changes nothing.
+        if_absent: bool,
+        /// After the add, the list loses the links that [exceed](crate::list::excess) this cap. The type has no inverse.
+        keep: Option<u64>,
+    },
+    /// [Adds](crate::list::incremented) to the link's time, which is 0 if the link is absent. The type has no inverse.
+    Increment(i64),
+    /// Changes nothing, and refuses its block unless the link is as expected. It cannot be outside a block.
+    Check {
+        /// Whether the link must exist, or must be absent.
+        exists: bool,
+    },
 }
 
 impl LinkEdit {
@@ -264,9 +282,12 @@ impl BlockWrite {
             Operation::NewId => Some(BlockWrite::NewId { shard: 0 }),
             Operation::Object { id, if_version, edit } => Some(BlockWrite::Object { id, if_version, edit }),
             Operation::Link { id1, kind, id2, edit } => match edit {
-                LinkEdit::Add { .. } | LinkEdit::Delete | LinkEdit::Retype(_) => {
-                    Some(BlockWrite::Link { id1, kind, id2, edit })
-                }
+                LinkEdit::Add { .. }
+                | LinkEdit::AddWith { .. }
+                | LinkEdit::Increment(_)
+                | LinkEdit::Check { .. }
+                | LinkEdit::Delete
+                | LinkEdit::Retype(_) => Some(BlockWrite::Link { id1, kind, id2, edit }),
                 LinkEdit::AddIf { .. } => None,
             },
             Operation::Block(_)

@@ -76,6 +76,8 @@ pub enum Outcome {
     },
     /// Replaces `OutboxApplied` and `OutboxNeedsData` from [`Format::FLEET`](crate::format::Format::FLEET) on.
     Delivered(Delivered),
+    /// The block was not made, because this `LINK.CHECK` did not find what it expects.
+    CheckFailed(WriteIndex),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -197,6 +199,8 @@ impl Rejection {
             Outcome::Invalid(reason) => Some(Rejection::Invalid(reason)),
             Outcome::Refused(refusal) => Some(Rejection::Refused(refusal)),
             Outcome::Placed(shards) => Some(Rejection::Placed(shards)),
+            // A block with a condition is never relayed.
+            Outcome::CheckFailed(_) => None,
             Outcome::Done(_)
             | Outcome::Unknown
             | Outcome::OutboxApplied { .. }

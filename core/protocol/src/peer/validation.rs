@@ -73,6 +73,7 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
             shards.len() <= block::MAX_WRITES
                 && shards.iter().chain(delegate).all(|&shard| shard < topology.catalog_shard())
         }
+        Operation::Link { edit: LinkEdit::Check { .. }, .. } => false,
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
         Operation::Block(block) => is_valid_block(block, topology),
         Operation::Fenced { fence, write } => {
@@ -134,7 +135,13 @@ fn is_valid_link_edit(id1: Id, kind: LinkType, id2: Id, edit: &LinkEdit) -> bool
             LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
                 time.unwrap_or(0) <= MAX_NUMBER && data.len() <= Link::MAX_DATA
             }
-            LinkEdit::Delete => true,
+            LinkEdit::AddWith { time, data, if_absent: _, keep } => {
+                time.unwrap_or(0) <= MAX_NUMBER
+                    && data.len() <= Link::MAX_DATA
+                    && keep.is_none_or(|keep| crate::resp::check_keep(kind, keep).is_ok())
+            }
+            LinkEdit::Increment(_) => kind.inverse.is_none(),
+            LinkEdit::Delete | LinkEdit::Check { .. } => true,
             LinkEdit::Retype(new) => is_type(*new) && crate::resp::check_retype(id1, kind, id2, *new).is_ok(),
         }
 }

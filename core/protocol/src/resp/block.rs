@@ -32,7 +32,8 @@ pub enum InvalidBlock {
     TooManyItems,
     /// No single shard could decide the block.
     #[error(
-        "its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE) must all name ids of one shard; see NEAR"
+        "its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE, LINK.CHECK) must all name ids of one shard; see NEAR. \
+         A check of a link with an inverse goes only with such checks between the same two ids"
     )]
     ConditionsOnTwoShards,
 }

@@ -79,6 +79,8 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.add", 4, WRITE, 1),
     command("link.del", 4, WRITE, 1),
     command("link.retype", 5, WRITE, 1),
+    command("link.incr", 5, WRITE, 1),
+    command("link.check", 5, WRITE, 1),
     command("link.clear", 3, WRITE, 1),
     command("link.define", 2, WRITE, 1),
     command("link.types", 1, READ, 0),

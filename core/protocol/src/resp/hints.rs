@@ -31,13 +31,17 @@ fn alternative_to(keyword: &[u8]) -> Option<&'static str> {
         b"HSET" => "change some fields of an object with OBJ.MERGE id patch",
         b"DEL" | b"UNLINK" => "delete with OBJ.DEL, LINK.DEL, LINK.CLEAR or OBJ.PURGE",
         b"SADD" | b"ZADD" | b"LPUSH" | b"RPUSH" => "add to a list with LINK.ADD id1 type id2",
+        b"INCR" | b"INCRBY" | b"DECR" | b"DECRBY" | b"HINCRBY" | b"ZINCRBY" => {
+            "count with LINK.INCR id1 type id2 delta"
+        }
+        b"LTRIM" | b"ZREMRANGEBYRANK" => "cap a list with LINK.ADD id1 type id2 KEEP n",
         b"SMEMBERS" | b"ZRANGE" | b"ZREVRANGE" | b"LRANGE" => "read a list with LINK.RANGE",
         b"SCARD" | b"ZCARD" | b"LLEN" => "count a list with LINK.COUNT id1 type",
         b"EXPIRE" | b"PEXPIRE" | b"TTL" | b"SETEX" => {
             "nothing expires; docs/use/cookbook.md has a recipe for stories that do"
         }
         b"EVAL" | b"EVALSHA" | b"SCRIPT" | b"FCALL" => {
-            "there are no scripts; use MULTI, with IFVERSION for conditions"
+            "there are no scripts; use MULTI, with IFVERSION or LINK.CHECK for conditions"
         }
         b"FLUSHALL" | b"FLUSHDB" => "for an empty graph, start `liana serve` on a new --data folder",
         b"SAVE" | b"BGSAVE" => "every acknowledged write is saved already; `liana backup` makes a copy",

@@ -48,5 +48,5 @@ pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use reply_reader::{Parsed, ReplyReader, Unreadable};
 pub use request::{Control, Request};
-pub(crate) use write::{MAX_PATCH, check_retype};
+pub(crate) use write::{MAX_PATCH, check_keep, check_retype};
 pub use write::{ObjectPlacement, WriteRequest};

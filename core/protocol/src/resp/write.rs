@@ -1,9 +1,11 @@
 //! The grammar of writes.
 
+use std::mem::take;
+
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::command::{Fence, LinkEdit, ObjectEdit, Operation};
-use liana_model::list::Link;
+use liana_model::list::{Link, MAX_KEEP};
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
 use liana_model::token::Token;
@@ -34,6 +36,13 @@ pub struct WriteRequest {
     pub fence: Option<Fence>,
 }
 
+impl WriteRequest {
+    /// Whether the write means nothing outside a block.
+    pub fn needs_block(&self) -> bool {
+        matches!(self.operation, Operation::Link { edit: LinkEdit::Check { .. }, .. })
+    }
+}
+
 /// Where `OBJ.ADD` should put the object.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub enum ObjectPlacement {
@@ -51,7 +60,9 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         }
         b"OBJ.NEWID" => Operation::NewId,
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
-        b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
+        b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" | b"LINK.INCR" | b"LINK.CHECK" => {
+            link_write(name, arguments)?
+        }
         b"OBJ.PURGE" => Operation::Purge(PurgeTarget { id: arguments.number("the id")?, kind: None }),
         b"LINK.CLEAR" => Operation::Purge(PurgeTarget {
             id: arguments.number("id1")?,
@@ -114,6 +125,18 @@ fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
     let edit = match name {
         b"LINK.ADD" => LinkEdit::Add { time: None, data: Bytes::new() },
         b"LINK.DEL" => LinkEdit::Delete,
+        b"LINK.INCR" if kind.inverse.is_some() => {
+            return Err(invalid("LINK.INCR needs a link type without an inverse"));
+        }
+        b"LINK.INCR" => LinkEdit::Increment(delta(arguments)?),
+        b"LINK.CHECK" => {
+            let word = arguments.word("EXISTS or ABSENT")?;
+            match Keyword::new(word).as_bytes() {
+                b"EXISTS" => LinkEdit::Check { exists: true },
+                b"ABSENT" => LinkEdit::Check { exists: false },
+                _ => return Err(invalid(format!("expected EXISTS or ABSENT, not {}", quoted(word)))),
+            }
+        }
         _ => {
             let new = arguments.link_type()?;
             check_retype(id1, kind, id2, new).map_err(invalid)?;
@@ -121,6 +144,23 @@ fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
         }
     };
     Ok(Operation::Link { id1, kind, id2, edit })
+}
+
+fn delta(arguments: &mut Arguments) -> Parsed<i64> {
+    let word = arguments.word("the delta")?;
+    let delta =
+        str::from_utf8(word).ok().filter(|text| !text.starts_with('+')).and_then(|text| text.parse().ok());
+    delta.ok_or_else(|| invalid(format!("the delta must be from -2^63 to 2^63-1, not {}", quoted(word))))
+}
+
+pub(crate) fn check_keep(kind: LinkType, keep: u64) -> Result<(), &'static str> {
+    if kind.inverse.is_some() {
+        Err("KEEP needs a link type without an inverse")
+    } else if !(1..=MAX_KEEP).contains(&keep) {
+        Err("KEEP must be from 1 to 10,000")
+    } else {
+        Ok(())
+    }
 }
 
 pub(crate) fn check_retype(id1: Id, old: LinkType, id2: Id, new: LinkType) -> Result<(), &'static str> {
@@ -135,14 +175,40 @@ pub(crate) fn check_retype(id1: Id, old: LinkType, id2: Id, new: LinkType) -> Re
     }
 }
 
+/// The options that turn a write into another variant, because the fields of the plain one are frozen.
+#[derive(Default)]
+struct EditOptions {
+    expected: Option<[u64; 2]>,
+    if_absent: Option<()>,
+    keep: Option<u64>,
+}
+
+impl EditOptions {
+    fn apply(self, operation: &mut Operation) -> Parsed<()> {
+        let EditOptions { expected, if_absent, keep } = self;
+        if let Operation::Link { edit, .. } = operation
+            && let LinkEdit::Add { time, data } = edit
+        {
+            let (time, if_absent) = (*time, if_absent.is_some());
+            match (expected, if_absent || keep.is_some()) {
+                (None, false) => {}
+                (None, true) => *edit = LinkEdit::AddWith { time, data: take(data), if_absent, keep },
+                (Some(expected), false) => *edit = LinkEdit::AddIf { time, data: take(data), expected },
+                (Some(_), true) => return Err(invalid("IFLINK goes with neither NX nor KEEP")),
+            }
+        }
+        Ok(())
+    }
+}
+
 fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<WriteRequest> {
     let mut place = None;
     let mut key = None;
     let mut session = None;
     let mut data_given = None;
     let mut priority = None;
-    let mut expected = None;
     let mut fence = None;
+    let mut edit_options = EditOptions::default();
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
@@ -173,19 +239,25 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
                 set_once(&mut data_given, (), word)?;
                 *data = arguments.data("the data", Link::MAX_DATA)?;
             }
+            (b"NX", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
+                set_once(&mut edit_options.if_absent, (), word)?
+            }
+            (b"KEEP", Operation::Link { kind, edit: LinkEdit::Add { .. }, .. }) => {
+                let links = arguments.number("the number of links to keep")?;
+                check_keep(*kind, links).map_err(invalid)?;
+                set_once(&mut edit_options.keep, links, word)?;
+            }
             (b"IFLINK", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
-                set_once(&mut expected, link_digests(arguments)?, word)?;
+                set_once(&mut edit_options.expected, link_digests(arguments)?, word)?;
             }
             _ => return Err(unexpected(word)),
         }
     }
-    if let (Some(expected), Operation::Link { edit, .. }) = (expected, &mut operation)
-        && let LinkEdit::Add { time, data } = edit
-    {
-        *edit = LinkEdit::AddIf { time: *time, data: data.clone(), expected };
-    }
+    edit_options.apply(&mut operation)?;
     if fence.is_some() && !operation.takes_fence() {
-        return Err(invalid("FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL, or LINK.ADD without IFLINK"));
+        return Err(invalid(
+            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL, or LINK.ADD without IFLINK, NX and KEEP",
+        ));
     }
     let format = operation.access().format();
     if format > arguments.topology.format() {

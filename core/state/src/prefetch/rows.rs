@@ -150,6 +150,11 @@ impl<'a> Rows<'a> {
         }
     }
 
+    /// For scans, which the cache cannot answer.
+    pub fn batch(&self) -> &WriteBatch {
+        self.batch
+    }
+
     pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
         self.get(key)?.map(|bytes| decode(&bytes)).transpose()
     }

@@ -13,6 +13,7 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
     let put = |kind: &str, keep_type| ObjectEdit::Put { kind: kind.into(), data: data(), keep_type };
     let object = |if_version, edit| Operation::Object { id, if_version, edit };
     let link = |edit| Operation::Link { id1: id, kind: FOLLOWS, id2, edit };
+    let one_way = |edit| Operation::Link { id1: id, kind: LinkType { id: 5, inverse: None }, id2, edit };
     vec![
         Operation::Add { kind: "post".into(), data: data() },
         Operation::NewId,
@@ -26,6 +27,10 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
         link(LinkEdit::AddIf { time: None, data: data(), expected: [0; 2] }),
         link(LinkEdit::Retype(LinkType { id: 3, inverse: Some(4) })),
         link(LinkEdit::Delete),
+        link(LinkEdit::AddWith { time: None, data: data(), if_absent: true, keep: None }),
+        link(LinkEdit::Check { exists: true }),
+        one_way(LinkEdit::AddWith { time: None, data: data(), if_absent: false, keep: Some(1) }),
+        one_way(LinkEdit::Increment(-1)),
         Operation::Purge(PurgeTarget { id, kind: None }),
         Operation::Purge(PurgeTarget { id, kind: Some(FOLLOWS.id) }),
     ]

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 use super::Follower;
 use super::input::{NoParameters, Options, Query, RawBody, WriteOptions, parse_object};
 use super::objects::required;
-use super::values::{self, Decimal, Name, not_null};
+use super::values::{self, Decimal, Delta, Name, not_null, optional_number};
 use crate::error::{ApiError, Result};
 use crate::gateway::{Command, Reply};
 
@@ -69,6 +69,22 @@ enum BlockWrite {
         data: Option<String>,
         #[serde(default, deserialize_with = "not_null")]
         data_base64: Option<String>,
+        #[serde(default)]
+        if_absent: bool,
+        #[serde(default, deserialize_with = "optional_number")]
+        keep: Option<Decimal>,
+    },
+    Increment {
+        id1: Decimal,
+        r#type: Name,
+        id2: Decimal,
+        delta: Delta,
+    },
+    Check {
+        id1: Decimal,
+        r#type: Name,
+        id2: Decimal,
+        exists: bool,
     },
     Unlink {
         id1: Decimal,
@@ -109,7 +125,7 @@ struct Written {
 
 #[derive(Serialize)]
 struct WriteResult {
-    /// The same number as in the Redis protocol: a new id, or 1 or 0.
+    /// The same number as in the Redis protocol: a new id, a link's time, or 1 or 0.
     result: Decimal,
     version: Decimal,
 }
@@ -160,10 +176,19 @@ fn command_for(json: &str) -> Result<Command> {
         BlockWrite::Delete { id, if_version } => {
             Command::new("OBJ.DEL").word(id).option("IFVERSION", if_version)
         }
-        BlockWrite::Link { id1, r#type, id2, time, data, data_base64 } => {
+        BlockWrite::Link { id1, r#type, id2, time, data, data_base64, if_absent, keep } => {
             let command = Command::new("LINK.ADD").word(id1).word(r#type).word(id2);
+            let command = command.flag("NX", if_absent).option("KEEP", keep);
             command.option("TIME", time).option("DATA", values::bytes(data, data_base64)?)
         }
+        BlockWrite::Increment { id1, r#type, id2, delta } => {
+            Command::new("LINK.INCR").word(id1).word(r#type).word(id2).word(delta)
+        }
+        BlockWrite::Check { id1, r#type, id2, exists } => Command::new("LINK.CHECK")
+            .word(id1)
+            .word(r#type)
+            .word(id2)
+            .word(if exists { "EXISTS" } else { "ABSENT" }),
         BlockWrite::Unlink { id1, r#type, id2 } => Command::new("LINK.DEL").word(id1).word(r#type).word(id2),
         BlockWrite::Retype { id1, r#type, id2, new_type } => {
             Command::new("LINK.RETYPE").word(id1).word(r#type).word(id2).word(new_type)

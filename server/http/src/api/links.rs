@@ -8,7 +8,7 @@ use serde_json::json;
 use super::Follower;
 use super::input::{Body, NoParameters, Options, Path, Query, ReadOptions, WriteOptions};
 use super::output::{Count, List, Merged, WriteResult};
-use super::values::{self, Decimal, Name, not_null};
+use super::values::{self, Decimal, Delta, Name, not_null, optional_number};
 use crate::error::{ApiError, Result};
 use crate::gateway::Command;
 
@@ -53,6 +53,16 @@ pub struct NewLink {
     data: Option<String>,
     #[serde(default, deserialize_with = "not_null")]
     data_base64: Option<String>,
+    #[serde(default)]
+    if_absent: bool,
+    #[serde(default, deserialize_with = "optional_number")]
+    keep: Option<Decimal>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Increment {
+    delta: Delta,
 }
 
 #[derive(Deserialize)]
@@ -117,7 +127,20 @@ pub async fn add(
 ) -> Result<Response> {
     let data = values::bytes(body.data, body.data_base64)?;
     let command = on_link("LINK.ADD", link).option("TIME", body.time).option("DATA", data);
+    let command = command.flag("NX", body.if_absent).option("KEEP", body.keep);
     Ok(WriteResult::from_reply(follower.send(options.add_to(command)).await?)?.created_or_replaced())
+}
+
+pub async fn increment(
+    follower: Follower,
+    link: LinkPath,
+    Query(_, options): Query<NoParameters, WriteOptions>,
+    Body(body): Body<Increment>,
+) -> Result<Response> {
+    let command = on_link("LINK.INCR", link).word(body.delta);
+    let written = WriteResult::from_reply(follower.send(options.add_to(command)).await?)?;
+    Ok(Json(Merged { first: json!({ "time": Decimal::from(written.result) }), second: written })
+        .into_response())
 }
 
 pub async fn delete(

@@ -51,6 +51,7 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/lists/{id1}/{type}/to/{ids}", get(links::get_by_ids))
         .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
         .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
+        .route("/v1/links/{id1}/{type}/{id2}/increment", post(links::increment))
         .route("/v1/read", post(batch::read))
         .route("/v1/write", post(block::write))
         .route("/v1/ids", post(objects::new_id))

@@ -15,6 +15,11 @@ use crate::error::{ApiError, Result};
 #[serde(try_from = "String")]
 pub struct Decimal(String);
 
+/// What an increment adds. It is a [`Decimal`] that may have a minus sign.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+pub struct Delta(String);
+
 /// The name of a type or a region.
 #[derive(Deserialize, Serialize)]
 #[serde(try_from = "String")]
@@ -35,6 +40,20 @@ impl TryFrom<String> for Decimal {
     fn try_from(text: String) -> Result<Decimal, Self::Error> {
         let valid = (1..=19).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit());
         if valid { Ok(Decimal(text)) } else { Err("expected a string of 1 to 19 digits") }
+    }
+}
+
+impl TryFrom<String> for Delta {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Delta, Self::Error> {
+        Decimal::try_from(text.strip_prefix('-').unwrap_or(&text).to_owned()).map(|_| Delta(text))
+    }
+}
+
+impl AsRef<[u8]> for Delta {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_bytes()
     }
 }
 
@@ -101,6 +120,11 @@ pub fn whole_number<'de, D: Deserializer<'de>>(field: D) -> Result<u64, D::Error
     let float = number.as_f64().filter(|float| *float >= 0.0 && float.fract() == 0.0);
     let integer = number.as_u64().or(float.map(|float| float as u64));
     integer.ok_or_else(|| serde::de::Error::custom("expected a whole number, 0 or more"))
+}
+
+/// Deserializes a [whole number](whole_number) that may be left out.
+pub fn optional_number<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Decimal>, D::Error> {
+    whole_number(field).map(|number| Some(number.into()))
 }
 
 #[cfg(test)]

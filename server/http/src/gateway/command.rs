@@ -49,6 +49,11 @@ impl Command {
         }
     }
 
+    /// Adds a keyword that has no value, if it is wanted.
+    pub fn flag(self, keyword: &str, is_wanted: bool) -> Command {
+        if is_wanted { self.word(keyword) } else { self }
+    }
+
     /// Sends the command and reads its reply, which is charged to `reservation` if there is one.
     pub async fn exchange(
         self,

@@ -217,10 +217,18 @@ fn write(random: &mut SmallRng) -> BlockWrite {
             BlockWrite::Object { id: number(random), if_version: maybe(random, number), edit }
         }
         _ => {
-            let edit = match random.random_range(0..6) {
+            let edit = match random.random_range(0..9) {
                 0 => LinkEdit::Delete,
                 1 => LinkEdit::Retype(link_type(random)),
                 2 => LinkEdit::AddIf { time: maybe(random, number), data, expected: [0, number(random)] },
+                3 => LinkEdit::AddWith {
+                    time: maybe(random, number),
+                    data,
+                    if_absent: random.random(),
+                    keep: maybe(random, number),
+                },
+                4 => LinkEdit::Increment(number(random) as i64),
+                5 => LinkEdit::Check { exists: random.random() },
                 _ => LinkEdit::Add { time: maybe(random, number), data },
             };
             BlockWrite::Link { id1: number(random), kind: link_type(random), id2: number(random), edit }

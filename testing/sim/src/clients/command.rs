@@ -157,7 +157,9 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         .option("IFVERSION", *if_version),
         Operation::Link { id1, kind, id2, edit } => {
             let command = match edit {
-                LinkEdit::Add { .. } | LinkEdit::AddIf { .. } => "LINK.ADD",
+                LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::AddWith { .. } => "LINK.ADD",
+                LinkEdit::Increment(_) => "LINK.INCR",
+                LinkEdit::Check { .. } => "LINK.CHECK",
                 LinkEdit::Delete => "LINK.DEL",
                 LinkEdit::Retype(_) => "LINK.RETYPE",
             };
@@ -165,6 +167,12 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
             match edit {
                 LinkEdit::Add { time, data } => words.option("TIME", *time).data("DATA").data(data),
                 LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
+                LinkEdit::AddWith { time, data, if_absent, keep } => {
+                    let words = words.option("TIME", *time).option("KEEP", *keep).data("DATA").data(data);
+                    if *if_absent { words.data("NX") } else { words }
+                }
+                LinkEdit::Increment(delta) => words.data(delta.to_string()),
+                LinkEdit::Check { exists } => words.data(if *exists { "EXISTS" } else { "ABSENT" }),
                 LinkEdit::Delete => words,
                 LinkEdit::Retype(new) => words.data(name(new.id)),
             }

@@ -28,7 +28,8 @@ impl Model {
             parts.entry(write.shards(&self.topology).0).or_default().push(member);
         }
         if !is_retry {
-            if !self.conditions_hold(&self.registry.writes[id].members) {
+            let members = &self.registry.writes[id].members;
+            if !self.conditions_hold(members) || !self.link_checks_hold(shard, members) {
                 return self.record(id, None);
             }
             self.record(id, Some(Effect::default()));

@@ -125,10 +125,9 @@ impl Items {
     /// Appends a state in which the list's link to `id2` is replaced by `link`, or is removed if that is
     /// `None`.
     pub(super) fn set_link(&mut self, list: Key, id2: Id, link: Option<Link>, version: Version, now: Micros) {
-        let mut links = self.latest(list).links().to_vec();
-        links.retain(|link| link.id2 != id2);
-        links.extend(link);
-        links.sort_by_key(|link| Reverse((link.time, link.id2)));
+        let links = with_link(self.latest(list).links(), id2, link);
+        // Nobody may see a list between two changes of one write.
+        self.states.entry(list).and_modify(|states| _ = states.pop_if(|state| state.version == version));
         self.set(list, version, Value::List(links), now);
         let change = link.map_or(ItemChange::Unlink { list, id2 }, |link| ItemChange::Link { list, link });
         self.changes.push((version, change));
@@ -138,4 +137,13 @@ impl Items {
     pub(super) fn take_changes(&mut self) -> Vec<(Version, ItemChange)> {
         std::mem::take(&mut self.changes)
     }
+}
+
+/// The list after its link to `id2` has been replaced by `link`, or removed.
+pub(super) fn with_link(links: &[Link], id2: Id, link: Option<Link>) -> Vec<Link> {
+    let mut links = links.to_vec();
+    links.retain(|link| link.id2 != id2);
+    links.extend(link);
+    links.sort_by_key(|link| Reverse((link.time, link.id2)));
+    links
 }

@@ -52,30 +52,14 @@ impl Model {
         (id1, kind, id2): (Id, LinkType, Id),
         edit: LinkEdit,
     ) -> Effect {
-        // The near shard decides by its own lists, but a delete may still find the link on the far one. A list and its inverse disagree only after data was lost.
-        let is_near = |edit: &ListEdit| self.topology.shard_of(edit.list.id) == shard;
-        let present: Vec<_> =
-            list_edits((id1, kind, id2), None).filter(is_near).map(|edit| self.find_link(&edit)).collect();
-        let old = present[0];
-        let found = present.iter().any(Option::is_some);
-        let deletes_both_sides = edit == LinkEdit::Delete;
-        let (result, values) = match edit {
-            LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
-            LinkEdit::Add { time, .. } => {
-                let time = time.unwrap_or(self.shards[usize::from(shard)].wall_us / 1000);
-                (!found, vec![(kind, Some(Link { time, id2, data: write }))])
-            }
-            LinkEdit::Retype(new) if old.is_some() => (true, vec![(kind, None), (new, old)]),
-            LinkEdit::Delete | LinkEdit::Retype(_) => (found, vec![(kind, None)]),
-        };
-        let edits = values.into_iter().flat_map(|(kind, link)| list_edits((id1, kind, id2), link));
-        let (near_edits, mut far_edits): (Vec<_>, Vec<_>) = edits.partition(is_near);
-        for edit in &mut far_edits {
-            edit.applies = edit.link.is_some() || found || deletes_both_sides;
-        }
+        let is_check = matches!(edit, LinkEdit::Check { .. });
+        let (result, near_edits, far_edits) =
+            self.plan_link_write(write, shard, (id1, kind, id2), &edit, |list| {
+                self.items.latest(list).links()
+            });
         let named = Key::list(id1, kind.id);
         let version = self.next_version(shard);
-        let mut effect = Effect { result: result.into(), pending: far.is_some(), ..Effect::default() };
+        let mut effect = Effect { result, is_check, pending: far.is_some(), ..Effect::default() };
         self.apply_edits(&near_edits, named, version, &mut effect);
         if let Some(far) = far {
             self.enqueue(shard, far, Pending::Inverse(write, named, far_edits, version));
@@ -242,7 +226,7 @@ impl Model {
             }
             let version = self.items.latest(list).version;
             effect.items.push((list, version));
-            if list == named {
+            if list == named && !effect.is_check {
                 effect.version = version;
             }
         }

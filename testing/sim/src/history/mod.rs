@@ -14,6 +14,7 @@ mod blocks;
 mod data_loss;
 mod feed;
 mod items;
+mod link_plans;
 mod links;
 mod model;
 mod moves;

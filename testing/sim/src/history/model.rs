@@ -179,6 +179,11 @@ impl Model {
         definitions().all(|it| matches!(it, Operation::Define { name, .. } if self.types.contains(&name)))
     }
 
+    /// The format in which the cluster began, whose writes every follower takes.
+    pub fn first_format(&self) -> Format {
+        self.topology.format()
+    }
+
     /// The shard that holds the item.
     pub fn shard_of(&self, key: Key) -> ShardId {
         self.topology.shard_of(key.id)

@@ -20,7 +20,7 @@ pub struct RegisteredWrite {
     pub sent: u32,
     refused: u32,
     logged: u32,
-    /// Whether a committed attempt failed its `IFVERSION` condition.
+    /// Whether a committed attempt failed one of its conditions.
     pub conflicted: bool,
     /// Whether a recovery has left the model unsure if a retry would be recognized.
     pub may_have_lost_key: bool,
@@ -43,6 +43,8 @@ pub struct Effect {
     pub items: Vec<(Key, Version)>,
     /// Whether the write's inverse has yet to be committed on another shard.
     pub pending: bool,
+    /// The reply to a `LINK.CHECK` names no version.
+    pub is_check: bool,
 }
 
 /// The writes that clients have sent or are about to send.
@@ -82,7 +84,7 @@ impl WriteRegistry {
     /// Returns an id for a write that was found in a recovered shard's outbox. A link is identified by the write that has
     /// its data, so such a write keeps its id.
     pub(crate) fn adopt(&mut self, operation: Operation) -> WriteId {
-        if matches!(operation, Operation::Link { edit: LinkEdit::Add { .. }, .. })
+        if data_added_by(&operation).is_some()
             && let Some(id) = self.writes.iter().position(|write| write.operation == operation)
         {
             return id;
@@ -131,19 +133,14 @@ impl WriteRegistry {
 
     /// The data of the link that this write added.
     pub(crate) fn link_data(&self, id: WriteId) -> &Bytes {
-        match &self.writes[id].operation {
-            Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data,
-            other => unreachable!("{other:?} adds no link"),
-        }
+        data_added_by(&self.writes[id].operation).expect("the write adds a link")
     }
 
     /// Converts a link that was read from a disk or a log to the model's form, by finding the write with its
     /// data.
     pub(crate) fn link(&self, time: u64, id2: Id, data: &[u8]) -> Checked<Link> {
-        let adds_data = |write: &RegisteredWrite| match &write.operation {
-            Operation::Link { edit: LinkEdit::Add { data: sent, .. }, .. } => sent == data,
-            _ => false,
-        };
+        let adds_data =
+            |write: &RegisteredWrite| data_added_by(&write.operation).is_some_and(|sent| sent == data);
         match self.writes.iter().position(adds_data) {
             Some(write) => Ok(Link { time, id2, data: write }),
             None => violated!(Promise::OneOrder, "the link to {id2} has data that nobody sent: {data:?}"),
@@ -159,6 +156,19 @@ impl WriteRegistry {
             "write {id} was sent {sent} times and refused {refused}, yet is committed {logged} times"
         );
         Ok(())
+    }
+}
+
+/// The data that the write gives to a link which it creates.
+fn data_added_by(operation: &Operation) -> Option<&Bytes> {
+    static EMPTY: Bytes = Bytes::new();
+    let Operation::Link { edit, .. } = operation else { return None };
+    match edit {
+        LinkEdit::Add { data, .. } | LinkEdit::AddIf { data, .. } | LinkEdit::AddWith { data, .. } => {
+            Some(data)
+        }
+        LinkEdit::Increment(_) => Some(&EMPTY),
+        LinkEdit::Delete | LinkEdit::Retype(_) | LinkEdit::Check { .. } => None,
     }
 }
 

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 
@@ -72,7 +73,7 @@ impl CommandGenerator {
             _ => {
                 let (id1, kind) = self.list();
                 let id2 = self.link_in(Key::list(id1, kind.id), model).id2;
-                self.edit_link(id1, kind, id2)
+                self.edit_link(id1, kind, id2, model)
             }
         }
     }
@@ -81,7 +82,8 @@ impl CommandGenerator {
     pub fn block(&mut self, mut last: Option<Operation>, model: &Model) -> Operation {
         let length = self.random.pick(&[1, 2, 3, 3, 6, 20]);
         let mut writes = Vec::new();
-        let mut shard_of_conditions = None;
+        // A shard, or else the two ids of a link with an inverse.
+        let mut place_of_conditions = None;
         while writes.len() < length {
             let operation = match last {
                 Some(last) if writes.is_empty() || self.random.one_in(3) => self.write_like(&last, model),
@@ -89,16 +91,25 @@ impl CommandGenerator {
                 _ => self.write(model),
             };
             last = Some(operation.clone());
-            let Some(write) = BlockWrite::new(operation) else { continue };
-            if write.is_conditional()
-                && let BlockWrite::Object { id, .. } = write
+            let Some(mut write) = BlockWrite::new(operation) else { continue };
+            if let BlockWrite::Link { edit, .. } = &mut write
+                && model.first_format() >= Format::FLEET
+                && self.random.one_in(8)
             {
-                let shard = model.shard_of(Key::object(id));
-                if *shard_of_conditions.get_or_insert(shard) != shard {
-                    continue;
-                }
+                *edit = LinkEdit::Check { exists: self.random.one_in(2) };
             }
-            writes.push(write);
+            let place = match write {
+                BlockWrite::Link { id1, kind, id2, .. } if kind.inverse.is_some() => {
+                    Err((id1.min(id2), id1.max(id2)))
+                }
+                BlockWrite::Object { id, .. } | BlockWrite::Link { id1: id, .. } => {
+                    Ok(model.shard_of(Key::object(id)))
+                }
+                _ => Ok(0),
+            };
+            if !write.is_conditional() || *place_of_conditions.get_or_insert(place) == place {
+                writes.push(write);
+            }
         }
         Operation::Block(Block(writes))
     }
@@ -113,11 +124,11 @@ impl CommandGenerator {
     pub fn write_like(&mut self, operation: &Operation, model: &Model) -> Operation {
         match *operation {
             Operation::Object { id, .. } => self.edit_object(id, model),
-            Operation::Link { id1, kind, id2, .. } => self.edit_link(id1, kind, id2),
+            Operation::Link { id1, kind, id2, .. } => self.edit_link(id1, kind, id2, model),
             Operation::Purge(PurgeTarget { id, kind }) => {
                 let kind = kind.map_or_else(|| self.random.pick(&KINDS), |kind| KINDS[usize::from(kind) - 1]);
                 let id2 = self.link_in(Key::list(id, kind.id), model).id2;
-                self.edit_link(id, kind, id2)
+                self.edit_link(id, kind, id2, model)
             }
             Operation::Block(ref block) => {
                 let index = self.random.in_range(..block.0.len() as u64) as usize;
@@ -182,7 +193,7 @@ impl CommandGenerator {
         Operation::Object { id, if_version, edit }
     }
 
-    fn edit_link(&mut self, id1: Id, kind: LinkType, id2: Id) -> Operation {
+    fn edit_link(&mut self, id1: Id, kind: LinkType, id2: Id, model: &Model) -> Operation {
         let new = self.random.pick(&KINDS);
         let may_retype = new != kind
             && new.inverse.is_some() == kind.inverse.is_some()
@@ -190,9 +201,33 @@ impl CommandGenerator {
         let edit = match self.random.in_range(..8) {
             0..=1 => LinkEdit::Delete,
             2..=3 if may_retype => LinkEdit::Retype(new),
+            4..=5 if model.first_format() >= Format::FLEET => {
+                self.add_with_options_or_increment(id1, kind, model)
+            }
             _ => self.add_link(),
         };
         Operation::Link { id1, kind, id2, edit }
+    }
+
+    /// A cap is mostly near the list's length, so that a long list stays long.
+    fn add_with_options_or_increment(&mut self, id1: Id, kind: LinkType, model: &Model) -> LinkEdit {
+        if kind.inverse.is_none() && self.random.one_in(3) {
+            let delta = self.random.in_range(..2 * TIMES) as i64 - TIMES as i64;
+            return LinkEdit::Increment(if self.random.one_in(10) {
+                delta.saturating_mul(i64::MAX)
+            } else {
+                delta
+            });
+        }
+        let length = model.items.latest(Key::list(id1, kind.id)).links().len() as u64;
+        let keep = (length + 1).saturating_sub(self.random.pick(&[0, 1, 1, 1, 2, 3, 20])).max(1);
+        let keep = (kind.inverse.is_none() && !self.random.one_in(4)).then_some(keep);
+        LinkEdit::AddWith {
+            time: (!self.random.one_in(4)).then(|| self.random.in_range(..TIMES)),
+            data: self.data(),
+            if_absent: keep.is_none() || self.random.one_in(4),
+            keep,
+        }
     }
 
     fn add_link(&mut self) -> LinkEdit {

@@ -13,6 +13,7 @@ mod damage;
 mod damage_fixtures;
 mod disks;
 mod elections;
+mod everyday_writes;
 mod fallback;
 mod feed;
 mod fencing;

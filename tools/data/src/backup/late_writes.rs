@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use liana_client::{Id, Link, LinkType, Object};
 use liana_model::cluster::Topology;
+use liana_model::list::{MAX_EXCESS, excess, incremented};
 
 use crate::cluster::{LateWrite, ScannedList};
 use crate::row::Row;
@@ -21,6 +22,17 @@ pub struct Redo<'c> {
     objects: BTreeMap<Id, Option<(String, Vec<u8>)>>,
     /// The saved sides, each with whether it is doomed. A retype can still move a doomed link.
     links: BTreeMap<LinkKey<'c>, Option<(Link, bool)>>,
+    /// The lists that an add with `KEEP` names, by their id1 and type.
+    capped: BTreeMap<(Id, &'c str), CappedList>,
+}
+
+#[derive(Default)]
+struct CappedList {
+    /// How many of the list's last links the late writes may delete. Those are held back too.
+    reach: u64,
+    /// How many of the view's links have been read, and how many of those have not been held back.
+    read: u64,
+    passed: u64,
 }
 
 /// The shards' read views are from different moments, so a link and its inverse may disagree. Only the side on the shard
@@ -31,11 +43,25 @@ pub fn is_saved_side(id1: Id, kind: &LinkType, id2: Id) -> bool {
 
 impl<'c> Redo<'c> {
     pub fn new(writes: &'c [LateWrite], link_types: &'c [LinkType]) -> Result<Redo<'c>> {
-        let mut redo = Redo { writes, link_types, objects: BTreeMap::new(), links: BTreeMap::new() };
+        let mut redo = Redo {
+            writes,
+            link_types,
+            objects: BTreeMap::new(),
+            links: BTreeMap::new(),
+            capped: BTreeMap::new(),
+        };
+        for write in
+            writes.iter().filter(|write| write.operation.starts_with("link") && write.limit.is_some())
+        {
+            redo.capped.entry((write.id, &write.kind)).or_default();
+        }
         for write in writes {
             match write.operation.as_str() {
                 "put" | "update" | "del" => _ = redo.objects.insert(write.id, None),
-                "link" | "unlink" | "retype" => {
+                "link" | "linknx" | "incr" | "decr" | "unlink" | "retype" => {
+                    if let Some(list) = redo.capped.get_mut(&(write.id, &write.kind)) {
+                        list.reach += 1 + MAX_EXCESS as u64;
+                    }
                     let (old, new) = redo.sides_named_by(write)?;
                     redo.links.extend(old.into_iter().chain(new).map(|side| (side, None)));
                 }
@@ -56,6 +82,14 @@ impl<'c> Redo<'c> {
 
     /// Returns true if the link must not be saved as it is.
     pub fn takes_link(&mut self, list: &ScannedList, link: &Link, is_doomed: bool) -> bool {
+        let mut of_id = self.capped.range_mut((list.id, "")..).take_while(|(key, _)| key.0 == list.id);
+        if let Some((&(id1, kind), capped)) = of_id.find(|(key, _)| key.1 == list.kind.name) {
+            capped.read += 1;
+            if capped.read + capped.reach > list.count {
+                self.links.entry((id1, link.id2, kind)).or_default();
+            }
+            capped.passed += u64::from(!self.links.contains_key(&(id1, link.id2, kind)));
+        }
         let of_pair = self.links.range_mut((list.id, link.id2, "")..);
         let mut of_pair = of_pair.take_while(|(key, _)| (key.0, key.1) == (list.id, link.id2));
         let held = of_pair.find(|(key, _)| key.2 == list.kind.name);
@@ -70,7 +104,7 @@ impl<'c> Redo<'c> {
                 ("put", Some(object)) => *object = Some((write.kind.clone(), write.link.data.clone())),
                 ("update", Some(Some((_, data)))) => data.clone_from(&write.link.data),
                 ("del", Some(object)) => *object = None,
-                ("link" | "unlink" | "retype", _) => self.redo_link(write)?,
+                ("link" | "linknx" | "incr" | "decr" | "unlink" | "retype", _) => self.redo_link(write)?,
                 _ => {}
             }
         }
@@ -86,22 +120,47 @@ impl<'c> Redo<'c> {
 
     fn redo_link(&mut self, write: &'c LateWrite) -> Result<()> {
         let (old, new) = self.sides_named_by(write)?;
+        if write.operation == "linknx" && new.iter().any(|side| self.links[side].is_some()) {
+            return Ok(());
+        }
         let mut found = None;
         for side in old {
             found = found.or(self.links.insert(side, None).flatten());
         }
-        let value = if write.operation == "link" { Some(write.link.clone()) } else { found.map(|it| it.0) };
+        let found = found.map(|(link, _)| link);
+        let value = match write.operation.as_str() {
+            "link" | "linknx" => Some(write.link.clone()),
+            // The shard's own result may include increments that the cut does not.
+            operation @ ("incr" | "decr") => {
+                let delta = i64::try_from(write.link.time)? * if operation == "decr" { -1 } else { 1 };
+                let link = found.unwrap_or(Link { time: 0, ..write.link.clone() });
+                Some(Link { time: incremented(link.time, delta), ..link })
+            }
+            _ => found,
+        };
         if let Some(value) = value {
             self.links.extend(new.into_iter().map(|side| (side, Some((value.clone(), false)))));
         }
+        if let Some(keep) = write.limit {
+            self.cap((write.id, &write.kind), keep);
+        }
         Ok(())
+    }
+
+    fn cap(&mut self, list @ (id1, kind): (Id, &'c str), keep: u64) {
+        let of_id = self.links.range_mut((id1, 0, "")..).take_while(|(key, _)| key.0 == id1);
+        let mut held: Vec<_> = of_id.filter(|(key, held)| key.2 == kind && held.is_some()).collect();
+        held.sort_unstable_by_key(|(key, held)| (held.as_ref().map(|(link, _)| link.time), key.1));
+        let count = self.capped[&list].passed + held.len() as u64;
+        held.into_iter().take(excess(count, keep)).for_each(|(_, held)| *held = None);
     }
 
     /// The saved sides that the write empties, and those that it then sets.
     fn sides_named_by(&self, write: &'c LateWrite) -> Result<(Vec<LinkKey<'c>>, Vec<LinkKey<'c>>)> {
         let named = self.saved_sides(write, &write.kind)?;
         Ok(match write.operation.as_str() {
-            "link" => (Vec::new(), named),
+            "link" | "linknx" => (Vec::new(), named),
+            "incr" | "decr" => (named.clone(), named),
             "retype" => (named, self.saved_sides(write, str::from_utf8(&write.link.data)?)?),
             _ => (named, Vec::new()),
         })

@@ -87,6 +87,8 @@ pub struct LateWrite {
     pub kind: String,
     /// For an object only the data counts. The data of a retype is the new type.
     pub link: Link,
+    /// The argument of `KEEP`.
+    pub limit: Option<u64>,
 }
 
 impl Cluster {
@@ -230,8 +232,12 @@ impl Cluster {
                 .await
             {
                 Err(liana_client::Error::Invalid(_)) => return Ok(None),
-                reply => rows(reply?, |(operation, id, kind, id2, time, data)| {
-                    Ok(LateWrite { operation, id, kind, link: Link { id2, time, data } })
+                reply => rows(reply?, |mut fields: Vec<Value>| {
+                    let limit = if fields.len() > 6 { fields.pop() } else { None };
+                    let limit = limit.map(u64::from_redis_value).transpose()?;
+                    let (operation, id, kind, id2, time, data) =
+                        FromRedisValue::from_redis_value(Value::Array(fields))?;
+                    Ok(LateWrite { operation, id, kind, link: Link { id2, time, data }, limit })
                 })?,
             };
             if more.is_empty() {

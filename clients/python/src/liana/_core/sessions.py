@@ -5,33 +5,36 @@ or batch at a time, and keeps the latest token. The writes of a batch each give 
 and the follower then merges those into one.
 """
 
+import time
 from abc import abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
 from ..errors import InvalidCommand, LianaError
-from ..values import Added, Changed, Cleared, Put
+from ..values import Added, Changed, Cleared, Incremented, Put
 from .calls import Calls
 from .steps import Plan
-from .writes import AddedT, ChangedT, ClearedT, IdT, PutT, Write, Writes
+from .writes import AddedT, ChangedT, ClearedT, IdT, IncrementedT, PutT, Write, Writes
 
-WriteResult = Added | Put | Changed | Cleared | int
-# The most writes and bytes of a batch that are in flight. More would wait until they timed out.
+WriteResult = Added | Put | Changed | Cleared | Incremented | int
+# A batch is sent in rounds of several windows. A window's tokens are merged together.
 WINDOW_WRITES = 1000
-WINDOW_BYTES = 8 << 20
+FIRST_WINDOWS, MAX_WINDOWS = 4, 16
+ROUND_BYTES = 8 << 20
+# A round has the windows that the cluster, at its last pace, saves in this time. More might time out.
+ROUND_SECONDS = 2.5
 
 
-def windows(writes: Sequence[Write]) -> Iterator[Sequence[Write]]:
-    start = size = 0
-    for end, write in enumerate(writes, 1):
-        size += sum(len(word) for word in write.words if not isinstance(word, int))
-        if end - start == WINDOW_WRITES or size >= WINDOW_BYTES or end == len(writes):
-            yield writes[start:end]
-            start, size = end, 0
+def next_round(writes: Sequence[Write], start: int, windows: int) -> Sequence[Write]:
+    size, end = 0, start
+    while end < min(len(writes), start + windows * WINDOW_WRITES) and size < ROUND_BYTES:
+        size += sum(len(word) for word in writes[end].words if not isinstance(word, int))
+        end += 1
+    return writes[start:end]
 
 
-class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
+class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
     def __init__(self, calls: Calls, token: str | None) -> None:
         self._calls = calls
         self._token = token or ""
@@ -58,17 +61,22 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
 
     def _write_batch(self, writes: Sequence[Write]) -> Plan[list[WriteResult | LianaError]]:
         results: list[WriteResult | LianaError] = []
-        for window in windows(writes):
-            outcomes = yield from self._calls.write_batch(window, self._token)
-            tokens = set()
-            for write, outcome in zip(window, outcomes, strict=True):
-                if isinstance(outcome, LianaError):
-                    results.append(outcome)
-                else:
-                    results.append(write.decode(outcome[0], outcome[1]))
-                    tokens.add(outcome[2].decode())
-            if tokens:
-                yield from self._adopt_tokens(window[0].id, list(tokens))
+        windows = FIRST_WINDOWS
+        while sent := next_round(writes, len(results), windows):
+            began = time.monotonic()
+            outcomes = yield from self._calls.write_batch(sent, self._token)
+            affordable = len(sent) * ROUND_SECONDS / max(time.monotonic() - began, 0.001)
+            windows = min(max(int(affordable) // WINDOW_WRITES, 1), MAX_WINDOWS)
+            for write, it in zip(sent, outcomes, strict=True):
+                results.append(it if isinstance(it, LianaError) else write.decode(it[0], it[1]))
+            for start in range(0, len(sent), WINDOW_WRITES):
+                window = outcomes[start : start + WINDOW_WRITES]
+                tokens = {it[2].decode() for it in window if not isinstance(it, LianaError)}
+                # These writes were sent without the tokens of the round's earlier windows.
+                if start and self._token:
+                    tokens.add(self._token)
+                if tokens:
+                    yield from self._adopt_tokens(sent[start].id, list(tokens))
         return results
 
     def _adopt_tokens(self, id: int, tokens: list[str]) -> Plan[None]:
@@ -83,8 +91,8 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
         """Runs the plan after the session's earlier writes, so that its token covers them and stays short."""
 
 
-class _Collector(Writes[None, None, None, None, None]):
-    def __init__(self, session: BaseSession[Any, Any, Any, Any, Any]) -> None:
+class _Collector(Writes[None, None, None, None, None, None]):
+    def __init__(self, session: BaseSession[Any, Any, Any, Any, Any, Any]) -> None:
         self._session = session
         self._writes: list[Write] = []
 
@@ -103,6 +111,10 @@ class _Collector(Writes[None, None, None, None, None]):
 
 
 class BaseBlock(_Collector):
+    def check_link(self, id1: int, type: str, id2: int, *, exists: bool) -> None:
+        """The block raises Conflict unless the link, after its earlier writes, is as `exists` says."""
+        self._change(id1, ("LINK.CHECK", id1, type, id2, "EXISTS" if exists else "ABSENT"), None)
+
     def _submit(self, write: Write) -> None:
         if write.once is not None:
             raise InvalidCommand("a block has one key for all of its writes; pass `once` to `commit`")

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
-from ..values import Added, Changed, Cleared, Put
+from ..values import Added, Changed, Cleared, Incremented, Put
 from .steps import Words
 
 # What the methods return: the results for a blocking session, coroutines that give them for an asyncio
@@ -15,6 +15,7 @@ IdT = TypeVar("IdT")
 PutT = TypeVar("PutT")
 ChangedT = TypeVar("ChangedT")
 ClearedT = TypeVar("ClearedT")
+IncrementedT = TypeVar("IncrementedT")
 Data = bytes | str
 
 
@@ -28,7 +29,7 @@ class Write(NamedTuple):
     decode: Callable[[int, int], Any]
 
 
-class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT]):
+class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
     """Each write makes up its own ONCE key. Pass `once` to make a retry of your own safe too."""
 
     def add_object(
@@ -79,10 +80,24 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT]):
         *,
         time: int | None = None,
         data: Data | None = None,
+        if_absent: bool = False,
+        keep: int | None = None,
         once: str | None = None,
     ) -> PutT:
-        """Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds."""
-        return self._put(id1, ("LINK.ADD", id1, type, id2, *present(TIME=time, DATA=data)), once)
+        """Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds.
+
+        With `if_absent`, a link that exists stays as it is. With `keep`, the list then loses up to 16 of its
+        last links, until it has that many; the type must have no inverse.
+        """
+        options = present(TIME=time, DATA=data, KEEP=keep) + (("NX",) if if_absent else ())
+        return self._put(id1, ("LINK.ADD", id1, type, id2, *options), once)
+
+    def increment_link(
+        self, id1: int, type: str, id2: int, delta: int = 1, *, once: str | None = None
+    ) -> IncrementedT:
+        """Adds to a link's time, which starts at 0 and never goes below it. The type must have no inverse."""
+        words = ("LINK.INCR", id1, type, id2, delta)
+        return cast(IncrementedT, self._submit(Write(id1, words, once, Incremented)))
 
     def delete_link(self, id1: int, type: str, id2: int, *, once: str | None = None) -> ChangedT:
         return self._change(id1, ("LINK.DEL", id1, type, id2), once)

@@ -7,8 +7,8 @@ mod link;
 
 pub use link::{Link, LinkPosition, Links};
 
-use crate::Version;
 use crate::graph::varint;
+use crate::{MAX_NUMBER, Version};
 
 /// The most bytes that an encoded link takes besides its data.
 const MAX_LINK_HEADER: usize = 20;
@@ -30,6 +30,21 @@ impl Capacity {
 /// New links do not grow a partial state beyond this many links, or beyond the number that it was filled with.
 /// Otherwise every popular list would grow to its capacity, though few clients read past the first page.
 pub const FIRST_PAGE: u64 = 32;
+
+/// The highest cap that `KEEP` takes.
+pub const MAX_KEEP: u64 = 10_000;
+/// The most links that one add with `KEEP` deletes.
+pub const MAX_EXCESS: usize = 16;
+
+/// How many of its last links a list loses if it has `count` links after an add with `KEEP keep`.
+pub fn excess(count: u64, keep: u64) -> usize {
+    count.saturating_sub(keep).min(MAX_EXCESS as u64) as usize
+}
+
+/// A link's time after `LINK.INCR`.
+pub fn incremented(time: u64, delta: i64) -> u64 {
+    time.saturating_add_signed(delta).min(MAX_NUMBER)
+}
 
 /// A decoded list state, which borrows its links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

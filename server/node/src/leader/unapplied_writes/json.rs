@@ -116,6 +116,14 @@ fn of_link_edit(id1: Id, kind: TypeId, id2: Id, edit: LinkEdit) -> Value {
             let add = with(link("LINK.ADD", id1, kind, id2), "time", time.map(|time| time.to_string()));
             with_data(with(add, "if_link", is_conditional.then_some(true)), &data)
         }
+        LinkEdit::AddWith { time, data, if_absent, keep } => {
+            let add = of_link_edit(id1, kind, id2, LinkEdit::Add { time, data });
+            with(with(add, "if_absent", if_absent.then_some(true)), "keep", keep)
+        }
+        LinkEdit::Increment(delta) => {
+            with(link("LINK.INCR", id1, kind, id2), "delta", Some(delta.to_string()))
+        }
+        LinkEdit::Check { exists } => with(link("LINK.CHECK", id1, kind, id2), "exists", Some(exists)),
         LinkEdit::Delete => link("LINK.DEL", id1, kind, id2),
         LinkEdit::Retype(new) => with(link("LINK.RETYPE", id1, kind, id2), "new_type_number", Some(new.id)),
     }

@@ -1,0 +1,95 @@
+"""`NX`, `LINK.CHECK`, `LINK.INCR` and `KEEP`, as the clients of everyday.py use them."""
+
+from collections import defaultdict
+
+from everyday import KEEP
+from falsify import lie
+from judge import Timeline, check
+from wire import code
+
+
+def final_links(h):
+    """For the first id of each pair, every reading of the link and of its inverse."""
+    links = defaultdict(list)
+    for event in h.of["after the races"]:
+        for index, (id, _) in enumerate(event["pairs"]):
+            links[id] += [reply[2] for reply in event["r"][2 * index : 2 * index + 2]]
+    return links
+
+
+@check("E1")
+def a_like_has_one_winner_whose_data_stays(h):
+    races, final = defaultdict(list), final_links(h)
+    for event in h.of["like"]:
+        races[event["id"]].append(event)
+    for id, events in races.items():
+        winners = [event["tag"] for event in events if code(event["r"]) or event["r"][0]]
+        holds = len(winners) == 1 and all([link[2] for link in side] == winners for side in final[id])
+        yield None if holds else (events[0], "winners", f"{winners} won, and {final[id]} is left")
+
+
+@lie(a_like_has_one_winner_whose_data_stays)
+def let_a_second_like_win(h):
+    next(event for event in h.of["like"] if not event["r"][0])["r"][0] = 1
+
+
+@check("E2")
+def no_checked_follow_outlives_a_blocking(h):
+    final = final_links(h)
+    for event in h.of["blocking"]:
+        yield (event, "follower", f"{event['id']} still follows") if any(final[event["id"]]) else None
+
+
+@lie(no_checked_follow_outlives_a_blocking)
+def keep_a_blocked_follower(h):
+    final_links(h)[next(iter(h.of["blocking"]))["id"]][0].append([1, 1, ""])
+
+
+@check("E3")
+def each_increment_counts_once_and_in_order(h):
+    def value(event):
+        return 0 if code(event["r"]) else event["r"][0]
+
+    acknowledged = Timeline((None, event["t1"], value(event)) for event in h.of["increment"])
+    for place, event in enumerate(sorted(h.of["increment"], key=value), 1):
+        holds = value(event) == place > acknowledged.at(None, event["t0"])
+        yield None if holds else (event, "result", f"increment {place} got {event['r']}")
+
+
+@lie(each_increment_counts_once_and_in_order)
+def count_an_increment_twice(h):
+    next(iter(h.of["increment"]))["r"][0] += 1
+
+
+@check("E4")
+def no_read_finds_a_list_over_its_cap(h):
+    for event in h.of["capped count"]:
+        yield None if code(event["r"]) or event["r"][1] <= KEEP else (event, "count", f"{event['r']}")
+
+
+@lie(no_read_finds_a_list_over_its_cap)
+def show_an_add_without_its_delete(h):
+    next(event for event in h.of["capped count"] if event["r"][1] == KEEP)["r"][1] += 1
+
+
+@check("E1 E3 E4 T1")
+def the_votes_add_up_at_the_end_and_in_every_backup(h):
+    for event in h.of["tally"] + h.of["restored"]:
+        every, newest, once, number = (reply[2] for reply in event["r"])
+        counted = sum(link[1] for link in number)
+        holds = newest == every[:KEEP] and once == every and counted == len(every)
+        holds &= event["k"] == "restored" or counted == len(h.of["vote"])
+        yield (
+            None
+            if holds
+            else (
+                event,
+                event["k"],
+                f"{len(every)} votes, {len(newest)} kept, {len(once)} by NX, {counted} counted",
+            )
+        )
+
+
+@lie(the_votes_add_up_at_the_end_and_in_every_backup)
+def restore_a_later_count(h):
+    next(event for event in h.of["restored"] if event["r"][3][2])["r"][3][2][0][1] += 1

@@ -7,13 +7,18 @@ cd "$(dirname "$0")/.."
 
 port=${PORT:-7379}
 graph=(--address "127.0.0.1:$port" --users 2000)
-# The generated graph numbers its users from 2^48.
-user=$((1 << 48))
+user=2
 
 echo "Starting five regions, each with a leader and two followers."
 start_server dev --dir "$scratch/dev" --port "$port"
 console=$(grep -o 'http://[^;]*' "$scratch/output")
 "$liana" bench load "${graph[@]}"
+# The generated graph holds random bytes, so these are added for people to read.
+import() { "$liana" import --connect "127.0.0.1:$port" --format csv "$@" - >/dev/null; }
+printf '%s\n' id,name,city '2,Ada Moreno,Lisbon' '3,Bo Lindqvist,Malmo' '4,Chiara Russo,Turin' | import --objects person
+printf '%s\n' id,text '5,The lemon tree has made exactly one lemon.' '6,Seed swap on Saturday.' | import --objects post
+printf '%s\n' 2,3 2,4 3,2 | import --links knows --inverse known_by --no-header
+printf '%s\n' 2,5 2,6 | import --links wrote --inverse written_by --no-header
 echo "Watch it live at $console"
 "$liana" bench run "${graph[@]}" --rate 1000 --seconds 10
 
@@ -24,9 +29,9 @@ $console#explore/$user. In another terminal, give the console more to show:
 
   $liana bench run ${graph[*]} --rate 1000 --seconds 300
 
-Read that user's feed in Virginia:
+List that user's posts in Virginia:
 
-  redis-cli -p $port LINK.RANGE $user feed 0 3
+  redis-cli -p $port LINK.RANGE $user wrote 0 3
 
 Write there and read in Singapore, even while it is cut off:
 

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from liana import LianaError, Session, query
 
 # Every type of list that a person has.
-PERSON_LISTS = ["follows", "followed_by", "likes", "posted", "commented"]
+PERSON_LISTS = ["follows", "followed_by", "likes", "posted", "commented", "blocks", "blocked_by", "notified"]
 SUGGESTED_FOLLOWS = 20
 
 

@@ -51,6 +51,10 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
             del g.session
         return response
 
+    @app.errorhandler(liana.Conflict)
+    def explain_blocking(_: liana.Conflict) -> tuple[feed.Json, int]:
+        return {"error": "The author has blocked you."}, 403
+
     @app.get("/")
     def index() -> Response:
         return app.send_static_file("index.html")
@@ -86,6 +90,19 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
     @app.route("/api/<region>/<int:me>/posts/<int:post>/like", methods=["PUT", "DELETE"])
     def like(region: str, me: int, post: int) -> feed.Json:
         feed.like(session(region, me), me, post, liked=request.method == "PUT")
+        return {}
+
+    @app.route("/api/<region>/<int:me>/blocks/<int:other>", methods=["PUT", "DELETE"])
+    def block(region: str, me: int, other: int) -> feed.Json:
+        action = feed.block_person if request.method == "PUT" else feed.unblock_and_follow
+        action(session(region, me), me, other)
+        return {}
+
+    @app.post("/api/<region>/views")
+    def count_views(region: str) -> feed.Json:
+        # Nobody needs to see their own view at once, so it stays out of the cookie.
+        graph = graphs.get(region) or abort(404)
+        feed.count_views(graph.session(), request.args.getlist("post", int)[: feed.POSTS])
         return {}
 
     @app.delete("/api/<region>/<int:me>/account")

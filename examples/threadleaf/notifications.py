@@ -1,19 +1,20 @@
 """Turns the change feed into notifications, so that the code that writes need not know about them.
 
-Notifications are kept in memory, and begin when the app starts. To miss none across a restart, save them
-together with the feed's cursor, as the search index of docs/use/cookbook.md does.
+Each person's notifications are a capped list. They begin when the app starts. To miss none across a restart,
+save the feed's cursor, as the search index of docs/use/cookbook.md does.
 """
 
+import json
 import logging
 import threading
 import time
-from collections import deque
+from hashlib import sha256
 from typing import NamedTuple
 
 from feed import Json, field, read_rows, summary
 from liana import Change, Client, LianaError, Session, Trimmed, query
 
-KEPT = 1000
+KEPT = 50
 SHOWN = 8
 RETRY_SECONDS = 1
 
@@ -34,13 +35,12 @@ class Notifier:
     def __init__(self, graph: Client) -> None:
         self._graph = graph
         self._changes = graph.changes()
-        self._recent: deque[Notification] = deque(maxlen=KEPT)
         threading.Thread(target=self._follow, daemon=True).start()
 
     def render(self, session: Session, me: int) -> list[Json]:
-        """Reads a person's newest notifications in one round trip. Repeating a like does not repeat one."""
-        mine = [notification for notification in self._recent.copy() if notification.recipient == me]
-        newest = list(dict.fromkeys(mine))[::-1][:SHOWN]
+        """Reads a person's newest notifications in two round trips."""
+        links = session.get(query.newest(me, "notified", SHOWN)).links
+        newest = [Notification(*json.loads(link.data)) for link in links]
         rows = read_rows(session, [[query.obj(each.subject), query.obj(each.actor)] for each in newest])
         return [
             summary(each.subject, subject, actor)
@@ -63,9 +63,16 @@ class Notifier:
             for change in self._changes:
                 notification = _notification_of(self._graph.session(), change)
                 if notification and notification.actor != notification.recipient:
-                    self._recent.append(notification)
+                    _deliver(self._graph.session(), notification)
         except Trimmed as error:
             logging.warning("Some notifications were skipped: %s", error)
+
+
+def _deliver(session: Session, notification: Notification) -> None:
+    """The id is a hash, so neither a repeated like nor another region's notifier delivers it again."""
+    data = json.dumps(notification).encode()
+    id = int.from_bytes(sha256(data).digest()[:7])
+    session.add_link(notification.recipient, "notified", id, data=data, if_absent=True, keep=KEPT)
 
 
 def _notification_of(session: Session, change: Change) -> Notification | None:

@@ -14,8 +14,9 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+import feed
 import liana
-from sample import BO
+from sample import ADA, BO, FREYA
 
 LIANA, DIR, ADDRESS = (os.environ[f"LIANA_{name}"] for name in ("BIN", "DIR", "ADDR"))
 expect.set_options(timeout=30_000)
@@ -129,6 +130,26 @@ def test_a_like_and_a_comment_notify_the_author_in_the_other_region(page):
     expect(home.locator(".bell li").first).to_contain_text("Already?")
     expect(home.locator(".bell li", has_text="Ada Moreno")).to_have_count(0)
     expect(home.locator(".unread")).to_be_empty()
+
+
+def test_views_are_counted_and_a_blocked_person_cannot_like_or_follow(page, url):
+    home, _ = panes(page)
+    views = post(home, "tomatoes").locator(".views")
+    expect(views).to_have_text(re.compile("[1-9]"))
+    say(home.get_by_label("New post"), "Slugs again.")
+    expect(post(home, "Slugs").get_by_label("Block the author")).to_be_hidden()
+    post(home, "tomatoes").get_by_label("Block the author").click()
+    expect(post(home, "tomatoes")).to_have_count(0)
+
+    with liana.Client(ADDRESS) as graph:
+        slugs = linked_ids(graph.session(), ADA, "posted")[0]
+        assert page.request.put(f"{url}/api/frankfurt/{FREYA}/posts/{slugs}/like").status == 403
+        feed.follow(graph.session(), FREYA, ADA)
+        assert FREYA not in linked_ids(graph.session(), ADA, "followed_by")
+
+    home.get_by_label("Account").click()
+    home.get_by_role("button", name="Undo the last block").click()
+    expect(post(home, "tomatoes")).to_be_visible()
 
 
 def test_a_cookie_from_another_cluster_is_dropped(page, url):

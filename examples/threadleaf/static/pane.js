@@ -48,13 +48,17 @@ export class Pane {
     }
   }
 
-  #showFeed({ name, posts }) {
+  #showFeed({ name, posts, lastBlocked }) {
+    this.#find(".unblock").hidden = !lastBlocked;
+    this.#find(".unblock").onclick = () => this.#write("Unblock", "DELETE", `blocks/${lastBlocked}`);
+    const unseen = posts.filter(({ id }) => !this.#cards.has(id)).map(({ id }) => `post=${id}`);
+    if (unseen.length > 0) api("POST", `${this.region}/views?${unseen.join("&")}`).catch(console.warn);
     this.#find(".account summary").textContent = name;
     showAvatar(this.#find(".compose .avatar"), name);
     this.#find(".compose input").placeholder = `What's growing, ${name.split(" ")[0]}?`;
     const list = this.#find(".posts");
     // Cards stay in place, so that a half-typed comment keeps its focus.
-    this.#cards = new Map(posts.map(({ id }) => [id, this.#cards.get(id) ?? this.#newCard(id)]));
+    this.#cards = new Map(posts.map((post) => [post.id, this.#cards.get(post.id) ?? this.#newCard(post)]));
     posts.forEach((post, at) => {
       const card = this.#cards.get(post.id);
       if (list.children[at] !== card) list.insertBefore(card, list.children[at] ?? null);
@@ -63,8 +67,9 @@ export class Pane {
     while (list.children.length > posts.length) list.lastElementChild.remove();
   }
 
-  #newCard(id) {
+  #newCard({ id, authorId }) {
     const card = create("post");
+    card.querySelector(".block").onclick = () => this.#write("Block", "PUT", `blocks/${authorId}`);
     const like = card.querySelector(".like");
     like.onclick = async () => {
       const [what, method] = like.ariaPressed === "true" ? ["Unlike", "DELETE"] : ["Like", "PUT"];

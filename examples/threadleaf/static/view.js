@@ -29,6 +29,8 @@ export function showPost(card, post) {
   card.querySelector(".like").ariaPressed = post.liked;
   showCount(card.querySelector(".like"), post.likes);
   showCount(card.querySelector(".replies"), post.commentCount);
+  card.querySelector(".views span").textContent = post.views;
+  card.querySelector(".block").hidden = post.isMine;
   card
     .querySelector(".comments")
     .replaceChildren(...post.comments.map((comment) => showAuthorAndText(create("comment"), comment)));

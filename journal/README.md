@@ -301,6 +301,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A block's condition did not see the block's own `OBJ.ADD`](bugs/condition-misses-added-object.md)
 - [A conditional block of 49 KB needed over 1 GiB on every replica, and again at each restart](bugs/conditional-block-exhausts-leaders.md)
 - [Readers of the feed behind a congested connection were told that the stream could not be reached](bugs/congested-feed-called-unavailable.md)
+- [A former primary took the receipt of its successor's block](bugs/former-primary-takes-successors-receipt.md)
 - [The cookbook's search index skipped changes after an error](bugs/cookbook-search-index-skips-changes.md)
 - [A damaged copy was deleted with a write that followed a leap of the versions](bugs/copy-deleted-after-a-leap.md)
 - [The last copy of a write was deleted, if its position was unreadable and the clocks were behind](bugs/copy-deleted-while-clocks-are-behind.md)

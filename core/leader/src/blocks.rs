@@ -71,7 +71,7 @@ impl BlockCollector {
         self.next_id += 1;
         for &(participant, sequence) in &parts {
             self.awaited_parts.insert((shard, participant, sequence), id);
-            outbox.wake(shard, participant);
+            outbox.wake(shard, participant, sequence);
         }
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();

@@ -63,7 +63,7 @@ machine's `lib.rs` and `applier.rs`. The golden test of stored types also makes 
 ## Checks
 
 - The move into crates kept the simulator's fingerprints for `--seeds 0..200` and `--damage --seeds 0..100`. The later steps kept them for 300 seeds of each kind.
-- Each of the 141 planted defects that name a story was still caught by that story.
+- Each of the 141 planted defects that name a story was still caught by that story, and seeds caught the other 13.
 - We ran `liana-sim --seeds 0..6` alternately, on a busy machine and without link-time optimization. It took 2.98 to 3.30 s of CPU before and 3.13 to 3.74 s after,
   with medians of 3.18 and 3.28 s in five runs. Three earlier pairs on ten seeds were 2%, 19% and 19% slower after. So there may be a cost of a few percent, which this
   cannot tell from noise. We did not time a server.

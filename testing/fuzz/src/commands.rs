@@ -111,8 +111,17 @@ const READ_ITEMS: &[&str] = &[
     "PAGE id type n id n",
     "LINK id type id",
 ];
-const READ_OPTIONS: &[&str] =
-    &["", "", "", "SESSION token", "MAXAGE n", "PRIORITY n", "FRESH", "FRESH MAXAGE n SESSION token"];
+const READ_OPTIONS: &[&str] = &[
+    "",
+    "",
+    "",
+    "SESSION token",
+    "MAXAGE n",
+    "UPTO n",
+    "PRIORITY n",
+    "FRESH",
+    "FRESH MAXAGE n SESSION token",
+];
 const WRITE_OPTIONS: &[&str] =
     &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token"];
 const JSON: &[&str] =

@@ -17,7 +17,6 @@ impl Session {
             return;
         }
         let client = self.client;
-        let protocol = self.protocol;
         let mode = if self.config.is_cluster_port { "cluster" } else { "standalone" };
         let reply = &mut self.reply();
         match control {
@@ -28,7 +27,7 @@ impl Session {
             }
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Command(request) => cluster::answer_command(reply, request),
-            Control::Hello(..) => hello(reply, client, protocol, mode),
+            Control::Hello(..) => reply.hello(client, mode),
             Control::Client(request) => self.answer_client(request),
             Control::SlowLog(request) => self.answer_slow_log(request, view.topology()),
             Control::Info => _ = reply.bulk(info(view)),
@@ -74,12 +73,6 @@ impl Session {
         }
         Ok(())
     }
-}
-
-fn hello(reply: &mut Reply, client: u64, protocol: Protocol, mode: &str) {
-    reply.map(7).bulk("server").bulk("liana").bulk("version").bulk(VERSION);
-    reply.bulk("proto").integer(if protocol == Protocol::Resp3 { 3 } else { 2 }).bulk("id").integer(client);
-    reply.bulk("mode").bulk(mode).bulk("role").bulk("master").bulk("modules").array(0);
 }
 
 fn info(view: &NodeView) -> String {

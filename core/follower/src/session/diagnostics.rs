@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use liana_model::Now;
 use liana_model::cluster::Topology;
-use liana_protocol::resp::{ClientAttribute, ClientRequest, CommandId, Reply, SlowLogRequest};
+use liana_protocol::resp::{
+    CONNECTION_LEASE, ClientAttribute, ClientRequest, CommandId, Reply, SlowLogRequest,
+};
 
 use super::state::Session;
 use crate::monitoring::{ClientRecord, SlowCommand, Trace, printable_name};
-use crate::timeouts::CONNECTION_LEASE;
 
 impl Session {
     /// Adds the connection to `CLIENT LIST`, until the session is dropped.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use liana_model::command::Operation;
 use liana_protocol::resp::{
-    Access, Code, Control, Error, Login, MAX_LOGIN_DELAY, ParseError, Password, ReadRequest, Request, Users,
-    failed_login_delay,
+    Access, Code, Control, Error, Login, MAX_LOGIN_DELAY, Outline, ParseError, Password, ReadRequest,
+    Request, Users, failed_login_delay, no_auth,
 };
 
 use super::config::SessionConfig;
@@ -88,8 +88,7 @@ impl Session {
     /// which link types exist.
     #[inline]
     fn check_authenticated(&self, command: &[u8]) -> Result<(), Error> {
-        let is = |name: &str| command.eq_ignore_ascii_case(name.as_bytes());
-        if !self.is_unauthenticated() || is("AUTH") || is("HELLO") || is("QUIT") {
+        if !self.is_unauthenticated() || Outline::may_precede_login(command) {
             Ok(())
         } else {
             Err(no_auth())
@@ -128,8 +127,4 @@ impl Session {
         self.size_limits = self.config.size_limits;
         Ok(())
     }
-}
-
-fn no_auth() -> Error {
-    Code::NoAuth.because("Authentication required; send AUTH, or HELLO with AUTH")
 }

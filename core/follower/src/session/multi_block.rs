@@ -75,7 +75,7 @@ impl QueuedBlock {
         }
         match request {
             Request::Write(write) => self.writes.push(*write)?,
-            request if is_read_only(&request, has_tickets) => {
+            request if request.may_be_in_block_of_reads(has_tickets) => {
                 let mut command = CommandBuilder::default();
                 for word in words {
                     command.data(word);
@@ -96,20 +96,5 @@ impl QueuedBlock {
             self.commands += 1;
             Ok(())
         }
-    }
-}
-
-/// Whether the command may be in a block of reads.
-fn is_read_only(request: &Request, has_tickets: bool) -> bool {
-    use Control::{Client, Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, SlowLog, Topology};
-    match request {
-        Request::Read => true,
-        Request::Control(Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_)) => {
-            true
-        }
-        Request::Control(Client(_) | SlowLog(_)) => true,
-        // These commands may have to pause, for the catalog or for the connection's earlier writes.
-        Request::Control(LinkTypes) | Request::Feed(_) => !has_tickets,
-        _ => false,
     }
 }

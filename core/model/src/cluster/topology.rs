@@ -12,7 +12,7 @@ use super::validation::InvalidCluster;
 use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::history::ShardPosition;
-use crate::slot::{SLOTS, Slot, slot_of};
+use crate::slot::{SLOTS, Slot, shard_of_slot, slot_of};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
 /// One cluster config: a validated [`ClusterSpec`], with its shards placed. It is immutable, and a reconfiguration
@@ -263,7 +263,7 @@ impl Topology {
     /// The shards divide the slots into ranges, as evenly as they can.
     #[inline]
     pub fn shard_of_slot(&self, slot: Slot) -> ShardId {
-        (usize::from(slot) * usize::from(self.spec.shards) / SLOTS) as ShardId
+        shard_of_slot(slot, self.spec.shards)
     }
 
     /// The shard's range of slots. The catalog's is empty.

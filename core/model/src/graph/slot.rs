@@ -12,13 +12,19 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use crate::Id;
+use crate::{Id, ShardId};
 
 /// The number of hash slots, which Redis Cluster fixes.
 pub const SLOTS: usize = 16_384;
 
 /// A hash slot, below [`SLOTS`].
 pub type Slot = u16;
+
+/// The slot's shard in a cluster with this many data shards.
+#[inline]
+pub fn shard_of_slot(slot: Slot, shards: ShardId) -> ShardId {
+    (usize::from(slot) * usize::from(shards) / SLOTS) as ShardId
+}
 
 /// Ids that differ only in their last four digits form a *block*, which has nothing to do with `MULTI`.
 pub const BLOCK: Id = 10_000;

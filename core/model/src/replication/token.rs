@@ -100,20 +100,31 @@ impl Token {
         }
         let mut token = Token::default();
         // Nearly every token is a single one, and searching it for dots would cost as much as decoding it.
-        if text.is_empty() || token.merge_text(text, keys).is_some() {
+        if text.is_empty() || token.merge_text(text, Some(keys)).is_some() {
             return Ok(token);
         }
         if keys.is_empty() {
             return Err(InvalidToken::NoKey);
         }
         for part in text.split(|&byte| byte == b'.').filter(|part| !part.is_empty()) {
-            token.merge_text(part, keys).ok_or(InvalidToken::Garbled)?;
+            token.merge_text(part, Some(keys)).ok_or(InvalidToken::Garbled)?;
         }
         Ok(token)
     }
 
+    /// Parses a token that a follower has just returned, without checking its signature.
+    pub fn parse_trusted(text: &[u8]) -> Option<Token> {
+        let mut token = Token::default();
+        token.merge_text(text, None).map(|()| token)
+    }
+
+    /// The exact entries, and then the floors.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
     /// Merges one token's text into this token. Returns `None` if the text is invalid.
-    fn merge_text(&mut self, part: &[u8], keys: &TokenKeys) -> Option<()> {
+    fn merge_text(&mut self, part: &[u8], keys: Option<&TokenKeys>) -> Option<()> {
         let mut buffer = [0; MAX_TEXT / 4 * 3];
         if part.len() > MAX_TEXT {
             return None;
@@ -121,7 +132,8 @@ impl Token {
         let (signature, body) =
             URL_SAFE_NO_PAD.decode(part, buffer[..].as_out()).ok()?.split_first_chunk()?;
         // Signatures are compared as numbers, which takes the same time wherever they differ.
-        if !keys.iter().any(|key| u64::from_le_bytes(key.sign(body)) == u64::from_le_bytes(*signature)) {
+        let is_signer = |key: &TokenKey| u64::from_le_bytes(key.sign(body)) == u64::from_le_bytes(*signature);
+        if keys.is_some_and(|keys| !keys.iter().any(is_signer)) {
             return None;
         }
         let mut rest: &[u8] = body;

@@ -123,6 +123,11 @@ impl Password {
     }
 }
 
+/// The reply to a client that has yet to log in.
+pub fn no_auth() -> Error {
+    Code::NoAuth.because("Authentication required; send AUTH, or HELLO with AUTH")
+}
+
 /// How long the refusal of a wrong password is held back, on a connection that has had `earlier_failures`.
 ///
 /// The delay belongs to the connection. If it belonged to a user or an address, a stranger could lock out real users.

@@ -6,7 +6,8 @@ use liana_model::cluster::Topology;
 use liana_model::query::MAX_LIMIT;
 use liana_model::token::{InvalidToken, Token};
 use liana_model::token_keys::TokenKeys;
-use liana_model::{MAX_NUMBER, name};
+use liana_model::{MAX_NUMBER, TypeId, name};
+use smallvec::SmallVec;
 
 use super::decimal;
 use super::error::{ParseError, invalid, quoted};
@@ -25,6 +26,8 @@ pub struct Arguments<'a, 'w> {
     pub catalog: &'a Catalog,
     pub topology: &'a Topology,
     pub token_keys: &'a TokenKeys,
+    /// Set for an [`Outline`](super::Outline), which accepts any link type, region and token. It gets the types' names.
+    pub unchecked_types: Option<&'a mut SmallVec<[&'w [u8]; 4]>>,
 }
 
 /// A word in upper case, to match on. A word that is longer than any keyword becomes empty, and so matches none.
@@ -98,8 +101,17 @@ impl<'w> Arguments<'_, 'w> {
         let word = self.word("the link type")?;
         match self.catalog.find(word) {
             Some(found) => Ok(found),
-            None => Err(ParseError::UndefinedType(checked_name(word, "the link type")?.into())),
+            None => self.unknown_type(word),
         }
+    }
+
+    fn unknown_type(&mut self, word: &'w [u8]) -> Parsed<LinkType> {
+        let name = checked_name(word, "the link type")?;
+        let Some(names) = &mut self.unchecked_types else {
+            return Err(ParseError::UndefinedType(name.into()));
+        };
+        names.push(word);
+        Ok(LinkType { id: names.len() as TypeId, inverse: None })
     }
 
     pub fn data(&mut self, what: &str, max_bytes: usize) -> Parsed<Bytes> {
@@ -110,6 +122,9 @@ impl<'w> Arguments<'_, 'w> {
     }
 
     pub fn token(&mut self) -> Parsed<Token> {
+        if self.unchecked_types.is_some() {
+            return self.word("the token").map(|_| Token::default());
+        }
         Token::parse(self.word("the token")?, self.token_keys).map_err(|error| match error {
             InvalidToken::NoKey => ParseError::NoTokenKey,
             _ => invalid(error.to_string()),

@@ -14,7 +14,8 @@ impl<'a> CommandWriter<'a> {
     }
 
     /// Appends words whose number the caller will write separately.
-    pub(super) fn without_header(out: &'a mut Vec<u8>) -> CommandWriter<'a> {
+    #[inline]
+    pub fn without_header(out: &'a mut Vec<u8>) -> CommandWriter<'a> {
         CommandWriter(out)
     }
 
@@ -22,6 +23,12 @@ impl<'a> CommandWriter<'a> {
     #[inline]
     pub fn word(&mut self, word: impl AsRef<[u8]>) -> &mut Self {
         self.joined(&[word.as_ref()])
+    }
+
+    /// Appends each of the words.
+    #[inline]
+    pub fn words(&mut self, words: &[impl AsRef<[u8]>]) -> &mut Self {
+        words.iter().fold(self, |command, word| command.word(word))
     }
 
     /// Appends a number in decimal.

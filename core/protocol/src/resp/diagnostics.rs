@@ -1,8 +1,13 @@
 //! The grammar of `SLOWLOG` and `CLIENT`, with which an operator finds slow commands and the clients that sent them.
 
+use liana_model::Millis;
+
 use super::arguments::{Arguments, Keyword, Parsed};
 use super::error::{invalid, quoted};
 
+/// After `CLIENT LEASE`, a connection's writes are taken for this long. A `ONCE` key has only a minute to spare for the time
+/// that an attempt spends on its way, as in a proxy.
+pub const CONNECTION_LEASE: Millis = 45_000;
 /// How many entries `SLOWLOG GET` returns if it is given no count, as in Redis.
 const DEFAULT_ENTRIES: u64 = 10;
 

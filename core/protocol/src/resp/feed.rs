@@ -206,6 +206,7 @@ mod tests {
             catalog: &Catalog::default(),
             topology: &topology,
             token_keys: &Default::default(),
+            unchecked_types: None,
         };
         parse(words[0], &mut arguments).ok().flatten()
     }

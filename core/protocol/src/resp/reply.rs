@@ -50,8 +50,9 @@ impl<'a> Reply<'a> {
         self.selection(&Selection::all(list));
     }
 
+    /// Answers a read of an object from its state, as [`Reply::answer`] does.
     #[inline]
-    fn object(&mut self, state: &[u8], absent_at: Option<Version>) {
+    pub fn object(&mut self, state: &[u8], absent_at: Option<Version>) {
         match (Object::decode(state), absent_at) {
             (Some(object), _) => {
                 self.raw(b"*3\r\n").integer(object.version).bulk(object.kind).bulk(object.data)
@@ -106,6 +107,14 @@ impl<'a> Reply<'a> {
     /// Writes the push message that delivers the reply for which a ticket was sent.
     pub fn push_ticket_reply(&mut self, ticket: u64, reply: &[u8]) {
         self.raw(b">3\r\n+ticket\r\n").integer(ticket).raw(reply);
+    }
+
+    /// Writes the reply to `HELLO`, for the client with this id.
+    pub fn hello(&mut self, client: u64, mode: &str) {
+        let protocol = if self.protocol == Protocol::Resp3 { 3 } else { 2 };
+        self.map(7).bulk("server").bulk("liana").bulk("version").bulk(env!("CARGO_PKG_VERSION"));
+        self.bulk("proto").integer(protocol).bulk("id").integer(client);
+        self.bulk("mode").bulk(mode).bulk("role").bulk("master").bulk("modules").array(0);
     }
 
     /// Writes a simple string, such as `OK`.

@@ -116,6 +116,38 @@ impl<'a> ReplyReader<'a> {
         Ok(&rest[..length])
     }
 
+    /// Reads a whole value of any kind, and returns it as it was encoded.
+    #[inline]
+    pub fn value(&mut self) -> Parsed<&'a [u8]> {
+        let start = self.position;
+        let mut values = 1u64;
+        while values > 0 {
+            let inner = match self.peek(0)? {
+                b':' if self.peek(1)? != b'-' => self.integer().map(|_| 0),
+                _ if self.nil()? => Ok(0),
+                b'$' => self.span().map(|_| 0),
+                b'*' => self.array(),
+                b'%' => self.header(b'%').map(|pairs| pairs.saturating_mul(2)),
+                b':' | b'+' | b'-' => self.line().map(|_| 0),
+                _ => Err(Unreadable::Malformed),
+            };
+            values = (values - 1).saturating_add(inner?);
+        }
+        Ok(&self.bytes[start..self.position])
+    }
+
+    /// Reads the push that answers a ticket, if one is next. Returns the ticket and the encoded reply.
+    #[inline]
+    pub fn ticket_reply(&mut self) -> Parsed<Option<(u64, &'a [u8])>> {
+        if !self.is_next(b'>')? {
+            return Ok(None);
+        }
+        if self.header(b'>')? != 3 || self.line()? != b"ticket" {
+            return Err(Unreadable::Malformed);
+        }
+        Ok(Some((self.integer()?, self.value()?)))
+    }
+
     #[inline]
     fn header(&mut self, marker: u8) -> Parsed<u64> {
         if self.peek(0)? != marker {

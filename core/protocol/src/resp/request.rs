@@ -91,7 +91,17 @@ impl<'w> Request<'w> {
         token_keys: &TokenKeys,
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
-        let mut arguments = Arguments { words, catalog, topology, token_keys };
+        Request::from_arguments(
+            Arguments { words, catalog, topology, token_keys, unchecked_types: None },
+            read,
+        )
+    }
+
+    #[inline(always)]
+    pub(super) fn from_arguments(
+        mut arguments: Arguments<'_, 'w>,
+        read: &mut ReadRequest,
+    ) -> Parsed<Request<'w>> {
         let name = arguments.word("the command")?;
         let keyword = Keyword::new(name);
         if let Some(kind) = ReadKind::of_command(keyword.as_bytes()) {
@@ -109,6 +119,23 @@ impl<'w> Request<'w> {
         let control = control(keyword.as_bytes(), &mut arguments)?;
         let control = control.ok_or_else(|| super::hints::unknown_command(name, keyword.as_bytes()))?;
         arguments.end().map(|()| Request::Control(control))
+    }
+
+    /// Whether the command may be in a block of reads.
+    pub fn may_be_in_block_of_reads(&self, has_tickets: bool) -> bool {
+        use Control::{
+            Client, Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, SlowLog, Topology,
+        };
+        match self {
+            Request::Read => true,
+            Request::Control(
+                Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_),
+            ) => true,
+            Request::Control(Client(_) | SlowLog(_)) => true,
+            // These commands may have to pause, for the catalog or for the connection's earlier writes.
+            Request::Control(LinkTypes) | Request::Feed(_) => !has_tickets,
+            _ => false,
+        }
     }
 
     /// The least role that may send the command. Any command that is not listed here is for admins only.

@@ -273,6 +273,9 @@ fn link_digests(arguments: &mut Arguments) -> Parsed<[u64; 2]> {
 
 pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
     let word = arguments.word("the region")?;
+    if arguments.unchecked_types.is_some() {
+        return Ok(0);
+    }
     let topology = arguments.topology;
     let regions = || Vec::from_iter(topology.present_regions().map(|(_, name)| name)).join(", ");
     topology

@@ -3,7 +3,7 @@
 use liana_model::catalog::{LinkType, MAX_TYPES};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::purge::PurgeTarget;
-use liana_model::{Id, Key, Millis, TypeId};
+use liana_model::{Id, Key, Millis, TypeId, Version};
 use liana_protocol::resp::CommandBuilder;
 
 use super::observations::User;
@@ -50,6 +50,8 @@ pub struct Options {
     pub max_age: Option<Millis>,
     /// Whether the read is `FRESH`.
     pub fresh: bool,
+    /// The argument of `UPTO`.
+    pub up_to: Option<Version>,
 }
 
 /// One read command. A single item is sent as its own command, and several items as one `READ`.
@@ -116,7 +118,10 @@ impl Read {
                 words.word(number);
             }
         }
-        words.option("SESSION", token).option("MAXAGE", self.options.max_age);
+        words
+            .option("SESSION", token)
+            .option("MAXAGE", self.options.max_age)
+            .option("UPTO", self.options.up_to);
         if self.options.fresh {
             words.data("FRESH");
         }

@@ -55,7 +55,7 @@ impl SentRead {
             if let Some(user) = read.options.session {
                 bounds.push((observations.sessions[user].min_versions.of(key), Promise::OwnWrites));
             }
-            if read.options.fresh {
+            if read.options.fresh || read.options.up_to >= Some(observations.fresh.of(key)) {
                 bounds.push((observations.fresh.of(key), Promise::Fresh));
             }
             if read.options == Options::default() {

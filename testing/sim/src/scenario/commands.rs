@@ -159,6 +159,7 @@ impl CommandGenerator {
             session: self.random.one_in(4).then(|| self.random.in_range(..USERS as u64) as usize),
             max_age: self.random.one_in(12).then(|| self.random.pick(&[0, 50, 400, 2000])),
             fresh: self.random.one_in(12),
+            up_to: None,
         };
         Read { items, options }
     }

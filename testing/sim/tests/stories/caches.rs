@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::Key;
+use liana_model::{Key, MAX_NUMBER};
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::clients::{Read, Reply, TAG};
+use liana_sim::clients::{Options, Read, Reply, TAG};
 use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
@@ -34,6 +34,25 @@ fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
 
     assert_eq!(data_or_error(cluster.reply(miss)?), "8");
     assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "8");
+    Ok(())
+}
+
+#[test]
+fn a_stale_follower_answers_only_up_to_the_versions_that_it_has() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let up_to = |version| Read { options: Options { up_to: Some(version), ..Options::default() }, ..get(id) };
+    let latest = |cluster: &Cluster| cluster.model.items.latest(Key::object(id)).version;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    let old = latest(&cluster);
+    assert_eq!(data_or_error(cluster.read(FAR.follower, up_to(old))?), "old");
+
+    cluster.world.isolate(&FAR.nodes());
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    let new = latest(&cluster);
+    assert_eq!(data_or_error(cluster.read(FAR.follower, up_to(old))?), "old");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, up_to(new))?), "UNAVAILABLE");
+    // A version that the shard has never had costs only a barrier.
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, up_to(MAX_NUMBER))?), "new");
     Ok(())
 }
 

@@ -56,6 +56,9 @@ pub use config::Config;
 pub use error::{Error, Result};
 pub use feed::{Change, ChangeOp, Changes, Start};
 pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
+/// What `liana proxy` shares with the client. It is not part of the client's stable interface.
+#[doc(hidden)]
+pub use pool::{Directory, Discovery, Stopwatch, check_region, timeouts};
 pub use read::{Batch, Item, List, Read, item};
 pub use session::Session;
 pub use window::{Sequence, Window};

@@ -40,6 +40,17 @@ pub struct Routes {
     reads_since_decay: AtomicUsize,
 }
 
+/// What speaks for sending a command to a follower, in order of importance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fitness {
+    /// It is not suspected of having failed.
+    pub is_trusted: bool,
+    /// It has not been sent this command before.
+    pub is_untried: bool,
+    /// It is not being avoided for being slow.
+    pub is_prompt: bool,
+}
+
 impl Routes {
     /// `slots` holds the ranges of `CLUSTER SLOTS`, with their owners' names. The slots of an owner that is not among
     /// `followers` are assigned by rendezvous hashing.
@@ -73,6 +84,16 @@ impl Routes {
     /// follower with the next highest replaces it.
     pub fn weight(&self, follower: usize, id: Id) -> u64 {
         if follower == self.owner(id) { u64::MAX } else { mix(self.names[follower] ^ slot(id)) }
+    }
+
+    /// Picks `first` if nothing speaks against it, and otherwise the heaviest of the fittest followers.
+    #[inline]
+    pub fn choose(&self, id: Id, first: Option<usize>, fitness: impl Fn(usize) -> Fitness) -> usize {
+        let best = Fitness { is_trusted: true, is_untried: true, is_prompt: true };
+        let all = 0..self.names.len();
+        (first.filter(|first| all.contains(first) && fitness(*first) == best))
+            .or_else(|| all.max_by_key(|&at| (fitness(at), self.weight(at, id))))
+            .expect("there is always a follower")
     }
 
     /// Counts a read of the id, and returns the follower to ask. That is the owner, unless the id is hot. For a hot

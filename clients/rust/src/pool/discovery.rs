@@ -12,8 +12,34 @@ use crate::routing::Routes;
 /// A row of `TOPOLOGY`: name, role, region, client address and HTTP address.
 type Node = (String, String, String, Option<String>, String);
 
-pub struct Region {
+/// What a follower has said of its region.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Directory {
+    /// The region's name.
+    pub region: String,
+    /// The cluster's number of data shards.
+    pub shards: u16,
+    /// The region's followers, of which there is at least one.
+    pub followers: Vec<Listed>,
+    pub(super) slots: Vec<(String, RangeInclusive<u16>)>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Listed {
     pub name: String,
+    pub address: String,
+}
+
+impl Directory {
+    /// Assigns the ids to the followers.
+    pub fn routes(&self) -> Routes {
+        let names: Vec<_> = self.followers.iter().map(|follower| follower.name.as_str()).collect();
+        Routes::new(&names, &self.slots)
+    }
+}
+
+pub struct Region {
+    pub directory: Arc<Directory>,
     /// The region's followers, of which there is at least one.
     pub followers: Vec<Arc<Follower>>,
     pub routes: Routes,
@@ -25,7 +51,7 @@ pub async fn discover(asked: &Follower, known: Option<&Region>) -> Result<Arc<Re
     let info: String = parse(ask("INFO").await?)?;
     let (me, region) = (info_field(&info, "node")?, info_field(&info, "region")?);
     if let Some(known) = known {
-        check_region(&info, &known.name)?;
+        check_region(&info, &known.directory.region)?;
     }
     let dialer = asked.dialer.only_in(region);
     let mut followers = Vec::new();
@@ -50,9 +76,11 @@ pub async fn discover(asked: &Follower, known: Option<&Region>) -> Result<Arc<Re
     let slots = asked.send(ConnectionKind::Reads, &command, ANSWER_WITHIN).await?;
     let slots =
         parse::<Vec<redis::Value>>(slots)?.into_iter().map(owned_range).collect::<Result<Vec<_>>>()?;
-    let names: Vec<_> = followers.iter().map(|follower| follower.name.as_str()).collect();
-    let routes = Routes::new(&names, &slots);
-    Ok(Arc::new(Region { name: region.into(), followers, routes }))
+    let listed = followers.iter().map(|it| Listed { name: it.name.clone(), address: it.dialer.address() });
+    let shards =
+        info_field(&info, "shards")?.parse().map_err(|_| Error::Protocol("INFO has bad shards".into()))?;
+    let directory = Arc::new(Directory { region: region.into(), shards, followers: listed.collect(), slots });
+    Ok(Arc::new(Region { routes: directory.routes(), directory, followers }))
 }
 
 fn owned_range(row: redis::Value) -> Result<(String, RangeInclusive<u16>)> {

@@ -13,7 +13,7 @@ mod priority;
 mod revocations;
 mod stopwatch;
 mod tickets;
-mod timeouts;
+pub mod timeouts;
 mod watch;
 
 use std::collections::HashMap;
@@ -27,14 +27,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::dial::Command;
 use self::dial::Dialer;
-pub use self::discovery::info_field;
+pub use self::discovery::{Directory, check_region, info_field};
 use self::discovery::{Region, discover};
 pub use self::follower::ConnectionKind;
 use self::follower::Follower;
 pub use self::hedge::Answer;
 use self::hedge::Attempt;
 pub use self::priority::Priority;
-use self::stopwatch::Stopwatch;
+pub use self::stopwatch::Stopwatch;
 use self::timeouts::{
     ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, LAST_RETRY_WITHIN, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
 };
@@ -42,6 +42,8 @@ use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
 use crate::hedging::{Budget, Counts, Versions};
+use crate::reply::parse;
+use crate::routing::Fitness;
 
 /// A follower hangs up on a longer command, which would leave every write on the connection without an outcome.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -91,6 +93,28 @@ pub struct Reads {
 impl Drop for Pool {
     fn drop(&mut self) {
         self.read_began.notify_one();
+    }
+}
+
+/// Keeps a region's [`Directory`] up to date, for a program that has connections of its own to the followers.
+#[derive(Clone)]
+pub struct Discovery(Arc<Pool>);
+
+impl Discovery {
+    /// Asks the first seed that answers.
+    pub async fn start(config: Config) -> Result<Discovery> {
+        Pool::connect(config).await.map(Discovery)
+    }
+
+    /// The latest directory.
+    pub fn directory(&self) -> Arc<Directory> {
+        self.0.region().directory.clone()
+    }
+
+    /// Asks a follower for the names of the link types.
+    pub async fn link_types(&self) -> Result<Vec<String>> {
+        let pairs: Vec<redis::Value> = parse(self.0.call(&redis::cmd("LINK.TYPES")).await?.reply)?;
+        pairs.into_iter().map(|pair| parse(pair).map(|(name, _): (_, redis::Value)| name)).collect()
     }
 }
 
@@ -270,22 +294,12 @@ impl Region {
             .any(|(at, follower)| at != except && follower.activity.is_shedding())
     }
 
-    /// Picks a follower. In order of importance, it should not be suspected of having failed, not have been tried, and
-    /// not be avoided for being slow.
     fn choose(&self, target: Target, tried: &[usize]) -> usize {
-        let fitness = |at: usize| {
-            let follower = &self.followers[at];
-            (!follower.is_suspect(), !tried.contains(&at), !follower.activity.is_avoided())
-        };
-        if let Some(first) = target.first
-            && first < self.followers.len()
-            && fitness(first) == (true, true, true)
-        {
-            return first;
-        }
-        (0..self.followers.len())
-            .max_by_key(|&at| (fitness(at), self.routes.weight(at, target.id)))
-            .expect("there is always a follower")
+        self.routes.choose(target.id, target.first, |at| Fitness {
+            is_trusted: !self.followers[at].is_suspect(),
+            is_untried: !tried.contains(&at),
+            is_prompt: !self.followers[at].activity.is_avoided(),
+        })
     }
 }
 

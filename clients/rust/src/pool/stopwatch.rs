@@ -9,10 +9,12 @@ use tokio::time::Instant;
 pub struct Stopwatch(Instant, SystemTime);
 
 impl Stopwatch {
+    /// Starts now.
     pub fn start() -> Stopwatch {
         Stopwatch(Instant::now(), wall_time())
     }
 
+    /// The longer of the two clocks' times since the start.
     pub fn elapsed(self) -> Duration {
         self.0.elapsed().max(wall_time().duration_since(self.1).unwrap_or_default())
     }
@@ -44,7 +46,8 @@ pub mod tests {
     async fn a_write_is_not_retried_after_a_suspend_that_outlasts_its_key() {
         let seeds = Dialer::for_seeds(&Config::new("127.0.0.1:1")).unwrap();
         let followers = vec![Arc::new(Follower::new("down".into(), seeds[0].clone()))];
-        let region = Region { name: "a".into(), followers, routes: Routes::new(&["down"], &[]) };
+        let directory = Directory { region: "a".into(), shards: 1, followers: vec![], slots: vec![] }.into();
+        let region = Region { directory, followers, routes: Routes::new(&["down"], &[]) };
         let pool = Pool {
             region: Arc::new(region).into(),
             seeds,

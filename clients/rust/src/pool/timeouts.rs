@@ -37,3 +37,6 @@ pub const SHEDDING_LASTS: Duration = Duration::from_secs(1);
 
 /// An answer to a ticket is dropped if no caller has claimed it within this time, and so is a caller that got no answer.
 pub const TICKET_LIFETIME: Duration = Duration::from_secs(10);
+
+/// A follower serves a `MAXAGE` below this in the same way as `FRESH`, so the read may cross regions.
+pub const SHORT_MAX_AGE: Duration = Duration::from_secs(1);

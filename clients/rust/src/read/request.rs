@@ -13,6 +13,7 @@ use super::splitting::{MAX_ITEMS, Routed, commands, torn};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
 use crate::hedging::{Known, Older, RETRIES_BEFORE_FRESH};
+use crate::pool::timeouts::SHORT_MAX_AGE;
 use crate::pool::{Answer, ConnectionKind, Pool, Priority, Target};
 use crate::reply::{self, parse};
 use crate::session::Session;
@@ -21,8 +22,6 @@ use crate::session::Session;
 const TORN_READ_ATTEMPTS: usize = 3;
 /// The links in one page of a stream. Even with the largest data, such a page is within the limit on a reply's size.
 const PAGE_LINKS: u64 = 1000;
-/// A follower serves a `MAXAGE` below this in the same way as `FRESH`, so the read may cross regions.
-const SHORT_MAX_AGE: Duration = Duration::from_secs(1);
 
 /// A read that is sent when it is awaited. Items that name the same object or list are answered from one version.
 #[must_use = "a read does nothing until it is awaited"]

@@ -99,8 +99,8 @@ step-known-issues:
 
 ##@ Longer tests
 
-test-cluster-clients: build ## Test all five Redis Cluster clients, including the two that need Java
-	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test/clients.sh cluster
+test-cluster-clients: build ## Test all five Redis Cluster clients, including the two that need Java, and the proxy from Java
+	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test/clients.sh cluster java
 
 test-dist: dist ## Install and run each part of a release, as root; it needs containers
 	@scripts/test/dist.sh

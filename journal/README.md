@@ -112,6 +112,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Sending each follower only the changes that it needs](fan-out.md): three designs, how slots are assigned to followers, and why many followers cost many packets.
 - [Idle shards share their heartbeats](idle-shards.md): staying current without log entries, and how many shards a new cluster gets.
 - [Speaking the Redis Cluster protocol](redis-cluster.md): computing slots cheaply, knowing which followers work, and what five stock clients needed.
+- [A proxy that makes many followers look like one connection](proxy.md): a floor for each slot, retries that keep their order, and what it costs.
 - [What a stock cluster client costs the servers](stock-client-cost.md): the kernel's work for each packet, and three attempts that did not cut it.
 
 ### Overload and slow machines

@@ -21,6 +21,8 @@ struct Arguments {
 enum Command {
     /// Run a server: a standalone one, with a leader and a follower in one process, or one node of a cluster
     Serve(serve::Args),
+    /// Run beside an application, and route, batch, hedge and retry the commands of its stock Redis clients
+    Proxy(serve::ProxyArgs),
     /// Show the cluster's health, lag and under-replicated shards. Exits with 1 unless the cluster is healthy
     Status(liana_admin::status::Args),
     /// Write the cluster file and the keys for a new cluster on real machines
@@ -64,6 +66,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Serve(args) => serve::run(args),
+        Command::Proxy(args) => serve::run_proxy(args),
         Command::Status(args) => liana_admin::status::run(args),
         Command::Init(args) => liana_dev::init::run(args),
         Command::Bootstrap(args) => liana_admin::bootstrap::run(args),

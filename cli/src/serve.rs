@@ -1,4 +1,4 @@
-//! `liana serve`: turns the flags into a node's options, and starts the node.
+//! `liana serve`: turns the flags into a node's options, and starts the node. `liana proxy` shares its log.
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{IsTerminal, Write};
@@ -113,6 +113,15 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
+pub struct ProxyArgs {
+    /// The format of the log, which goes to standard error. LIANA_LOG sets the log level
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]
+    log_format: LogFormat,
+    #[command(flatten)]
+    proxy: liana_proxy::Args,
+}
+
+#[derive(clap::Args)]
 #[command(next_help_heading = "Limits on a follower's clients")]
 struct LimitArgs {
     /// The maximum number of client connections. Further connections are refused
@@ -211,9 +220,17 @@ fn abort_on_panic() {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    start_log(args.log_format);
+    run_logged(args.log_format, || serve(args))
+}
+
+pub fn run_proxy(args: ProxyArgs) -> anyhow::Result<()> {
+    run_logged(args.log_format, || liana_proxy::run(args.proxy))
+}
+
+fn run_logged(format: LogFormat, serve: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    start_log(format);
     abort_on_panic();
-    if let Err(error) = serve(args) {
+    if let Err(error) = serve() {
         log_last(&format!("error: {error:#}"));
         std::process::exit(1);
     }

@@ -4,28 +4,43 @@
 liana=${LIANA:-${CARGO_TARGET_DIR:-target}/release/liana}
 scratch=$(mktemp -d)
 server=
+proxy=
 export PYTHONDONTWRITEBYTECODE=1
 
 # start_server ARGUMENTS... runs `liana ARGUMENTS...`, and returns once it has printed its ready line.
 start_server() {
-    : >"$scratch/output"
-    "$liana" "$@" >>"$scratch/output" 2>&1 &
-    server=$!
+    start_process server "$scratch/output" "$@"
+}
+
+# start_proxy FLAGS... does the same for a `liana proxy` in front of that server. It stops with the server.
+start_proxy() {
+    start_process proxy "$scratch/proxy-output" proxy "$@"
+}
+
+# start_process VARIABLE LOG ARGUMENTS... leaves the process's id in that variable.
+start_process() {
+    local variable=$1 log=$2
+    shift 2
+    : >"$log"
+    "$liana" "$@" >>"$log" 2>&1 &
+    printf -v "$variable" %s $!
     for _ in $(seq 1200); do
-        grep '^ready' "$scratch/output" && return
-        kill -0 "$server" 2>/dev/null || break
+        grep '^ready' "$log" && return
+        kill -0 "${!variable}" 2>/dev/null || break
         sleep 0.1
     done
     echo "liana $1 did not become ready. It said:" >&2
-    cat "$scratch/output" >&2
+    cat "$log" >&2
     exit 1
 }
 
 stop_server() {
-    [ -n "$server" ] || return 0
-    kill "$server" 2>/dev/null || true
-    wait "$server" || true
-    server=
+    local process
+    for process in $proxy $server; do
+        kill "$process" 2>/dev/null || true
+        wait "$process" || true
+    done
+    server= proxy=
 }
 
 # delete_cluster stops the `liana dev` that keeps its data in $scratch/dev, and removes that data.

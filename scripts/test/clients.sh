@@ -8,11 +8,16 @@ cd "$(dirname "$0")/../.."
 
 suites=${*:-python typescript go threadleaf tutorial examples cluster}
 port=${PORT:-14000}
-export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev
+export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_PROXY_ADDR=127.0.0.1:$((port + 999)) LIANA_DIR=$scratch/dev
 LIANA_BIN=$(realpath "$liana")
 
 need_cluster() {
     [ -n "$server" ] || start_server dev --dir "$LIANA_DIR" --port "$port" --regions virginia,oregon,frankfurt
+}
+
+need_proxy() {
+    need_cluster
+    [ -n "$proxy" ] || start_proxy --connect "$LIANA_ADDR" --port "${LIANA_PROXY_ADDR##*:}"
 }
 
 # check_python FOLDER TYPED_SOURCE
@@ -37,8 +42,21 @@ test_typescript() {
 
 test_go() {
     scripts/install.sh go
-    need_cluster
-    (cd examples/go && CGO_ENABLED=0 go test -count=1 .)
+    need_proxy
+    (cd examples/go && CGO_ENABLED=0 go test -count=1 . ./proxy)
+}
+
+# fetch_jars FOLDER
+fetch_jars() {
+    scripts/install.sh java
+    mvn --batch-mode --quiet --file examples/cluster-clients/java dependency:copy-dependencies -DoutputDirectory="$1"
+}
+
+# `make test-cluster-clients` runs this, with the other tests that need Java.
+test_java() {
+    fetch_jars "$scratch/jars"
+    need_proxy
+    java -cp "$scratch/jars/*" examples/java/ProxyExample.java "$LIANA_PROXY_ADDR" | grep -Fx '"Hello from Java" has 1 author and 50 likes'
 }
 
 test_threadleaf() {
@@ -79,8 +97,7 @@ test_cluster() {
         (cd examples/go && CGO_ENABLED=0 go build -o "$libraries/go-example" ./cluster)
     fi
     if [[ $clients =~ jedis|lettuce ]]; then
-        scripts/install.sh java
-        mvn --batch-mode --quiet --file $here/java dependency:copy-dependencies -DoutputDirectory="$libraries/java"
+        fetch_jars "$libraries/java"
     fi
     "$venv/bin/ruff" format --quiet --no-cache --diff $here
     "$venv/bin/ruff" check --quiet --no-cache $here

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs testing/conformance, a black-box suite of the client protocol, against `liana serve` and against `liana dev`.
+# Runs testing/conformance, a black-box suite of the client protocol, against `liana serve`, `liana dev` and `liana proxy`.
 # PORT sets the first port that the servers use.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -9,12 +9,16 @@ cd "$(dirname "$0")/../.."
 port=${PORT:-14000}
 use_venv clients scripts/test/requirements.txt
 
+# conforms COMMAND PORT
 conforms() {
     echo "Conformance of liana $1:"
-    start_server "$@" --port "$port"
-    LIANA_ADDR=127.0.0.1:$port "$venv/bin/pytest" -q -p no:cacheprovider testing/conformance
-    stop_server
+    LIANA_ADDR=127.0.0.1:$2 "$venv/bin/pytest" -q -p no:cacheprovider testing/conformance
 }
 
-conforms serve --data "$scratch/serve"
-conforms dev --dir "$scratch/dev"
+start_server serve --data "$scratch/serve" --port "$port"
+conforms serve "$port"
+stop_server
+start_server dev --dir "$scratch/dev" --port "$port"
+conforms dev "$port"
+start_proxy --connect "127.0.0.1:$port" --port $((port + 999))
+conforms proxy $((port + 999))

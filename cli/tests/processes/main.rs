@@ -38,6 +38,7 @@ mod neighbours;
 mod outdated_configs;
 mod peer_connections;
 mod promises;
+mod proxy;
 mod purges;
 mod reconfigure;
 mod recover;

@@ -64,6 +64,22 @@ service:
   # These are templates, in which .node is the node's entry in the cluster file.
   annotations: {}
 
+# The sidecar that an application's chart includes; see docs/use/proxy.md. Without a clusterFile, this chart then runs no node.
+proxy:
+  # Some followers of the application's region, as HOST:PORT.
+  connect: []
+  # The application connects to this port of 127.0.0.1.
+  port: 6379
+  httpPort: 7390
+  # A Secret with ca.pem, with ca.crl if there is one, and with the `password` of a user with the role `read`.
+  secret: liana-proxy
+  threads: 1
+  memory: 256MiB
+  resources:
+    requests: {cpu: 250m, memory: 128Mi}
+    limits: {memory: 1Gi}
+  extraArgs: []
+
 # A PodMonitor for the Prometheus Operator.
 podMonitor:
   enabled: false

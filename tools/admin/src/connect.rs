@@ -100,6 +100,11 @@ impl ConnectArgs {
         Nodes::of_cluster(&cluster, credentials)
     }
 
+    /// The Rust client's settings, and the same TLS settings and password for connections of another kind.
+    pub fn settings(&self) -> Result<(Config, Credentials)> {
+        Ok((self.client_config(&self.connect)?, self.first_follower()?.1))
+    }
+
     fn first_follower(&self) -> Result<(String, Credentials)> {
         let first = self.connect.split(',').next().unwrap_or_default();
         let url = if first.contains("://") { first.to_owned() } else { format!("redis://{first}") };

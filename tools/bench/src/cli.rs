@@ -162,6 +162,10 @@ pub(crate) struct Setup {
     /// at a time on each connection of a pool
     #[arg(long, value_enum, value_name = "REQUESTS", conflicts_with_all = ["route", "redis"])]
     pub stock_cluster: Option<Requests>,
+    /// Behave as a blocking stock client of `liana proxy` does: send each round as one READ, with one request at a time on
+    /// each connection of a pool. Name a proxy for each region
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve, conflicts_with_all = ["route", "redis", "stock_cluster"])]
+    pub proxy: Vec<SocketAddr>,
     /// Do not read the servers' metrics, because another load generator does. Reading them from hundreds of servers
     /// stalls a small machine
     #[arg(long)]

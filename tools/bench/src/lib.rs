@@ -44,7 +44,7 @@ use cli::{Action, Peak, Run, Setup, StaleLimit};
 use drive::{Bench, Pace, Trial};
 use graph::Graph;
 use report::Report;
-use targets::{Liana, LookAside, StockCluster, Target};
+use targets::{Liana, LookAside, Requests, StockCluster, Target};
 
 /// Runs one subcommand of `liana bench`, and prints its report. Fails if any answer was wrong, or stale for too long.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -77,8 +77,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 liana.in_order = setup.in_order;
                 liana.hedges = !setup.no_hedging;
                 liana.is_loading = matches!(action, Action::Load { .. });
-                match setup.stock_cluster {
-                    Some(requests) => drive(&StockCluster { liana, requests }, setup, action),
+                let proxies = setup.proxy.clone();
+                match setup.stock_cluster.or((!proxies.is_empty()).then_some(Requests::Rounds)) {
+                    Some(requests) => drive(&StockCluster { liana, requests, proxies }, setup, action),
                     None => drive(&liana, setup, action),
                 }
             }

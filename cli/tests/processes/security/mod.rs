@@ -5,6 +5,7 @@ mod defaults;
 mod hostile_follower;
 mod nodes;
 mod peer;
+mod proxy;
 mod rotation;
 mod strangers;
 

@@ -118,11 +118,6 @@ impl Token {
         token.merge_text(text, None).map(|()| token)
     }
 
-    /// The exact entries, and then the floors.
-    pub fn entries(&self) -> &[Entry] {
-        &self.entries
-    }
-
     /// Merges one token's text into this token. Returns `None` if the text is invalid.
     fn merge_text(&mut self, part: &[u8], keys: Option<&TokenKeys>) -> Option<()> {
         let mut buffer = [0; MAX_TEXT / 4 * 3];

@@ -1,5 +1,7 @@
 {{/* The cluster file's nodes that this release runs, as a JSON array. */}}
 {{- define "liana.nodes" -}}
+{{- $nodes := list }}
+{{- if or .Values.clusterFile (not .Values.proxy.connect) }}
 {{- $cluster := required "give the cluster file: --set-file clusterFile=cluster.toml" .Values.clusterFile | fromToml }}
 {{- if not $cluster.node }}
   {{- fail (printf "clusterFile is not a cluster file. %s" (default "It lists no node." $cluster.Error)) }}
@@ -8,7 +10,6 @@
   {{- if not (has . $cluster.regions) }}{{ fail (printf "the cluster file has no region %s" .) }}{{ end }}
 {{- end }}
 {{- $removed := dig "changes" "removed" list $cluster | toStrings }}
-{{- $nodes := list }}
 {{- range $id, $node := $cluster.node }}
   {{- if and (not (has (toString $id) $removed)) (has $node.region (default $cluster.regions $.Values.regions)) }}
     {{- if not (regexMatch "^[a-z]([a-z0-9-]{0,50}[a-z0-9])?$" $node.name) }}
@@ -16,6 +17,7 @@
     {{- end }}
     {{- $nodes = append $nodes $node }}
   {{- end }}
+{{- end }}
 {{- end }}
 {{- toJson $nodes }}
 {{- end }}
@@ -27,6 +29,10 @@
   {{- with $address }}{{ $_ := set $ports $name (splitList ":" . | last) }}{{ end }}
 {{- end }}
 {{- toJson $ports }}
+{{- end }}
+
+{{- define "liana.image" -}}
+{{ required "give the image: --set image.repository=REGISTRY/liana" $.Values.image.repository }}:{{ default $.Chart.AppVersion $.Values.image.tag }}
 {{- end }}
 
 {{- define "liana.releaseLabels" -}}

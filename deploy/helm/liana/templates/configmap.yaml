@@ -1,3 +1,4 @@
+{{- if .Values.clusterFile }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -5,3 +6,4 @@ metadata:
   labels: {{- include "liana.releaseLabels" . | nindent 4 }}
 data:
   cluster.toml: {{ .Values.clusterFile | quote }}
+{{- end }}

@@ -1,3 +1,4 @@
+{{- if .Values.clusterFile }}
 {{- /* Any two leaders may be voters of one shard, so the release's leaders share one budget. */}}
 {{- $budgets := dict "leaders" (dict "app.kubernetes.io/component" "leader") }}
 {{- range include "liana.nodes" . | fromJsonArray }}
@@ -17,4 +18,5 @@ spec:
     matchLabels:
       {{- include "liana.releaseLabels" $ | nindent 6 }}
       {{- toYaml $labels | nindent 6 }}
+{{- end }}
 {{- end }}

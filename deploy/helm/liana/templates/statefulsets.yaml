@@ -62,7 +62,7 @@ spec:
         {{- end }}
       containers:
         - name: liana
-          image: {{ required "give the image: --set image.repository=REGISTRY/liana" $.Values.image.repository }}:{{ default $.Chart.AppVersion $.Values.image.tag }}
+          image: {{ include "liana.image" $ }}
           imagePullPolicy: {{ $.Values.image.pullPolicy }}
           args:
             - serve

@@ -55,6 +55,23 @@ def test_a_release_runs_its_regions_without_their_removed_nodes():
     assert set(named(render("--set regions={virginia}"), "StatefulSet")) == {"virginia-follower-1"}
 
 
+def test_an_applications_chart_gets_the_proxy_as_a_sidecar_and_no_node():
+    page = (Path(__file__).parents[4] / "docs/use/proxy.md").read_text()
+    values, pod = re.findall(r"```yaml\n(.*?)```", page, re.S)
+    for folder in ("app/charts", "app/templates"):
+        Path(folder).mkdir(parents=True)
+    shutil.copy(artifact("*-chart.tgz"), "app/charts")
+    Path("app/Chart.yaml").write_text("{apiVersion: v2, name: app, version: 1.0.0}")
+    Path("app/values.yaml").write_text(values)
+    Path("app/templates/pod.yaml").write_text(pod)
+    Path("resources.yaml").write_text(run("helm template app app"))
+    assert "WARN" not in run("kubernetes-validate --strict resources.yaml")
+    [pod] = filter(None, yaml.safe_load_all(Path("resources.yaml").read_text()))
+    [sidecar] = pod["spec"]["initContainers"]
+    assert sidecar["restartPolicy"] == "Always" and sidecar["volumeMounts"][0]["name"] == pod["spec"]["volumes"][0]["name"]
+    run(f"liana {shlex.join(sidecar['args'])} --help")
+
+
 def test_wrong_values_are_refused():
     assert "give the cluster file" in run_failing(f"helm template liana {CHART}")
     assert "not a cluster file" in run_failing(f"helm template liana {CHART} --set clusterFile=cluster.toml")

@@ -4,6 +4,8 @@
 //! time. A `READ` must stay within one slot, so a round becomes one command for each of its ids. There are no tickets,
 //! priorities or hedges, a hot id is not spread, and no two users' reads share a packet. The table of slots is fetched
 //! once, so this is for a cluster without faults: `MOVED` counts as a failure.
+//!
+//! A stock client of `liana proxy` is the same with one server, to which it sends each round as one `READ`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use arrayvec::ArrayVec;
+use liana_client::check_region;
 use liana_client::routing::Routes;
 use liana_protocol::resp::{Parsed, ReplyReader, Unreadable};
 
@@ -24,6 +27,8 @@ use crate::targets::{Client, Failure, ProcessMetrics, ReadReply, Replies, Reques
 
 /// How many connections one thread has to one follower. A write occupies a connection until it is committed.
 const CONNECTIONS_PER_FOLLOWER: usize = 128;
+/// The same for a proxy, which stands for all the followers.
+const CONNECTIONS_PER_PROXY: usize = 512;
 
 /// What the client sends as one request.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -32,15 +37,19 @@ pub enum Requests {
     Commands,
     /// The commands of one round that have the same owner are one request, as in a cluster client's pipeline
     Pipelines,
+    /// One round is one command, which only a proxy can route
+    #[value(skip)]
+    Rounds,
 }
 
 pub struct StockCluster {
     pub liana: Liana,
     pub requests: Requests,
+    pub proxies: Vec<SocketAddr>,
 }
 
 pub struct StockClient<'a> {
-    /// Each follower has [`CONNECTIONS_PER_FOLLOWER`] consecutive connections.
+    /// Each follower has an equal number of consecutive connections.
     pool: ConnectionPool<Command>,
     routes: Routes,
     /// The requests that wait for a connection to each follower. The worker's limit on requests in flight bounds
@@ -80,14 +89,21 @@ impl Target for StockCluster {
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<StockClient<'a>> {
-        let slots = call(self.liana.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?;
+        let (slots, connections) = if self.requests == Requests::Rounds {
+            (vec![(self.proxy_of(region)?.to_string(), 0..=0)], CONNECTIONS_PER_PROXY)
+        } else {
+            (
+                call(self.liana.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?,
+                CONNECTIONS_PER_FOLLOWER,
+            )
+        };
         let mut followers: Vec<_> = slots.iter().map(|(address, _)| address.as_str()).collect();
         followers.sort_unstable();
         followers.dedup();
         let addresses = followers.iter().copied().map(resolve).collect::<Result<Vec<SocketAddr>, _>>()?;
         Ok(StockClient {
             pool: ConnectionPool::open(
-                addresses.iter().flat_map(|&address| [address; CONNECTIONS_PER_FOLLOWER]),
+                addresses.iter().flat_map(|&address| std::iter::repeat_n(address, connections)),
             )?,
             routes: Routes::new(&followers, &slots),
             waiting: followers.iter().map(|_| VecDeque::new()).collect(),
@@ -100,6 +116,17 @@ impl Target for StockCluster {
 
     fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>> {
         self.liana.sample()
+    }
+}
+
+impl StockCluster {
+    fn proxy_of(&self, region: &str) -> anyhow::Result<SocketAddr> {
+        for &proxy in &self.proxies {
+            if check_region(&call(proxy, &["INFO"], text)?, region).is_ok() {
+                return Ok(proxy);
+            }
+        }
+        bail!("--proxy names no proxy for {region}")
     }
 }
 
@@ -156,7 +183,8 @@ impl Client for StockClient<'_> {
         self.rounds.begin(request_id, 0, reads, token);
         for (first, id) in reads.iter().map(Read::subject).enumerate() {
             let mut indexes = ReadIndexes::default();
-            (0..reads.len()).filter(|&at| reads[at].subject() == id).for_each(|at| indexes.add(at));
+            let shares_command = |&at: &usize| self.requests == Requests::Rounds || reads[at].subject() == id;
+            (0..reads.len()).filter(shares_command).for_each(|at| indexes.add(at));
             if indexes.iter().next() == Some(first) {
                 let part: ArrayVec<_, MAX_READS> = indexes.iter().map(|at| reads[at]).collect();
                 let command = Command::Read(self.rounds.assign(request_id, indexes));
@@ -174,9 +202,8 @@ impl Client for StockClient<'_> {
     }
 
     fn send(&mut self) {
-        for (followers_connections, waiting) in
-            self.pool.all.chunks_mut(CONNECTIONS_PER_FOLLOWER).zip(&mut self.waiting)
-        {
+        let connections = self.pool.all.len() / self.waiting.len();
+        for (followers_connections, waiting) in self.pool.all.chunks_mut(connections).zip(&mut self.waiting) {
             let is_free =
                 |connection: &&mut Connection<Command>| connection.is_up() && connection.in_flight() == 0;
             for connection in followers_connections.iter_mut().filter(is_free) {

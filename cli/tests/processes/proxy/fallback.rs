@@ -1,0 +1,37 @@
+//! A region is cut off while its follower is ahead of its replica, on which the follower then falls back.
+
+use super::Proxy;
+use crate::harness::{Client, DevCluster, TestEnv, eventually};
+
+/// Returns a connection that has seen the deletion of object 1, which the region's replica lacks.
+fn fall_back(env: &TestEnv) -> (DevCluster<'_>, Proxy, Client) {
+    let cluster = DevCluster::start(env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    let proxy = Proxy::start(env, "", &[]);
+    let mut witness = proxy.client();
+    witness.write_with_retries("OBJ.PUT 1 post before");
+    cluster.fault("cut b a-leader-1");
+    cluster.fault("cut c a-leader-1");
+    cluster.client("b").write_with_retries("OBJ.DEL 1");
+    eventually("the delete is seen", || witness.try_call("OBJ.GET 1") == Ok(redis::Value::Nil));
+    cluster.fault("isolate a");
+    eventually("the follower falls back", || {
+        cluster.client("a").try_call::<(u64, String, String)>("OBJ.GET 1").is_ok()
+    });
+    (cluster, proxy, witness)
+}
+
+#[test]
+fn a_connection_does_not_go_back_with_its_follower() {
+    let env = TestEnv::new();
+    let (_cluster, _proxy, mut witness) = fall_back(&env);
+    assert_eq!(witness.error_code("OBJ.GET 1"), "UNAVAILABLE");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_connection_is_not_refused_for_what_another_has_seen() {
+    let env = TestEnv::new();
+    let (_cluster, proxy, _witness) = fall_back(&env);
+    let answer = proxy.client().try_call::<redis::Value>("OBJ.GET 1");
+    assert!(answer.is_ok(), "the defect: a new connection got {answer:?}");
+}

@@ -1,0 +1,75 @@
+//! `liana proxy`. The conformance suite and the check of the promises also run through it.
+
+mod fallback;
+mod limits;
+mod reads;
+mod writes;
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use liana_model::slot::slot_of;
+
+use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, scrape};
+
+/// A running proxy, on the last ports of its test.
+pub struct Proxy {
+    pub process: Process,
+    pub address: String,
+    http: String,
+}
+
+impl Proxy {
+    pub fn start(env: &TestEnv, flags: &str, environment: &[(&str, &str)]) -> Proxy {
+        let (port, http) = (env.port + 47, format!("127.0.0.1:{}", env.port + 48));
+        let command = format!("proxy --connect {} --port {port} --http {http} {flags}", env.address());
+        Proxy {
+            process: env.spawn_with(&command, environment).await_ready(),
+            address: format!("127.0.0.1:{port}"),
+            http,
+        }
+    }
+
+    fn client(&self) -> Client {
+        Client::connect(&self.address)
+    }
+
+    fn metric(&self, series: &str) -> u64 {
+        scrape(&self.http, &format!("liana_proxy_{series}"))
+    }
+
+    /// Sends inline commands on a new connection, and does not wait for their replies.
+    fn send(&self, commands: &str) -> BufReader<TcpStream> {
+        let mut socket = TcpStream::connect(&self.address).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        // The proxy may close the connection first.
+        _ = socket.write_all(commands.as_bytes());
+        BufReader::new(socket)
+    }
+}
+
+fn lines_until_closed(replies: BufReader<TcpStream>) -> Vec<String> {
+    replies.lines().map(Result::unwrap).collect()
+}
+
+/// One region with two followers, in which `likes` has the inverse `liked_by`.
+fn start(env: &TestEnv) -> (DevCluster<'_>, Proxy) {
+    let cluster = DevCluster::start(
+        env,
+        &["a"],
+        0,
+        "--survive nothing --threads 1 --shards 64 --follower-memory 256MiB",
+    );
+    cluster.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    (cluster, Proxy::start(env, "", &[]))
+}
+
+/// The ids whose commands a proxy sends to this follower while it works.
+fn ids_of(cluster: &DevCluster, follower: &'static str) -> impl Iterator<Item = u64> + use<> {
+    let rows: Vec<redis::Value> = cluster.client("a").call("CLUSTER SLOTS a");
+    let rows: Vec<(u16, u16, (String, u16, String))> =
+        rows.into_iter().map(|row| redis::from_redis_value(row).unwrap()).collect();
+    (1..).filter(move |&id| {
+        rows.iter().any(|(first, last, owner)| owner.2 == follower && (first..=last).contains(&&slot_of(id)))
+    })
+}

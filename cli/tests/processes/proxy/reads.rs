@@ -1,0 +1,156 @@
+//! A connection's reads go to several followers, and still keep the promises of one connection.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rustix::process::{Signal, kill_process};
+
+use super::{ids_of, start};
+use crate::harness::{TestEnv, Written, eventually};
+
+type Object = Option<(u64, String, String)>;
+
+#[test]
+fn no_read_goes_back_at_a_stale_follower_even_after_a_million_other_items() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let ids = Vec::from_iter(ids_of(&cluster, "a-follower-1").take(3));
+    let [updated, deleted, liked] = ids[..] else { unreachable!() };
+    let reads =
+        [format!("OBJ.GET {updated}"), format!("OBJ.GET {deleted}"), format!("LINK.COUNT {liked} likes")];
+    let (mut writer, mut stale, mut reader) =
+        (cluster.client("a"), cluster.client_of("a-follower-2"), proxy.client());
+    stale.write_all([updated, deleted].map(|id| format!("OBJ.PUT {id} post old")));
+    let old: Vec<redis::Value> = stale.pipeline(reads.clone());
+    cluster.fault("isolate a-follower-2");
+    writer.write_all([
+        format!("OBJ.UPDATE {updated} new"),
+        format!("OBJ.DEL {deleted}"),
+        format!("LINK.ADD {liked} likes 9"),
+    ]);
+    let new: Vec<redis::Value> = reader.pipeline(reads.clone());
+    assert!(old.iter().zip(&new).all(|(old, new)| old != new) && new[1] == redis::Value::Nil);
+    for thousand in 1..=1000 {
+        let items = String::from_iter((0..1000).map(|id| format!(" OBJ {}", 1000 * thousand + id)));
+        eventually("the other items are read", || {
+            reader.try_call::<Vec<Object>>(&format!("READ{items}")).is_ok()
+        });
+    }
+
+    cluster.fault("kill a-follower-1");
+    assert_eq!(stale.pipeline::<redis::Value>(reads.clone()), old, "the other follower would go back");
+    for read in &reads {
+        assert_eq!(reader.error_code(read), "UNAVAILABLE");
+    }
+    cluster.fault("heal");
+    for (read, new) in reads.iter().zip(new) {
+        eventually("the read is answered", || {
+            reader.try_call(read).map(|it: redis::Value| assert_eq!(it, new)).is_ok()
+        });
+    }
+}
+
+#[test]
+fn a_hot_id_never_goes_back_and_no_read_fails_while_followers_stall_and_die() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for _ in 0..200 {
+            scope.spawn(|| {
+                let (mut reader, mut last) = (proxy.client(), (0, 0));
+                while !is_over.load(Relaxed) {
+                    let count: (u64, u64) = reader.call("LINK.COUNT 1 liked_by");
+                    assert!(count >= last, "{count:?} came after {last:?}");
+                    last = count;
+                }
+                assert!(last.1 > 0);
+            });
+        }
+        scope.spawn(|| {
+            let mut writer = proxy.client();
+            let fans = (2..).take_while(|_| !is_over.load(Relaxed));
+            fans.for_each(|fan| assert_eq!(writer.write(&format!("LINK.ADD {fan} likes 1")).0, 1));
+        });
+        let faults = scope.spawn(|| {
+            let down = || proxy.metric("followers{state=\"down\",thread=\"0\"}");
+            for (fault, repair) in [("pause", "resume"), ("kill", "start")] {
+                for follower in ["a-follower-1", "a-follower-2"] {
+                    let reads = || proxy.metric("commands_total{kind=\"read\"}");
+                    let before = reads();
+                    eventually("there are more reads", || reads() > before + 20_000);
+                    cluster.fault(&format!("{fault} {follower}"));
+                    eventually("the follower is given up", || down() == 1);
+                    cluster.fault(&format!("{repair} {follower}"));
+                    cluster.await_ready(follower);
+                    eventually("the follower is used again", || down() == 0);
+                }
+            }
+        });
+        let outcome = faults.join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+}
+
+#[test]
+fn a_read_that_waits_for_a_stalled_follower_is_hedged() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let (mut db, id) = (proxy.client(), ids_of(&cluster, "a-follower-2").next().unwrap());
+    let (_, version, _) = db.write(&format!("OBJ.PUT {id} post hello"));
+    // These earn the hedge.
+    db.pipeline::<Object>(vec![format!("OBJ.GET {id}"); 100]);
+    let before = proxy.metric("hedges_total");
+    kill_process(cluster.pid("a-follower-2"), Signal::STOP).unwrap();
+    eventually("a read is hedged", || {
+        assert_eq!(db.call::<Object>(&format!("OBJ.GET {id}")).unwrap().0, version);
+        proxy.metric("hedges_total") > before
+    });
+    kill_process(cluster.pid("a-follower-2"), Signal::CONT).unwrap();
+}
+
+#[test]
+fn a_connection_sees_its_own_writes_at_another_follower_and_no_other_connection_waits_for_them() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let fan = ids_of(&cluster, "a-follower-1").next().unwrap();
+    let posts = Vec::from_iter(ids_of(&cluster, "a-follower-2").take(300));
+    let counts =
+        format!("READ{}", String::from_iter(posts.iter().map(|post| format!(" COUNT {post} liked_by"))));
+    let (mut single, mut block, mut other) = (proxy.client(), proxy.client(), proxy.client());
+    let read = |db: &mut crate::harness::Client, text: &str| {
+        Vec::from_iter(db.call::<Vec<[u64; 2]>>(text).iter().map(|it| it[1]))
+    };
+    assert_eq!(read(&mut other, &counts), [0; 300]);
+    cluster.fault("isolate a-follower-2");
+    single.write(&format!("LINK.ADD {fan} likes {}", posts[0]));
+    // The block reaches more shards than its token can name.
+    block.block::<Vec<Written>>(posts.iter().map(|post| format!("LINK.ADD {fan} likes {post}"))).unwrap();
+
+    assert_eq!(read(&mut other, &counts), [0; 300], "the posts' owner has missed the writes");
+    // They run together, because the first answer would raise the floor for all connections.
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(read(&mut single, &format!("READ COUNT {} liked_by", posts[0])), [1]));
+        assert_eq!(read(&mut block, &counts), [1; 300]);
+    });
+}
+
+#[test]
+fn a_block_of_reads_is_routed_and_is_refused_whole_if_a_follower_finds_a_bad_command() {
+    let env = TestEnv::new();
+    let (_cluster, proxy) = start(&env);
+    let mut db = proxy.client();
+    db.write_all((0..100).map(|id| format!("OBJ.PUT {id} post {id}")));
+    let objects: Vec<Object> = db.block((0..30_000).map(|id| format!("OBJ.GET {}", id % 100))).unwrap();
+    assert!((0..30_000).map(|id| (id % 100).to_string()).eq(objects.into_iter().map(|it| it.unwrap().2)));
+    assert_eq!(db.block::<Vec<redis::Value>>(["PING", "OBJ.GET 1", "LOCATE 1"]).unwrap().len(), 3);
+    for bad in [
+        ["OBJ.GET 1", "LINK.COUNT 1 hates"],
+        ["OBJ.DEL 1", "LINK.ADD 1 hates 2"],
+        ["OBJ.DEL 1", "AUTH x"],
+        ["OBJ.DEL 1", "PING"],
+    ] {
+        assert_eq!(db.block::<()>(bad).unwrap_err().code(), Some("EXECABORT"), "{bad:?}");
+        assert!(db.call::<Object>("OBJ.GET 1 FRESH").is_some());
+    }
+}

@@ -1,0 +1,83 @@
+//! Writes are retried through another follower, at most once in effect, and never out of order.
+
+use rustix::process::{Signal, kill_process};
+
+use super::{ids_of, lines_until_closed, start};
+use crate::harness::{TestEnv, Written, eventually, timed};
+
+#[test]
+fn a_write_whose_follower_dies_before_it_answers_gets_its_first_result_unless_a_later_one_has_overtaken_it() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let id = ids_of(&cluster, "a-follower-2").next().unwrap();
+    proxy.client().write_all((0..4).map(|next| format!("OBJ.DEL {}", id + next)));
+    // The follower still passes writes on, but hears no outcome.
+    cluster.fault("cut a-leader-1 a-follower-2");
+    let replies = proxy.send(&format!(
+        "LINK.ADD {id} likes 7\nMULTI\nLINK.ADD {id} likes 8\nEXEC\nOBJ.PUT {id} post first\nOBJ.PUT {id} post second ONCE mine\nQUIT\n"
+    ));
+    let mut direct = cluster.client("a");
+    eventually("the writes have taken effect", || {
+        let object: Option<(u64, String, String)> = direct.call(&format!("OBJ.GET {id}"));
+        object.is_some_and(|it| it.2 == "second")
+            && direct.call::<[u64; 2]>(&format!("LINK.COUNT {id} likes"))[1] == 2
+    });
+    cluster.fault("kill a-follower-2");
+
+    let lines = lines_until_closed(replies);
+    let outcomes = lines.windows(2).filter(|pair| pair[0] == "*3" || pair[1].starts_with('-'));
+    let outcomes = Vec::from_iter(outcomes.map(|pair| pair[1].split(' ').next().unwrap()));
+    assert_eq!(outcomes, [":1", ":1", "-UNKNOWN", ":0"], "{lines:?}");
+    assert_eq!(proxy.metric("retries_total"), 3);
+    let (_, version, _) = direct.write(&format!("OBJ.PUT {id} post second ONCE mine"));
+    assert!(lines.contains(&format!(":{version}")), "the caller's key has passed unchanged");
+    assert_eq!(direct.call::<(u64, String, String)>(&format!("OBJ.GET {id} FRESH")).0, version);
+}
+
+#[test]
+fn a_proxy_that_is_told_to_stop_answers_the_commands_that_it_has() {
+    let env = TestEnv::new();
+    let (cluster, mut proxy) = start(&env);
+    let idle = proxy.send("");
+    cluster.fault("pause a-leader-1");
+    let busy = proxy.send("OBJ.PUT 1 post hello\nOBJ.GET 1\n");
+    eventually("the commands have arrived", || proxy.metric("commands_total{kind=\"read\"}") == 1);
+    kill_process(proxy.process.pid(), Signal::TERM).unwrap();
+    assert!(lines_until_closed(idle).is_empty());
+    cluster.fault("resume a-leader-1");
+    assert_eq!(lines_until_closed(busy).last().unwrap(), "hello");
+    assert!(proxy.process.wait().success());
+}
+
+#[test]
+fn a_connection_outlives_the_loss_of_every_follower() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let mut db = proxy.client();
+    // This leaves the connection with an idle link of its own.
+    db.call::<()>("INFO");
+    cluster.fault("kill a-follower-1");
+    cluster.fault("kill a-follower-2");
+    for command in ["OBJ.PUT 1 post refused", "OBJ.GET 1", "INFO"] {
+        assert_eq!(db.error_code(command), "UNAVAILABLE");
+    }
+    cluster.fault("start a-follower-2");
+    assert_eq!(db.write_with_retries("OBJ.PUT 1 post hello ONCE key").0, 1);
+}
+
+#[test]
+fn a_pipeline_that_a_cut_off_follower_refuses_moves_to_another_in_its_order() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let id = ids_of(&cluster, "a-follower-2").next().unwrap();
+    cluster.fault("isolate a-follower-2");
+    let mut direct = cluster.client_of("a-follower-2");
+    eventually("the follower refuses writes at once", || {
+        let mut code = String::new();
+        timed(|| code = direct.error_code(&format!("OBJ.DEL {id} ONCE key"))).as_millis() < 100
+            && code == "UNAVAILABLE"
+    });
+    let written: Vec<Written> =
+        proxy.client().pipeline((0..20).map(|step| format!("OBJ.PUT {id} post {step}")));
+    assert!(written.is_sorted_by(|earlier, later| earlier.1 < later.1), "{written:?}");
+}

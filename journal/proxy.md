@@ -1,0 +1,48 @@
+# A proxy that makes many followers look like one connection
+
+## The problem
+
+A stock Redis Cluster client [cost the servers 3.2 times as much](stock-client-cost.md) as ours, because each of its commands is a packet, and nothing that we tried in the servers cut that.
+It also neither hedges nor retries safely. Even our own clients stop batching in a large region: 16 of them sent 10.5 segments for a render to 120 followers, where one client with all their load sent 1.9.
+So each host gets a proxy, as with mcrouter. The hard part is that each connection to it must keep the promises of one connection to one follower.
+
+## No going back
+
+| Option | Result |
+|---|---|
+| Pin each connection to one follower. | Not built. It gives up routing, and breaks when that follower fails. |
+| The Rust client's table of items, which discards older answers. | Not enough. It holds 16,384 items, and exempts hot ids. |
+| An exact table of items. | Not built. It grows without bound, because a follower that is cut off can be stale for any time. |
+| A bounded table, with `FRESH` for what it has dropped. | Not built. An old item's low version does not show whether its follower is current, so after a follower's loss nearly every read would cross regions. |
+| The highest version shown in each slot, which the read demands of its follower. | Chosen. |
+
+The last needed one read option, `UPTO version`. Only a follower can sign a token, but `UPTO` asks for less than `FRESH` does, so it needs no signature. The follower treats it as a token's floor, which took one line.
+No answer is ever discarded, so there is no retry loop, and the table takes 384 KiB for a thread however many items are read.
+
+A read demands only what *other* links have shown, since a follower already keeps one link monotonic item by item. The price is precision: after a fallback, a follower refuses by slot and by link, and not by item and by client.
+
+## Own writes
+
+Passing a connection's tokens on would be right, but a pooled connection soon has written to every shard. Each read would then carry up to 1 KiB, with floors that an idle shard meets only by a commit.
+So the proxy reads the versions out of each write's token, and uses `UPTO` again. It first kept one version for each shard, but after a fallback the check of the promises
+then saw a writer refused 85 reads. So a connection's latest 100 to 200 slots are now kept apart, and only older ones by shard.
+
+## Retries
+
+Adding a `ONCE` key is not enough. If two pipelined writes to one object are on a link that breaks, and only the second took effect, then sending both again acknowledges them in the wrong order.
+
+The first design retried a write only if no later write to its item had been *sent*, and retried a refusal only if nothing else was unanswered. It kept the order, but the check of the promises showed that a follower
+which is cut off went on failing every pipeline that began with one of its ids, 8.6 s into the fault. Now failed writes are parked until their link has drained, and move together. Only a later write that *may have taken effect* stops a retry.
+
+## Sharing connections
+
+A follower holds up a connection's later commands while it looks up an unknown link type, and limits its reads of the feed. On a shared link, one client's typo would stall all the others.
+So such commands, and all that are not reads or writes of the graph, go on a private link of their connection. That link speaks the client's version of RESP, so no reply needs translating.
+
+Links are shared only among connections with the same user and password. The proxy therefore has no code for roles at all.
+
+## Sharing code
+
+Wrapping the Rust client's `Client` would have decoded each reply into values and encoded it again, and could not keep a pipeline's writes in order. So the proxy has its own event loop, and takes from the client
+its discovery, its choice of a follower, its rule for gathering, its hedging monitor and budget, and its timeouts. It parses commands with the followers' grammar, which for a proxy accepts any link type, region and token.
+So a new write command needs no change in the proxy. Only a follower can find an undefined type, which is why a block's bad command may first get `QUEUED`.

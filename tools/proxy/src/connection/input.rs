@@ -1,0 +1,190 @@
+//! Splits a connection's input into commands, and starts as many of them as it may.
+//!
+//! A connection pauses for two reasons. If it is *full*, it leaves further input in the socket, where no deadline runs. If a
+//! command *waits* for earlier ones, it goes on receiving, and notes when each command arrived.
+
+use std::collections::VecDeque;
+
+use liana_model::Millis;
+use liana_protocol::resp::{Code, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
+
+use super::Connection;
+use crate::upstream::Upstream;
+
+const MAX_COMMANDS: usize = 16_384;
+/// The commands and unsent replies at which a connection is full.
+pub const MAX_BYTES: usize = 32 << 20;
+const MAX_READ_AHEAD: usize = 1 << 20;
+/// The limit on a command, and on the replies, of a client that has not logged in.
+const MAX_STRANGER_BYTES: usize = 16 << 10;
+
+/// What became of a command.
+pub enum Step {
+    Taken,
+    /// It must be taken again when an earlier command has been answered.
+    Waits,
+    /// It is replaced by these commands.
+    Becomes(Vec<u8>),
+    /// The connection takes nothing after it.
+    Ends,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    is_full: bool,
+    is_waiting: bool,
+    /// The next command is at least this long.
+    needed: usize,
+    /// How many bytes have been received, and what that count was at each time when some arrived.
+    received: usize,
+    arrivals: VecDeque<(usize, Millis)>,
+    /// When the command that is being taken arrived.
+    pub arrived_at: Millis,
+    /// How many of the next commands belong to a block of reads. Their replies leave together, so they never fill the queue.
+    pub block_commands: usize,
+}
+
+impl Intake {
+    pub fn is_paused(&self) -> bool {
+        self.is_full || self.is_waiting
+    }
+
+    fn note_received(&mut self, bytes: usize, now: Millis) {
+        if bytes > 0 || self.is_full {
+            self.received += bytes;
+            if self.is_full {
+                self.arrivals.clear();
+            }
+            match self.arrivals.back_mut() {
+                Some((received, at)) if *at == now => *received = self.received,
+                _ => self.arrivals.push_back((self.received, now)),
+            }
+        }
+    }
+
+    /// Finds when the command arrived that has this many bytes behind it.
+    fn date(&mut self, bytes_behind: usize) {
+        while let Some(&(received, at)) = self.arrivals.front() {
+            self.arrived_at = at;
+            if received + bytes_behind >= self.received {
+                return;
+            }
+            self.arrivals.pop_front();
+        }
+    }
+}
+
+impl Connection {
+    pub fn wants_input(&self) -> bool {
+        let is_far_ahead = self.intake.is_waiting && self.port.input.len() >= MAX_READ_AHEAD;
+        !self.port.has_input_ended && !self.intake.is_full && !is_far_ahead
+    }
+
+    /// Starts the commands in the input, of which the last `received` bytes are new. `read` is scratch space.
+    pub fn take_commands(&mut self, received: usize, read: &mut ReadRequest, upstream: &mut Upstream) {
+        self.intake.note_received(received, upstream.now);
+        if self.port.input.len() < self.intake.needed {
+            return self.intake.date(0);
+        }
+        (self.intake.is_full, self.intake.is_waiting, self.intake.needed) = (false, false, 0);
+        let mut input = std::mem::take(&mut self.port.input);
+        let mut taken = 0;
+        while let Some((step, length)) = self.take_next(&input[taken..], read, upstream) {
+            match step {
+                Step::Taken => {
+                    taken += length;
+                    self.intake.block_commands = self.intake.block_commands.saturating_sub(1);
+                }
+                Step::Becomes(commands) => _ = input.splice(taken..taken + length, commands),
+                Step::Ends => (taken, self.port.has_input_ended) = (input.len(), true),
+                Step::Waits => {
+                    self.intake.is_waiting = true;
+                    break;
+                }
+            }
+        }
+        input.drain(..taken);
+        self.port.input = input;
+    }
+
+    /// Returns what became of the first command, and its length, unless it is incomplete or the connection is full.
+    fn take_next(
+        &mut self,
+        input: &[u8],
+        read: &mut ReadRequest,
+        upstream: &mut Upstream,
+    ) -> Option<(Step, usize)> {
+        if !input.is_empty() && self.is_full() {
+            self.intake.is_full = true;
+            return None;
+        }
+        let unquoted;
+        let mut words = Frame::new();
+        let length = match Framing::split(input, &mut words) {
+            Ok(length) | Err(Framing::Incomplete(length) | Framing::Quoted(length))
+                if length > MAX_STRANGER_BYTES && self.account.is_none() && !self.is_logging_in() =>
+            {
+                Err("log in before you send a long command")
+            }
+            Ok(length) => Ok(length),
+            Err(Framing::Incomplete(needed)) => {
+                self.intake.needed = needed;
+                self.intake.date(0);
+                return None;
+            }
+            Err(Framing::Quoted(length)) => {
+                unquoted = unquote(&input[..length]);
+                words = unquoted.iter().flatten().map(Vec::as_slice).collect();
+                unquoted.as_ref().map(|_| length).map_err(|reason| *reason)
+            }
+            Err(Framing::Broken(reason)) => Err(reason),
+        };
+        let outcome = match length {
+            Ok(length) if words.is_empty() => (Step::Taken, length),
+            Ok(length) => {
+                self.intake.date(input.len() - length);
+                (self.take_command(&words, read, upstream), length)
+            }
+            Err(reason) => {
+                self.refuse(&Code::Err.because(format!("Protocol error: {reason}")), upstream);
+                (Step::Ends, 0)
+            }
+        };
+        Some(outcome)
+    }
+
+    fn is_full(&self) -> bool {
+        let max_bytes = if self.account.is_some() { MAX_BYTES } else { MAX_STRANGER_BYTES };
+        let holds_too_much =
+            self.queue.len() >= MAX_COMMANDS || self.queue.bytes() + self.port.unsent() > max_bytes;
+        (holds_too_much && self.intake.block_commands == 0) || self.window.is_full() || self.order.is_full()
+    }
+
+    fn take_command(&mut self, words: &[&[u8]], read: &mut ReadRequest, upstream: &mut Upstream) -> Step {
+        if self.is_logging_in() {
+            return Step::Waits;
+        }
+        if self.account.is_none() && !Outline::may_precede_login(words[0]) {
+            self.refuse(&no_auth(), upstream);
+            return Step::Taken;
+        }
+        let outline = Outline::parse(words, read);
+        if self.block.is_some() {
+            return self.take_command_in_block(words, outline, upstream);
+        }
+        let Outline { request, link_types } = match outline {
+            Ok(outline) => outline,
+            Err(error) => {
+                self.refuse(&error, upstream);
+                return Step::Taken;
+            }
+        };
+        let is_private = !upstream.knows_types(&link_types);
+        match request {
+            Some(Request::Read) => self.take_read(words, read, is_private, upstream),
+            Some(Request::Write(write)) => self.take_write(words, &write, is_private, upstream),
+            Some(Request::Control(control)) => self.take_control(words, control, upstream),
+            _ => self.forward(words, upstream),
+        }
+    }
+}

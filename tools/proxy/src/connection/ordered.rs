@@ -1,0 +1,371 @@
+//! Writes, blocks of writes, and the commands that the proxy only passes on.
+//!
+//! **Order.** All of a connection's unanswered commands of these kinds are on one link, whose follower keeps their order.
+//! When there is none, the next write is free to go to its id's owner.
+//!
+//! **At most once.** A write without a `ONCE` key is given a random one, so it can be sent again through another follower.
+//!
+//! **Retries keep the order too.** A command that has failed is *parked* until the others on its link have their outcomes. All the
+//! parked ones then move to the next follower together. But suppose that two writes to one object were on a link that broke, and
+//! that only the second took effect. Sending both again would apply the first after the second, and acknowledge both. So a write
+//! is not sent again if it may have been *overtaken* by a later one with one of its subjects. It gets its error instead.
+
+use std::collections::BTreeMap;
+
+use liana_client::Stopwatch;
+use liana_client::timeouts::SEND_WITHIN;
+use liana_model::access::Subject;
+use liana_model::{Id, Map, Millis};
+use liana_protocol::resp::{Code, CommandWriter, Outline, WriteRequest};
+
+use super::input::Step;
+use super::queue::{DEADLINE, Queue, State};
+use super::{Connection, encoded, unreachable_follower};
+use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, code_of};
+
+/// A write is given up before other commands are, so that a read which waited for it can still be answered.
+const WRITE_DEADLINE: Millis = 4400;
+/// A later attempt would have little chance, and would turn a refusal into an unknown outcome.
+const LAST_RETRY: Millis = 3000;
+/// Later commands wait while one is parked, so it gets its error if the rest of its link takes longer than this.
+const PARK_FOR: Millis = 500;
+/// A follower stops reading a link that has twice this in unanswered writes, which would hold up other connections.
+const MAX_UNANSWERED_BYTES: usize = 4 << 20;
+
+/// Commands that will be sent in one piece: a write, the writes of a block, or another command.
+#[derive(Default)]
+pub struct Draft {
+    /// Each command's words, and whether it is a write without `SESSION`.
+    commands: Vec<(Vec<Vec<u8>>, bool)>,
+    bytes: usize,
+    subjects: Vec<Subject>,
+    /// The id whose owner should take it.
+    id: Option<Id>,
+    has_key: bool,
+    needs_private_link: bool,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Kind {
+    #[default]
+    Write,
+    /// It changes nothing.
+    Query,
+    /// It may change something, and takes no `ONCE` key.
+    Unrepeatable,
+}
+
+/// A draft that has been sent.
+pub struct Ordered {
+    text: Vec<u8>,
+    /// How many replies come before the one that counts.
+    queued: usize,
+    subjects: Vec<Subject>,
+    id: Id,
+    kind: Kind,
+    is_private: bool,
+    tried: Tried,
+    may_have_taken_effect: bool,
+    /// Unlike the thread's clock, this runs while the machine is suspended.
+    began: Stopwatch,
+}
+
+/// What a connection knows of its unanswered [`Ordered`] commands.
+#[derive(Default)]
+pub struct Order {
+    unanswered: usize,
+    bytes: usize,
+    /// The link of the last one that was sent.
+    link: Option<LinkId>,
+    /// The errors of the parked commands, by their numbers, and when the first of them was parked.
+    parked: BTreeMap<u64, Vec<u8>>,
+    parked_at: Millis,
+    /// Among the commands that may have taken effect, the number of the latest with each subject, of the latest purge, and of
+    /// the latest of all.
+    latest_of: Map<Subject, u64>,
+    latest_purge: u64,
+    latest_change: u64,
+}
+
+impl Draft {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, words: &[&[u8]], write: &WriteRequest, needs_private_link: bool) {
+        self.push_words(words, write.session.is_none());
+        let access = write.operation.access();
+        self.subjects.extend(access.subjects());
+        self.id = self.id.or_else(|| Some(access.single()?.target.items().first()?.id));
+        self.has_key |= write.once.is_some();
+        self.needs_private_link |= needs_private_link;
+    }
+
+    fn push_words(&mut self, words: &[&[u8]], lacks_session: bool) {
+        self.bytes += words.iter().map(|word| size_of::<Vec<u8>>() + word.len()).sum::<usize>();
+        self.commands.push((words.iter().map(|word| word.to_vec()).collect(), lacks_session));
+    }
+
+    fn encode(&self, is_block: bool, is_private: bool) -> Vec<u8> {
+        let mut text = Vec::with_capacity(self.bytes);
+        let mut key =
+            (self.kind == Kind::Write && !self.has_key).then(|| format!("{:x}", rand::random::<u128>()));
+        if is_block {
+            CommandWriter::new(&mut text, 1).word("MULTI");
+        }
+        for (words, lacks_session) in &self.commands {
+            let key = key.take();
+            let mut options = key.as_ref().map_or(Vec::new(), |key| vec!["ONCE", key]);
+            // A shared link must not become one session for all of its users.
+            if *lacks_session && !is_private {
+                options.extend(["SESSION", ""]);
+            }
+            CommandWriter::new(&mut text, words.len() + options.len()).words(words).words(&options);
+        }
+        if is_block {
+            CommandWriter::new(&mut text, 1).word("EXEC");
+        }
+        text
+    }
+}
+
+impl Ordered {
+    fn is_purge(&self) -> bool {
+        self.subjects.iter().any(|subject| matches!(subject, Subject::Lists(_)))
+    }
+
+    fn named_ids(&self) -> impl Iterator<Item = Id> {
+        self.subjects.iter().flat_map(|subject| match *subject {
+            Subject::Object(id) | Subject::Lists(id) => [id, id],
+            Subject::Link(id1, id2) => [id1, id2],
+        })
+    }
+}
+
+impl Order {
+    pub fn is_full(&self) -> bool {
+        self.bytes > MAX_UNANSWERED_BYTES
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.latest_of.capacity() * size_of::<(Subject, u64)>()
+    }
+
+    fn note_effect(&mut self, number: u64, command: &Ordered) {
+        let raise = |latest: &mut u64| *latest = number.max(*latest);
+        command.subjects.iter().for_each(|&subject| raise(self.latest_of.entry(subject).or_default()));
+        if command.kind != Kind::Query {
+            raise(&mut self.latest_change);
+        }
+        if command.is_purge() {
+            raise(&mut self.latest_purge);
+        }
+    }
+
+    fn is_overtaken(&self, number: u64, command: &Ordered) -> bool {
+        // A purge overlaps subjects that it does not name, and a read of the feed from `$` would skip a later write.
+        if command.kind != Kind::Write || command.is_purge() {
+            return self.latest_change > number;
+        }
+        self.latest_purge > number || command.subjects.iter().any(|it| self.latest_of.get(it) > Some(&number))
+    }
+}
+
+fn ordered(queue: &mut Queue, number: u64) -> &mut Ordered {
+    match queue.get(number) {
+        Some(State::Ordered(command)) => command,
+        _ => unreachable!("the caller has seen the command"),
+    }
+}
+
+impl Connection {
+    pub(super) fn take_write(
+        &mut self,
+        words: &[&[u8]],
+        write: &WriteRequest,
+        needs_private_link: bool,
+        upstream: &mut Upstream,
+    ) -> Step {
+        let mut draft = Draft::default();
+        draft.push(words, write, needs_private_link);
+        self.submit(draft, false, upstream)
+    }
+
+    /// Passes a command on as it is, and its reply back.
+    pub(super) fn forward(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
+        let kind = if Outline::changes_nothing(words[0]) { Kind::Query } else { Kind::Unrepeatable };
+        let mut draft = Draft { kind, needs_private_link: true, ..Draft::default() };
+        draft.push_words(words, false);
+        self.submit(draft, false, upstream)
+    }
+
+    pub(super) fn must_wait_for_link(&self, draft: &Draft) -> bool {
+        !self.order.parked.is_empty() || (draft.needs_private_link && self.is_on_shared_link())
+    }
+
+    fn is_on_shared_link(&self) -> bool {
+        self.order.unanswered > 0 && self.order.link != self.private_link
+    }
+
+    pub(super) fn submit(&mut self, draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
+        if self.must_wait_for_link(&draft) {
+            return Step::Waits;
+        }
+        if draft.kind != Kind::Query && upstream.now > self.lease_ends_at {
+            return Step::Ends;
+        }
+        if draft.needs_private_link {
+            self.private_link_needed_at = upstream.now;
+        }
+        let is_private =
+            draft.needs_private_link || (self.private_link.is_some() && !self.is_on_shared_link());
+        let command = Ordered {
+            text: draft.encode(is_block, is_private),
+            queued: if is_block { 1 + draft.commands.len() } else { 0 },
+            subjects: draft.subjects,
+            id: draft.id.unwrap_or_else(rand::random),
+            kind: draft.kind,
+            is_private,
+            tried: Tried::new(),
+            may_have_taken_effect: false,
+            began: Stopwatch::start(),
+        };
+        // The feed shows a connection's last write at once only at the follower that took it.
+        let last =
+            self.order.link.filter(|_| is_private).and_then(|link| Some(upstream.links.get(link)?.follower));
+        let follower =
+            upstream.followers.choose(command.id, last, &command.tried).expect("none has been tried");
+        self.order.unanswered += 1;
+        self.order.bytes += command.text.len();
+        let bytes = size_of::<Ordered>() + command.text.capacity();
+        let number = self.queue.push(State::Ordered(command.into()), bytes, self.intake.arrived_at);
+        if draft.commands.iter().any(|&(_, lacks_session)| lacks_session) {
+            self.own_writes.unanswered.insert(number);
+        }
+        let metrics = &upstream.metrics;
+        (if draft.kind == Kind::Write { &metrics.writes } else { &metrics.other_commands }).inc();
+        self.send_ordered(number, follower, upstream);
+        Step::Taken
+    }
+
+    /// Sends the command to `follower`, unless earlier commands tie it to a link.
+    fn send_ordered(&mut self, number: u64, follower: usize, upstream: &mut Upstream) {
+        let link = match self.order.link {
+            _ if ordered(&mut self.queue, number).is_private => self.private_link(follower, upstream),
+            Some(link) if self.order.unanswered > 1 && upstream.links.contains_key(link) => link,
+            _ => upstream.shared_link(follower, self.account(), Lane::Writes),
+        };
+        self.order.link = Some(link);
+        let (command, link) = (ordered(&mut self.queue, number), &mut upstream.links[link]);
+        command.tried.push(link.follower as u16);
+        link.send_with_lease(
+            Waiter { connection: self.id, number, part: None },
+            &command.text,
+            command.queued,
+        );
+    }
+
+    pub(super) fn take_ordered_answer(&mut self, number: u64, reply: &[u8], upstream: &mut Upstream) {
+        match code_of(reply) {
+            Some(code @ ("UNKNOWN" | "UNAVAILABLE")) => {
+                self.park(number, reply.into(), code == "UNKNOWN", upstream)
+            }
+            _ => {
+                if self.order.unanswered > 1 {
+                    self.order.note_effect(number, ordered(&mut self.queue, number));
+                }
+                self.finish_ordered(number, reply, upstream);
+                self.retry_parked(upstream);
+            }
+        }
+    }
+
+    /// Takes the failure of an attempt. `is_unknown` says that a follower may have carried it out even so.
+    pub(super) fn park(&mut self, number: u64, error: Vec<u8>, is_unknown: bool, upstream: &mut Upstream) {
+        if is_unknown {
+            self.note_unknown_outcome(number);
+        }
+        if self.order.parked.is_empty() {
+            self.order.parked_at = upstream.now;
+        }
+        self.order.parked.insert(number, error);
+        self.retry_parked(upstream);
+    }
+
+    fn note_unknown_outcome(&mut self, number: u64) {
+        let command = ordered(&mut self.queue, number);
+        command.may_have_taken_effect |= command.kind != Kind::Query;
+        self.order.note_effect(number, command);
+    }
+
+    /// If no command is on a link any more, sends each parked one again, or gives it its error.
+    fn retry_parked(&mut self, upstream: &mut Upstream) {
+        if self.order.parked.is_empty() || self.order.parked.len() < self.order.unanswered {
+            return;
+        }
+        // The first command chooses the next link, and ties the others to it.
+        self.order.link = None;
+        self.close_private_link_if_idle(upstream);
+        for (number, error) in std::mem::take(&mut self.order.parked) {
+            let is_early = upstream.now < self.queue.arrived_at(number) + LAST_RETRY;
+            let command = ordered(&mut self.queue, number);
+            let could_apply_twice = command.may_have_taken_effect
+                && (command.kind == Kind::Unrepeatable || command.began.elapsed() > SEND_WITHIN);
+            if is_early
+                && !could_apply_twice
+                && !self.order.is_overtaken(number, command)
+                && let Some(follower) = upstream.followers.choose(command.id, None, &command.tried)
+            {
+                upstream.metrics.retries.inc();
+                self.send_ordered(number, follower, upstream);
+            } else {
+                self.finish_ordered(number, &error, upstream);
+            }
+        }
+    }
+
+    pub(super) fn keep_up_order(&mut self, upstream: &mut Upstream) {
+        if upstream.now >= self.order.parked_at + PARK_FOR {
+            for (number, error) in std::mem::take(&mut self.order.parked) {
+                self.finish_ordered(number, &error, upstream);
+            }
+        }
+        self.order.latest_of.retain(|_, latest| self.queue.get(*latest).is_some());
+        self.order.latest_of.shrink_to_fit();
+    }
+
+    pub(super) fn expire_ordered(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {
+        if age < if ordered(&mut self.queue, number).kind == Kind::Write { WRITE_DEADLINE } else { DEADLINE }
+        {
+            return;
+        }
+        let error = self.order.parked.remove(&number).unwrap_or_else(|| {
+            self.note_unknown_outcome(number);
+            unreachable_follower("it has not answered in time")
+        });
+        self.finish_ordered(number, &error, upstream);
+        self.retry_parked(upstream);
+    }
+
+    fn finish_ordered(&mut self, number: u64, reply: &[u8], upstream: &mut Upstream) {
+        let command = ordered(&mut self.queue, number);
+        self.order.unanswered -= 1;
+        self.order.bytes -= command.text.len();
+        if self.own_writes.unanswered.remove(&number) {
+            self.own_writes.note(reply, command.named_ids(), upstream.followers.directory.shards);
+        }
+        // An error speaks only of the last attempt, and the client knows of no other.
+        if command.may_have_taken_effect && code_of(reply).is_some_and(|code| code != "UNKNOWN") {
+            let last = String::from_utf8_lossy(reply[1..].trim_ascii_end());
+            let error = Code::Unknown
+                .because(format!("the write may take effect or not; its last attempt got {last}"));
+            self.finish(number, upstream, |_, out| out.extend(encoded(&error)));
+        } else {
+            self.finish(number, upstream, |_, out| out.extend_from_slice(reply));
+        }
+        while let Some(read) = self.own_writes.unblock() {
+            self.start_read(read, upstream);
+        }
+    }
+}

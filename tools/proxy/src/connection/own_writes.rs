@@ -1,0 +1,77 @@
+//! Makes a connection's reads without `SESSION` see its writes without `SESSION`, at whichever follower they are.
+//!
+//! Such a read is *blocked* while an earlier such write is unanswered. It then demands, with `UPTO`, the version of the
+//! connection's last write in its slot. Passing the writes' tokens on would do too, but a pooled connection soon has written
+//! to every shard, and each of its reads would carry a kilobyte for a follower to check.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use liana_model::slot::{Slot, shard_of_slot, slot_of};
+use liana_model::token::Token;
+use liana_model::{Id, Map, ShardId, Version};
+use liana_protocol::resp::Value;
+
+/// Beyond this many slots, the older half are remembered only by shard. Every copy has normally passed those versions.
+const MAX_SLOTS: usize = 200;
+
+#[derive(Default)]
+pub struct OwnWrites {
+    /// The numbers of the writes that have not been answered.
+    pub unanswered: BTreeSet<u64>,
+    pub blocked_reads: VecDeque<u64>,
+    by_slot: Map<Slot, Version>,
+    by_shard: Map<ShardId, Version>,
+}
+
+impl OwnWrites {
+    pub fn bytes(&self) -> usize {
+        (self.by_slot.capacity() + self.by_shard.capacity()) * size_of::<(ShardId, Version)>()
+    }
+
+    /// The version that a read of the slot must demand, or 0.
+    pub fn floor(&self, slot: Slot, shards: ShardId) -> Version {
+        self.by_slot.get(&slot).max(self.by_shard.get(&shard_of_slot(slot, shards))).copied().unwrap_or(0)
+    }
+
+    /// Returns a blocked read that no longer has an unanswered write before it.
+    pub fn unblock(&mut self) -> Option<u64> {
+        let read = self.blocked_reads.front()?;
+        if self.unanswered.first().is_some_and(|write| write < read) {
+            None
+        } else {
+            self.blocked_reads.pop_front()
+        }
+    }
+
+    /// Records the reply to a write or a block that named these ids. An error changes nothing.
+    pub fn note(&mut self, mut reply: &[u8], named: impl Iterator<Item = Id>, shards: ShardId) {
+        let Some(reply) = Value::take(&mut reply) else { return };
+        let is_block = matches!(reply.parts(), [Value::Array(_), ..]);
+        let writes = if is_block { reply.parts() } else { std::slice::from_ref(&reply) };
+        let [.., Value::Bulk(token)] = writes[0].parts() else { return };
+        let Some(token) = Token::parse_trusted(token) else { return };
+        // A write changes only the items of the ids that it names, and of its new ids, which are among its results.
+        let results = writes.iter().filter_map(|write| match write.parts() {
+            [Value::Integer(result), ..] => Some(*result),
+            _ => None,
+        });
+        for slot in named.chain(results).map(slot_of) {
+            // A large block's token has floors in place of some shards.
+            let exact = token.exact(shard_of_slot(slot, shards));
+            raise(&mut self.by_slot, slot, if exact > 0 { exact } else { token.highest_floor() });
+        }
+        if self.by_slot.len() > MAX_SLOTS {
+            let mut slots = Vec::from_iter(self.by_slot.drain());
+            slots.sort_unstable_by_key(|&(_, version)| version);
+            self.by_slot = slots.split_off(slots.len() - MAX_SLOTS / 2).into_iter().collect();
+            for (slot, version) in slots {
+                raise(&mut self.by_shard, shard_of_slot(slot, shards), version);
+            }
+        }
+    }
+}
+
+fn raise(versions: &mut Map<u16, Version>, key: u16, version: Version) {
+    let known = versions.entry(key).or_default();
+    *known = version.max(*known);
+}

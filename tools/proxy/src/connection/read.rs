@@ -1,0 +1,169 @@
+//! The bytes of one read: how it is split into parts, and how their answers are joined again.
+//!
+//! A *part* has the items of one id. So the items of one list share a command, and a version, and each command has one
+//! owner and one shard, of which its `UPTO` option speaks.
+
+use std::ops::Range;
+
+use liana_client::timeouts::SHORT_MAX_AGE;
+use liana_model::slot::{Slot, slot_of};
+use liana_model::{Id, Millis, Version};
+use liana_protocol::resp::{CommandWriter, Protocol, ReadRequest, Reply};
+use smallvec::{SmallVec, smallvec};
+
+use crate::upstream::Tried;
+
+/// Room for a typical command and its answers, so that a read allocates once.
+const TYPICAL_BYTES: usize = 768;
+
+pub struct Read {
+    /// The encoded words of the options and of each part, and then the answers as they come.
+    text: Vec<u8>,
+    options: Words,
+    pub parts: SmallVec<[Part; 1]>,
+    /// The position of each item in the command, sorted by id.
+    positions: SmallVec<[u16; 8]>,
+    /// Where in `text` the answer for each position is.
+    answers: SmallVec<[Range<u32>; 4]>,
+    pub unanswered_parts: usize,
+    /// It is a `READ`.
+    pub as_array: bool,
+    /// The client's own `UPTO`, or 0.
+    pub up_to: Version,
+    pub sees_own_writes: bool,
+    /// Such a read is slow at any follower.
+    pub may_cross_regions: bool,
+    /// The client prefers a refusal to a late answer.
+    pub has_priority: bool,
+    /// It names a link type that a follower may not know.
+    pub is_private: bool,
+    pub is_started: bool,
+}
+
+pub struct Part {
+    pub id: Id,
+    pub slot: Slot,
+    words: Words,
+    /// Its range of [`Read::positions`].
+    items: Range<u16>,
+    pub tried: Tried,
+    pub attempts_in_flight: u8,
+    pub last_sent_at: Millis,
+    pub is_answered: bool,
+}
+
+/// Some encoded words in [`Read::text`].
+#[derive(Default)]
+struct Words {
+    bytes: Range<u32>,
+    count: u32,
+}
+
+impl Words {
+    fn append(&mut self, words: &[&[u8]], text: &mut Vec<u8>) {
+        if self.count == 0 {
+            self.bytes.start = text.len() as u32;
+        }
+        CommandWriter::without_header(text).words(words);
+        self.bytes.end = text.len() as u32;
+        self.count += words.len() as u32;
+    }
+}
+
+impl Part {
+    pub fn items(&self) -> usize {
+        self.items.len()
+    }
+}
+
+impl Read {
+    #[inline]
+    pub fn new(words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
+        let (items, option_words) = request.split_words(words);
+        let mut text = Vec::with_capacity(TYPICAL_BYTES);
+        let mut options = Words::default();
+        option_words.into_iter().for_each(|words| options.append(words, &mut text));
+        let id_at = |position: u16| request.items[usize::from(position)].0.id;
+        let mut positions = SmallVec::from_iter(0..items.len() as u16);
+        positions.sort_unstable_by_key(|&position| id_at(position));
+        let mut parts = SmallVec::<[Part; 1]>::new();
+        for group in positions.chunk_by(|&a, &b| id_at(a) == id_at(b)) {
+            let mut words = Words::default();
+            group.iter().for_each(|&position| words.append(items[usize::from(position)], &mut text));
+            let (id, start) = (id_at(group[0]), parts.last().map_or(0, |last| last.items.end));
+            parts.push(Part {
+                id,
+                slot: slot_of(id),
+                words,
+                items: start..start + group.len() as u16,
+                tried: Tried::new(),
+                attempts_in_flight: 0,
+                last_sent_at: 0,
+                is_answered: false,
+            });
+        }
+        let freshness = &request.freshness;
+        let is_short = |age| u128::from(age) < SHORT_MAX_AGE.as_millis();
+        Read {
+            text,
+            options,
+            unanswered_parts: parts.len(),
+            parts,
+            answers: smallvec![0..0; positions.len()],
+            positions,
+            as_array: request.as_array,
+            up_to: freshness.up_to.unwrap_or(0),
+            sees_own_writes: freshness.session.is_none(),
+            may_cross_regions: freshness.fresh || freshness.max_age.is_some_and(is_short),
+            has_priority: request.priority.is_some(),
+            is_private,
+            is_started: false,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.text.capacity() + self.parts.capacity() * size_of::<Part>()
+    }
+
+    fn slice(&self, range: &Range<u32>) -> &[u8] {
+        &self.text[range.start as usize..range.end as usize]
+    }
+
+    /// Appends the command for one part.
+    #[inline]
+    pub fn encode(&self, part: usize, up_to: Version, out: &mut Vec<u8>) {
+        let words = &self.parts[part].words;
+        let count = u32::from(self.as_array) + words.count + self.options.count + 2 * u32::from(up_to > 0);
+        let mut command = CommandWriter::new(out, count as usize);
+        if self.as_array {
+            command.word("READ");
+        }
+        out.extend_from_slice(self.slice(&words.bytes));
+        out.extend_from_slice(self.slice(&self.options.bytes));
+        if up_to > 0 {
+            CommandWriter::without_header(out).word("UPTO").number(up_to);
+        }
+    }
+
+    /// Gives a part its answers. `write` appends that of the part's item with the given index.
+    #[inline]
+    pub fn answer(&mut self, part: usize, mut write: impl FnMut(usize, &mut Vec<u8>)) {
+        let part = &mut self.parts[part];
+        assert!(!std::mem::replace(&mut part.is_answered, true), "a part is answered once");
+        self.unanswered_parts -= 1;
+        for (index, item) in part.items.clone().enumerate() {
+            let start = self.text.len() as u32;
+            write(index, &mut self.text);
+            self.answers[usize::from(self.positions[usize::from(item)])] = start..self.text.len() as u32;
+        }
+    }
+
+    /// Appends the reply, once every part has been answered.
+    #[inline]
+    pub fn render(&self, out: &mut Vec<u8>) {
+        if self.as_array {
+            Reply::new(out, Protocol::Resp2).array(self.answers.len());
+        }
+        self.answers.iter().for_each(|answer| out.extend_from_slice(self.slice(answer)));
+    }
+}

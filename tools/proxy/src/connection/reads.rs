@@ -1,0 +1,280 @@
+//! Sends the parts of a connection's [reads](super::read), hedges and retries them, and takes the first good answer to each.
+
+use liana_client::timeouts::READ_TIMEOUT;
+use liana_model::Millis;
+use liana_protocol::resp::{Code, ReadRequest, Reply, ReplyReader};
+
+use super::input::{MAX_BYTES, Step};
+use super::queue::{DEADLINE, Queue, State};
+use super::read::Read;
+use super::{Connection, encoded, unreachable_follower};
+use crate::upstream::{Answer, LinkId, Upstream, Waiter, code_of};
+
+/// A follower that gives a ticket and then no answer for this long may be cut off from its leaders.
+pub const ASK_ANOTHER_AFTER: Millis = READ_TIMEOUT.as_millis() as Millis;
+/// A shared link cannot wait for one client to read. Beyond this much, that client's answers become errors, as at a follower.
+const MAX_REPLY_BYTES: usize = 3 * MAX_BYTES;
+const INITIAL_WINDOW: usize = 64;
+const MAX_WINDOW: usize = 2048;
+
+/// Limits a connection's reads in flight to as many as would fit if all were as large as its recent ones.
+pub struct ReadWindow {
+    in_flight: usize,
+    limit: usize,
+}
+
+impl Default for ReadWindow {
+    fn default() -> ReadWindow {
+        ReadWindow { in_flight: 0, limit: INITIAL_WINDOW }
+    }
+}
+
+impl ReadWindow {
+    pub fn is_full(&self) -> bool {
+        self.in_flight >= self.limit
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.in_flight > 0
+    }
+}
+
+/// The read and the index of the waiter's part, unless that has been answered.
+#[inline]
+fn unanswered(queue: &mut Queue, waiter: Waiter) -> Option<(&mut Read, usize)> {
+    let Some(State::Read(read)) = queue.get(waiter.number) else { return None };
+    let at = usize::from(waiter.part.unwrap_or(0));
+    (!read.parts[at].is_answered).then_some((read, at))
+}
+
+#[inline]
+fn read_of(queue: &mut Queue, number: u64) -> &mut Read {
+    match queue.get(number) {
+        Some(State::Read(read)) => read,
+        _ => unreachable!("the caller has seen the read"),
+    }
+}
+
+impl Connection {
+    pub(super) fn take_read(
+        &mut self,
+        words: &[&[u8]],
+        request: &ReadRequest,
+        is_private: bool,
+        upstream: &mut Upstream,
+    ) -> Step {
+        upstream.metrics.reads.inc();
+        upstream.hedges.note_reads(request.items.len());
+        let read = Read::new(words, request, is_private);
+        let (bytes, is_blocked) =
+            (read.bytes(), read.sees_own_writes && !self.own_writes.unanswered.is_empty());
+        let number = self.queue.push(State::Read(read), bytes, self.intake.arrived_at);
+        if is_blocked {
+            self.own_writes.blocked_reads.push_back(number);
+        } else {
+            self.start_read(number, upstream);
+        }
+        Step::Taken
+    }
+
+    /// Sends each part of a read, unless the read has run out of time while it was blocked.
+    pub(super) fn start_read(&mut self, number: u64, upstream: &mut Upstream) {
+        let Some(State::Read(read)) = self.queue.get(number) else { return };
+        read.is_started = true;
+        upstream.readers += usize::from(!self.window.is_in_use());
+        self.window.in_flight += 1;
+        // A thread that is not busy cannot overload the owner of a hot id.
+        let spreads = !upstream.gathering_period().is_zero();
+        for at in 0..read.parts.len() {
+            let (part, followers) = (&read_of(&mut self.queue, number).parts[at], &upstream.followers);
+            let first = match spreads {
+                true => followers.routes.for_read(part.id, rand::random::<u32>() as usize),
+                false => followers.routes.owner(part.id),
+            };
+            let follower = followers.choose(part.id, Some(first), &part.tried).expect("none has been tried");
+            self.send_part(number, at, follower, upstream);
+        }
+    }
+
+    fn send_part(&mut self, number: u64, at: usize, follower: usize, upstream: &mut Upstream) {
+        let id = if read_of(&mut self.queue, number).is_private {
+            self.private_link_needed_at = upstream.now;
+            self.private_link(follower, upstream)
+        } else {
+            upstream.link_for_read(follower, self.account())
+        };
+        let (read, link) = (read_of(&mut self.queue, number), &mut upstream.links[id]);
+        let part = &mut read.parts[at];
+        part.tried.push(link.follower as u16);
+        part.attempts_in_flight += 1;
+        part.last_sent_at = upstream.now;
+        let mut up_to = upstream.floors.of(part.slot, id).max(read.up_to);
+        if read.sees_own_writes {
+            up_to = up_to.max(self.own_writes.floor(part.slot, upstream.followers.directory.shards));
+        }
+        let waiter = Waiter { connection: self.id, number, part: read.as_array.then_some(at as u16) };
+        read.encode(at, up_to, link.ask(waiter));
+    }
+
+    /// Also sends a part to another follower, if its last attempt waits for the `late` one, and the budget allows.
+    pub fn hedge(&mut self, waiter: Waiter, late: usize, upstream: &mut Upstream) {
+        let Some((read, at)) = unanswered(&mut self.queue, waiter) else { return };
+        let part = &read.parts[at];
+        if !read.may_cross_regions
+            && part.tried.last() == Some(&(late as u16))
+            && let Some(second) = upstream.followers.choose_better(part.id, &part.tried)
+            && !upstream.followers.is_avoided(second)
+            && upstream.hedges.try_hedge(part.items())
+        {
+            upstream.metrics.hedges.inc();
+            self.send_part(waiter.number, at, second, upstream);
+        }
+    }
+
+    pub(super) fn take_read_answer(
+        &mut self,
+        answer: &Answer,
+        link: LinkId,
+        follower: usize,
+        upstream: &mut Upstream,
+    ) {
+        let held = self.queue.bytes() + self.port.unsent();
+        let Some((read, at)) = unanswered(&mut self.queue, answer.waiter) else { return };
+        let (number, part) = (answer.waiter.number, &mut read.parts[at]);
+        part.attempts_in_flight -= 1;
+        let (slot, fails_whole_read) = (part.slot, read.as_array && !answer.has_items);
+        if !fails_whole_read && answer.values.len() != part.items() {
+            return self.fail_part(number, at, &unreachable_follower("it left out an item"), upstream);
+        }
+        if answer.values.iter().any(|value| value[0] == b'-')
+            && self.awaits_better_answer(answer, follower, upstream)
+        {
+            return;
+        }
+        if fails_whole_read {
+            return self.finish_read(number, Some(&answer.values[0]), upstream);
+        }
+        if held + answer.values.iter().map(|value| value.len()).sum::<usize>() > MAX_REPLY_BYTES {
+            let reason = "this connection has too many replies unread; read them, or ask for less at a time";
+            return self.fail_part(number, at, &encoded(&Code::Overloaded.because(reason)), upstream);
+        }
+        let (protocol, dates_absences) = (self.protocol, self.dates_absences);
+        self.answer_part(number, at, upstream, |index, out, upstream| {
+            let value = &answer.values[index];
+            let mut reader = ReplyReader::new(value);
+            // Every answer but an error is an array that begins with a version.
+            let Ok(version) = reader.array().and_then(|_| reader.integer()) else {
+                return out.extend_from_slice(value);
+            };
+            upstream.floors.note(slot, link, version);
+            if reader.nil() == Ok(true) {
+                Reply::new(out, protocol).object(&[], dates_absences.then_some(version));
+            } else {
+                out.extend_from_slice(value);
+            }
+        });
+    }
+
+    /// For an answer with an error, returns whether another attempt is under way, which this may have started.
+    #[cold]
+    fn awaits_better_answer(&mut self, answer: &Answer, follower: usize, upstream: &mut Upstream) -> bool {
+        if read_of(&mut self.queue, answer.waiter.number).is_private {
+            self.close_private_link_if_idle(upstream);
+        }
+        let (read, at) = unanswered(&mut self.queue, answer.waiter).expect("the caller has seen it");
+        let has = |code| answer.values.iter().any(|value| code_of(value) == Some(code));
+        let (is_shed, followers, part) = (has("OVERLOADED"), &mut upstream.followers, &read.parts[at]);
+        if !is_shed && !has("UNAVAILABLE") {
+            return false;
+        }
+        if is_shed {
+            followers.note_overloaded(follower, upstream.now);
+        }
+        if part.attempts_in_flight > 0 {
+            return true;
+        }
+        // A retry is a miss at another follower, so it would make a general overload worse.
+        let accepts_refusal =
+            is_shed && (read.has_priority || followers.are_others_shedding(follower, upstream.now));
+        let is_tied = read.is_private && self.private_link.is_some();
+        let Some(next) =
+            followers.choose_better(part.id, &part.tried).filter(|_| !accepts_refusal && !is_tied)
+        else {
+            return false;
+        };
+        upstream.metrics.retries.inc();
+        self.send_part(answer.waiter.number, at, next, upstream);
+        true
+    }
+
+    /// Handles the failure of the link of one attempt.
+    pub(super) fn retry_read(&mut self, waiter: Waiter, reason: &str, upstream: &mut Upstream) {
+        let Some((read, at)) = unanswered(&mut self.queue, waiter) else { return };
+        let part = &mut read.parts[at];
+        part.attempts_in_flight -= 1;
+        if part.attempts_in_flight > 0 {
+            return;
+        }
+        let Some(next) = upstream.followers.choose(part.id, None, &part.tried) else {
+            return self.fail_part(waiter.number, at, &unreachable_follower(reason), upstream);
+        };
+        upstream.metrics.retries.inc();
+        self.send_part(waiter.number, at, next, upstream);
+    }
+
+    /// Fails the parts of a read that is out of time, or sends those that have waited long to a second follower too.
+    pub(super) fn hurry_read(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {
+        for at in 0..read_of(&mut self.queue, number).parts.len() {
+            let waiter = Waiter { connection: self.id, number, part: Some(at as u16) };
+            let Some((read, _)) = unanswered(&mut self.queue, waiter) else { continue };
+            let (part, followers) = (&read.parts[at], &upstream.followers);
+            if age >= DEADLINE {
+                self.fail_part(number, at, &unreachable_follower("it has not answered in time"), upstream);
+            } else if let (1, Some(&last)) = (part.attempts_in_flight, part.tried.last())
+                && !(read.may_cross_regions || read.is_private)
+                && upstream.now >= part.last_sent_at + ASK_ANOTHER_AFTER
+                && !followers.are_others_shedding(last.into(), upstream.now)
+                && let Some(next) = followers.choose_better(part.id, &part.tried)
+            {
+                upstream.metrics.retries.inc();
+                self.send_part(number, at, next, upstream);
+            }
+        }
+    }
+
+    fn fail_part(&mut self, number: u64, at: usize, error: &[u8], upstream: &mut Upstream) {
+        self.answer_part(number, at, upstream, |_, out, _| out.extend_from_slice(error));
+    }
+
+    #[inline]
+    fn answer_part(
+        &mut self,
+        number: u64,
+        at: usize,
+        upstream: &mut Upstream,
+        mut write: impl FnMut(usize, &mut Vec<u8>, &mut Upstream),
+    ) {
+        let read = read_of(&mut self.queue, number);
+        let before = read.bytes();
+        read.answer(at, |index, out| write(index, out, upstream));
+        let (growth, is_complete) = (read.bytes() - before, read.unanswered_parts == 0);
+        self.queue.charge(number, growth);
+        if is_complete {
+            self.finish_read(number, None, upstream);
+        }
+    }
+
+    /// Replies with the parts' answers, or else with an `error` for the whole read.
+    fn finish_read(&mut self, number: u64, error: Option<&[u8]>, upstream: &mut Upstream) {
+        let read = read_of(&mut self.queue, number);
+        if read.is_started {
+            self.window.in_flight -= 1;
+            self.window.limit = (self.window.limit + 1).min(MAX_BYTES / read.bytes()).clamp(1, MAX_WINDOW);
+            upstream.readers -= usize::from(!self.window.is_in_use());
+        }
+        self.finish(number, upstream, |state, out| match (error, state) {
+            (None, State::Read(read)) => read.render(out),
+            (error, _) => out.extend_from_slice(error.expect("the command is a read")),
+        });
+    }
+}

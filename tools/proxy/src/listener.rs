@@ -1,0 +1,127 @@
+//! The process: it starts the threads, deals them the clients in turn, and stops them on a signal.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use liana_client::timeouts::{CONNECT_WITHIN, DISCOVER_EVERY};
+use liana_client::{Config, Discovery};
+use liana_security::Credentials;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::Args;
+use crate::metrics::Metrics;
+use crate::upstream::LinkTypes;
+use crate::worker::{self, Settings};
+
+/// An application's pool opens all of its connections at once.
+const BACKLOG: u32 = 4096;
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+
+pub async fn serve(args: &Args, config: Config, credentials: Credentials) -> Result<()> {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let metrics = Metrics::new()?;
+    let discovery = Discovery::start(config).await?;
+    let (latest_types, mut link_types) = watch::channel(Arc::default());
+    tokio::spawn(watch_link_types(discovery.clone(), latest_types));
+    // The list only saves work, so the proxy starts without it if the catalog cannot be reached.
+    _ = timeout(CONNECT_WITHIN, link_types.changed()).await;
+    let settings = Settings {
+        discovery,
+        link_types,
+        credentials,
+        tls: args.tls_cert.as_deref().zip(args.tls_key.as_deref()).map(acceptor).transpose()?,
+        memory: args.memory_of_thread().as_u64().try_into()?,
+        metrics: metrics.clone(),
+    };
+    let listener = listen(SocketAddr::new(args.bind, args.port))?;
+    if let Some(address) = args.http {
+        tokio::spawn(axum::serve(listen(address)?, metrics.router()).into_future());
+    }
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (mut inboxes, mut threads) = (Vec::new(), Vec::new());
+    for number in 0..args.threads {
+        let (inbox, sockets) = unbounded_channel();
+        inboxes.push(inbox);
+        threads.push(worker::spawn(number, settings.clone(), sockets)?);
+    }
+    println!("ready: a proxy for {} on {}", settings.discovery.directory().region, listener.local_addr()?);
+    tokio::select! {
+        () = deal(listener, inboxes, args.max_clients, &metrics) => {}
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("answering the commands that have arrived, and then stopping");
+    threads.into_iter().try_for_each(|thread| thread.join().map_err(|_| anyhow!("a thread has panicked")))
+}
+
+async fn watch_link_types(discovery: Discovery, latest: watch::Sender<Arc<LinkTypes>>) {
+    loop {
+        match discovery.link_types().await {
+            Ok(names) => {
+                _ = latest.send(Arc::new(names.iter().map(|name| (name.as_bytes().into(), ())).collect()))
+            }
+            Err(error) => tracing::warn!("cannot list the link types: {error}"),
+        }
+        sleep(DISCOVER_EVERY).await;
+    }
+}
+
+/// Dropping this closes the inboxes, which tells the threads to drain.
+async fn deal(
+    listener: TcpListener,
+    inboxes: Vec<UnboundedSender<std::net::TcpStream>>,
+    max_clients: u32,
+    metrics: &Metrics,
+) {
+    for inbox in inboxes.iter().cycle() {
+        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
+            Ok(mut socket) if metrics.clients.get() >= max_clients.into() => {
+                metrics.closed_clients.with_label_values(&["max_clients"]).inc();
+                _ = socket.write(b"-ERR max number of clients reached\r\n");
+            }
+            Ok(socket) => {
+                metrics.clients.inc();
+                _ = inbox.send(socket);
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a client: {error}");
+                sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+            }
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    let listener = socket.bind(address).and_then(|()| socket.listen(BACKLOG));
+    listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+fn acceptor((chain, key): (&Path, &Path)) -> Result<TlsAcceptor> {
+    let unreadable = |path: &Path| format!("cannot read {}", path.display());
+    let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
+    let config = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(
+            certificates.with_context(|| unreadable(chain))?,
+            PrivateKeyDer::from_pem_file(key).with_context(|| unreadable(key))?,
+        )
+        .context("--tls-cert and --tls-key are not a certificate and its key")?;
+    Ok(Arc::new(config).into())
+}

@@ -1,0 +1,83 @@
+//! The buffers of one socket, and the means to wake the task that serves it.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// An empty buffer keeps this much memory, so that thousands of idle connections take little.
+const KEPT_BYTES: usize = 4 << 10;
+
+#[derive(Default)]
+pub struct Port {
+    pub input: Vec<u8>,
+    pub has_input_ended: bool,
+    pub output: Vec<u8>,
+    /// How much of `output` the socket has taken.
+    sent: usize,
+    /// Set while the task sleeps.
+    pub waker: Option<Waker>,
+}
+
+impl Port {
+    pub fn wake(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.output.len() - self.sent
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.input.capacity() + self.output.capacity()
+    }
+
+    /// Frees what a burst has left behind.
+    pub fn shrink(&mut self) {
+        for buffer in [&mut self.input, &mut self.output] {
+            buffer.shrink_to(KEPT_BYTES.max(2 * buffer.len()));
+        }
+    }
+
+    /// Reads once, by way of `scratch`. Returns whether there is more input, or its end.
+    pub fn receive(
+        &mut self,
+        socket: &mut (impl AsyncRead + Unpin),
+        context: &mut Context,
+        scratch: &mut [u8],
+    ) -> io::Result<bool> {
+        let mut buffer = ReadBuf::new(scratch);
+        if Pin::new(socket).poll_read(context, &mut buffer)?.is_pending() {
+            return Ok(false);
+        }
+        self.has_input_ended = buffer.filled().is_empty();
+        self.input.extend_from_slice(buffer.filled());
+        Ok(true)
+    }
+
+    /// Writes as much as the socket takes. Returns whether it took anything.
+    pub fn send(
+        &mut self,
+        socket: &mut (impl AsyncWrite + Unpin),
+        context: &mut Context,
+    ) -> io::Result<bool> {
+        let before = self.sent;
+        while self.unsent() > 0 {
+            match Pin::new(&mut *socket).poll_write(context, &self.output[self.sent..])? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(count) => self.sent += count,
+                Poll::Pending => break,
+            }
+        }
+        // TLS has a buffer of its own.
+        _ = Pin::new(socket).poll_flush(context)?;
+        let has_sent = self.sent > before;
+        if self.sent >= self.unsent() {
+            self.output.drain(..std::mem::take(&mut self.sent));
+        }
+        Ok(has_sent)
+    }
+}

@@ -1,0 +1,180 @@
+//! All of one thread's connections and links. It carries replies, failures and the passing of time from one to the other.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use liana_client::Directory;
+use liana_model::Millis;
+use liana_protocol::resp::ReadRequest;
+use slotmap::SlotMap;
+
+use crate::connection::{Connection, ConnectionId};
+use crate::upstream::{Failure, Lane, LinkId, Upstream};
+
+/// How often deadlines and memory are checked.
+pub const UPKEEP_EVERY: Millis = 50;
+/// Memory is also checked whenever this part of it has arrived. A small command takes ten times its size.
+const CHECKS_PER_FILL: usize = 32;
+
+pub struct Relay {
+    pub connections: SlotMap<ConnectionId, Connection>,
+    pub upstream: Upstream,
+    /// Every read is parsed into this, so that its memory is reused.
+    pub read: ReadRequest,
+    /// The thread's label in the metrics.
+    thread: String,
+    memory: usize,
+    received_since_check: usize,
+    is_draining: bool,
+}
+
+impl Relay {
+    pub fn new(thread: u16, upstream: Upstream, memory: usize) -> Relay {
+        Relay {
+            connections: SlotMap::default(),
+            upstream,
+            read: ReadRequest::default(),
+            thread: thread.to_string(),
+            memory,
+            received_since_check: 0,
+            is_draining: false,
+        }
+    }
+
+    pub fn add_connection(&mut self) -> ConnectionId {
+        let id = self.connections.insert_with_key(|id| Connection::new(id, &self.upstream));
+        self.connections[id].port.has_input_ended = self.is_draining;
+        id
+    }
+
+    pub fn remove_connection(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.remove(id) {
+            connection.close(&mut self.upstream);
+        }
+    }
+
+    fn evict(&mut self, id: ConnectionId, reason: &str) {
+        self.upstream.metrics.closed_clients.with_label_values(&[reason]).inc();
+        self.remove_connection(id);
+    }
+
+    /// Makes each connection answer the commands that it has received, and then close.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+        for connection in self.connections.values_mut() {
+            connection.port.has_input_ended = true;
+            connection.port.wake();
+        }
+    }
+
+    /// Gives the replies in a link's input to the connections that wait for them.
+    pub fn take_replies(&mut self, id: LinkId) {
+        let mut input = std::mem::take(&mut self.upstream.links[id].port.input);
+        let mut rest = &input[..];
+        loop {
+            // A connection may close its private link in response to a reply.
+            let Some(link) = self.upstream.links.get_mut(id) else { return };
+            match link.take_answer(&mut rest, &self.upstream.followers.directory.region) {
+                Ok(Some(answer)) => {
+                    if let Some(connection) = self.connections.get_mut(answer.waiter.connection) {
+                        connection.take_answer(&answer, id, &mut self.upstream);
+                    }
+                }
+                Ok(None) if link.port.has_input_ended => {
+                    return self.fail_link(id, Failure::Broken("it closed the connection".into()));
+                }
+                Ok(None) => break,
+                Err(failure) => return self.fail_link(id, failure),
+            }
+        }
+        let taken = input.len() - rest.len();
+        input.drain(..taken);
+        self.upstream.links[id].port.input = input;
+        self.note_growth(taken);
+    }
+
+    /// Closes a link, and lets the connections that were waiting for it try another.
+    pub fn fail_link(&mut self, id: LinkId, failure: Failure) {
+        let Some(link) = self.upstream.fail(id, &failure) else { return };
+        if let Lane::Private(owner) = link.lane {
+            self.connections[owner].close_private_link(&mut self.upstream);
+        }
+        for (waiter, was_sent) in link.waiters() {
+            let Some(connection) = self.connections.get_mut(waiter.connection) else { continue };
+            // A follower, too, closes the connections whose password has been removed.
+            if matches!(failure, Failure::Refused(_)) && !connection.is_logging_in() {
+                self.evict(waiter.connection, "password_removed");
+            } else {
+                connection.take_failure(waiter, was_sent, &failure, &mut self.upstream);
+            }
+        }
+    }
+
+    /// One tick of the hedging monitor. Returns whether it needs another.
+    pub fn hedge(&mut self) -> bool {
+        for (waiter, follower) in self.upstream.find_late_reads() {
+            if let Some(connection) = self.connections.get_mut(waiter.connection) {
+                connection.hedge(waiter, follower, &mut self.upstream);
+            }
+        }
+        self.upstream.is_monitoring
+    }
+
+    /// Call this every [`UPKEEP_EVERY`], and do not make up for missed calls.
+    pub fn keep_up(&mut self, directory: Arc<Directory>) {
+        for id in self.upstream.follow(directory) {
+            self.fail_link(id, Failure::Broken("it has left the region".into()));
+        }
+        for id in self.upstream.find_silent_links() {
+            self.fail_link(id, Failure::Broken("it has stopped answering".into()));
+        }
+        let connections = self.connections.iter_mut();
+        let overdue =
+            connections.filter_map(|(id, connection)| Some((id, connection.keep_up(&mut self.upstream)?)));
+        for (id, reason) in Vec::from_iter(overdue) {
+            self.evict(id, reason);
+        }
+        self.limit_memory();
+        for (state, count) in self.upstream.followers.census() {
+            self.upstream
+                .metrics
+                .followers
+                .with_label_values(&[self.thread.as_str(), state])
+                .set(count as i64);
+        }
+    }
+
+    pub fn note_growth(&mut self, bytes: usize) {
+        self.received_since_check += bytes;
+        if self.received_since_check > self.memory / CHECKS_PER_FILL {
+            self.limit_memory();
+        }
+    }
+
+    /// Closes the largest connections and links until the others fit.
+    fn limit_memory(&mut self) {
+        enum Holder {
+            Connection(ConnectionId),
+            Link(LinkId),
+        }
+        self.received_since_check = 0;
+        let holders = || {
+            let links = self.upstream.links.iter().map(|(id, link)| (link.bytes(), Holder::Link(id)));
+            self.connections.iter().map(|(id, it)| (it.bytes(), Holder::Connection(id))).chain(links)
+        };
+        let mut total: usize = holders().map(|(bytes, _)| bytes).sum();
+        let mut largest = if total > self.memory { holders().collect() } else { Vec::new() };
+        largest.sort_unstable_by_key(|&(bytes, _)| Reverse(bytes));
+        for (bytes, holder) in largest {
+            match holder {
+                _ if total <= self.memory => break,
+                Holder::Connection(id) => self.evict(id, "memory"),
+                Holder::Link(id) => {
+                    self.fail_link(id, Failure::Broken("the proxy is out of --memory".into()))
+                }
+            }
+            total -= bytes;
+        }
+        self.upstream.metrics.memory.with_label_values(&[&self.thread]).set(total as i64);
+    }
+}

@@ -1,0 +1,262 @@
+//! One connection to a follower: what has been sent on it, and who waits for each reply.
+//!
+//! A link begins with a greeting, which logs in, checks the follower's region and ends with `CLIENT LEASE`. Until a lease's reply
+//! has come, the link is *gated*, and keeps later commands back. So a follower takes no write that was delayed beyond the life
+//! of its `ONCE` key, and a command behind a failed greeting is known not to have been sent.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
+use liana_client::{Stopwatch, check_region};
+use liana_model::Millis;
+use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreadable};
+use smallvec::SmallVec;
+
+use super::tickets::Tickets;
+use super::{Account, Failure, code_of};
+use crate::connection::ConnectionId;
+use crate::port::Port;
+
+/// What a link carries.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// The reads of all of an account's connections, with tickets.
+    Reads,
+    /// Their writes. Many writes can make a follower stop reading a connection, so they have their own.
+    Writes,
+    /// One connection's commands that could hold up others, or whose replies depend on its protocol.
+    Private(ConnectionId),
+}
+
+impl Lane {
+    pub fn is_shared(self) -> bool {
+        !matches!(self, Lane::Private(_))
+    }
+}
+
+/// The command that a reply is for.
+#[derive(Clone, Copy)]
+pub struct Waiter {
+    pub connection: ConnectionId,
+    /// The command's number on its connection.
+    pub number: u64,
+    /// For a `READ`, which of its parts this is. Each of its items may get a ticket.
+    pub part: Option<u16>,
+}
+
+/// A whole reply, with no ticket left in it.
+pub struct Answer<'a> {
+    pub waiter: Waiter,
+    /// One value for each item of a `READ`, or else the one reply.
+    pub values: SmallVec<[Cow<'a, [u8]>; 4]>,
+    /// False for the one reply, which for a `READ` is an error.
+    pub has_items: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Expected {
+    Greeting,
+    Info,
+    Lease,
+    Pong,
+    /// The reply to `MULTI`, or to a command of its block.
+    Queued,
+    Answer(Waiter),
+}
+
+pub struct Link {
+    pub port: Port,
+    pub follower: usize,
+    pub account: Rc<Account>,
+    pub lane: Lane,
+    /// The output waits for more reads.
+    pub is_gathering: bool,
+    /// For how long the link has been waited for and has said nothing, and for how long it has not been used.
+    pub(super) silent_for: Millis,
+    pub(super) unused_for: Millis,
+    expected: VecDeque<Expected>,
+    tickets: Tickets,
+    /// The commands behind the gate, if the link is gated.
+    held: Option<Vec<u8>>,
+    lease_asked: Stopwatch,
+    pub(super) is_greeted: bool,
+    /// A ping has been answered since the last upkeep.
+    pub(super) has_ponged: bool,
+    /// The first error among the replies to a block's commands.
+    block_error: Option<Vec<u8>>,
+}
+
+impl Link {
+    pub fn new(follower: usize, account: Rc<Account>, lane: Lane, protocol: Protocol) -> Link {
+        let mut link = Link {
+            port: Port::default(),
+            follower,
+            account: account.clone(),
+            lane,
+            is_gathering: false,
+            silent_for: 0,
+            unused_for: 0,
+            expected: VecDeque::new(),
+            tickets: Tickets::default(),
+            held: None,
+            lease_asked: Stopwatch::start(),
+            is_greeted: false,
+            has_ponged: false,
+            block_error: None,
+        };
+        let version = if protocol == Protocol::Resp3 { b"3" } else { b"2" };
+        let mut hello: Vec<&[u8]> = vec![b"HELLO", version, b"SETNAME", b"liana-proxy"];
+        if let Some((user, password)) = &account.login {
+            hello.extend([b"AUTH", &user[..], password.as_bytes()]);
+        }
+        link.send(&hello, Expected::Greeting);
+        if lane.is_shared() {
+            link.send(&[b"CLIENT", b"TICKETS"], Expected::Greeting);
+        }
+        link.send(&[b"CLIENT", b"ABSENCES"], Expected::Greeting);
+        link.send(&[b"INFO"], Expected::Info);
+        link.ask_for_lease();
+        link
+    }
+
+    fn send(&mut self, words: &[&[u8]], expected: Expected) {
+        CommandWriter::new(self.expect(expected), words.len()).words(words);
+    }
+
+    fn expect(&mut self, expected: Expected) -> &mut Vec<u8> {
+        self.expected.push_back(expected);
+        if !self.is_gathering {
+            self.port.wake();
+        }
+        self.held.as_mut().unwrap_or(&mut self.port.output)
+    }
+
+    fn ask_for_lease(&mut self) {
+        self.send(&[b"CLIENT", b"LEASE"], Expected::Lease);
+        self.lease_asked = Stopwatch::start();
+        self.held = Some(Vec::new());
+    }
+
+    pub(super) fn ping(&mut self) {
+        self.send(&[b"PING"], Expected::Pong);
+    }
+
+    /// Returns the buffer to which the caller must append one command that changes nothing.
+    pub fn ask(&mut self, waiter: Waiter) -> &mut Vec<u8> {
+        self.expect(Expected::Answer(waiter))
+    }
+
+    /// Sends a command that may change something. For a block, `queued` counts the commands before its `EXEC`.
+    pub fn send_with_lease(&mut self, waiter: Waiter, command: &[u8], queued: usize) {
+        if self.held.is_none() && self.lease_asked.elapsed() > RENEW_LEASE_AFTER {
+            self.ask_for_lease();
+        }
+        self.expected.extend(std::iter::repeat_n(Expected::Queued, queued));
+        self.ask(waiter).extend_from_slice(command);
+    }
+
+    /// How many commands have had no reply, not even a ticket.
+    pub(super) fn unreplied(&self) -> usize {
+        self.expected.len()
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.expected.is_empty() || !self.tickets.is_empty()
+    }
+
+    /// All who wait, in the order of their commands' numbers, each with whether its command may have been sent.
+    pub fn waiters(&self) -> Vec<(Waiter, bool)> {
+        let mut waiters = Vec::from_iter(self.tickets.waiters().map(|waiter| (waiter, true)));
+        let mut was_sent = true;
+        for expected in &self.expected {
+            match *expected {
+                Expected::Lease => was_sent = false,
+                Expected::Answer(waiter) => waiters.push((waiter, was_sent)),
+                _ => {}
+            }
+        }
+        waiters.sort_by_key(|(waiter, _)| waiter.number);
+        waiters
+    }
+
+    pub fn bytes(&self) -> usize {
+        let held = self.held.as_ref().map_or(0, Vec::capacity);
+        self.port.bytes() + held + self.tickets.bytes() + self.expected.len() * size_of::<Expected>()
+    }
+
+    /// Takes replies from the front of `input` until one completes an answer.
+    pub fn take_answer<'a>(
+        &mut self,
+        input: &mut &'a [u8],
+        region: &str,
+    ) -> Result<Option<Answer<'a>>, Failure> {
+        self.silent_for = 0;
+        loop {
+            let mut reader = ReplyReader::new(input);
+            let outcome = match self.take_reply(&mut reader, region) {
+                Ok(outcome) => outcome?,
+                Err(Unreadable::Incomplete) => return Ok(None),
+                Err(Unreadable::Malformed) => return Err(Failure::Broken("a reply is malformed".into())),
+            };
+            *input = &input[reader.consumed()..];
+            if outcome.is_some() {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// Changes nothing unless the whole reply has arrived.
+    fn take_reply<'a>(
+        &mut self,
+        reader: &mut ReplyReader<'a>,
+        region: &str,
+    ) -> Parsed<Result<Option<Answer<'a>>, Failure>> {
+        if let Some((ticket, value)) = reader.ticket_reply()? {
+            return self.tickets.redeem(ticket, value).map(Ok);
+        }
+        let expected = *self.expected.front().ok_or(Unreadable::Malformed)?;
+        let Expected::Answer(waiter) = expected else {
+            let reply = reader.value()?;
+            self.expected.pop_front();
+            return Ok(self.take_own_reply(expected, reply, region).map(|()| None));
+        };
+        let has_items = waiter.part.is_some() && reader.is_next(b'*')?;
+        let mut answer = Answer { waiter, values: SmallVec::new(), has_items };
+        for _ in 0..if has_items { reader.array()? } else { 1 } {
+            answer.values.push(reader.value()?.into());
+        }
+        self.expected.pop_front();
+        // The client was told that the command was queued, so it has not seen this error.
+        if let Some(cause) = self.block_error.take()
+            && code_of(&answer.values[0]).is_some()
+        {
+            answer.values[0] = [answer.values[0].trim_ascii_end(), b": ", &cause[1..]].concat().into();
+        }
+        Ok(Ok(if self.lane.is_shared() { self.tickets.complete(answer) } else { Some(answer) }))
+    }
+
+    fn take_own_reply(&mut self, expected: Expected, reply: &[u8], region: &str) -> Result<(), Failure> {
+        let text = || String::from_utf8_lossy(reply);
+        match (expected, code_of(reply)) {
+            (Expected::Queued, Some(_)) => _ = self.block_error.get_or_insert_with(|| reply.into()),
+            (_, Some("WRONGPASS" | "NOAUTH")) => return Err(Failure::Refused(reply.into())),
+            (_, Some(_)) => return Err(Failure::Broken(format!("it answered {}", text()[1..].trim_end()))),
+            (Expected::Info, _) => {
+                check_region(&text(), region).map_err(|error| Failure::Broken(error.to_string()))?
+            }
+            // Only a freeze of this process explains it, and the commands behind the gate may be as old.
+            (Expected::Lease, _) if self.lease_asked.elapsed() > SEND_WITHIN => {
+                return Err(Failure::Broken("a lease took too long".into()));
+            }
+            (Expected::Lease, _) => {
+                self.is_greeted = true;
+                self.port.output.extend(self.held.take().expect("a link is gated until its lease's reply"));
+            }
+            (Expected::Pong, _) => self.has_ponged = true,
+            _ => {}
+        }
+        Ok(())
+    }
+}

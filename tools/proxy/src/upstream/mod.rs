@@ -1,0 +1,212 @@
+//! The followers' side of one thread: its links, and what they have shown of the followers.
+
+pub mod floors;
+mod followers;
+mod link;
+mod tickets;
+mod watch;
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use liana_client::Directory;
+use liana_client::hedging::Budget;
+use liana_model::once::secure_hash;
+use liana_model::{Map, Millis};
+use liana_protocol::resp::{Login, Password, Protocol};
+use slotmap::SlotMap;
+use tokio::sync::mpsc::UnboundedSender;
+
+use self::floors::Floors;
+use self::followers::Followers;
+pub use self::followers::Tried;
+pub use self::link::{Answer, Lane, Link, Waiter};
+use crate::metrics::Metrics;
+
+slotmap::new_key_type! {
+    /// Names one link. A later link to the same follower has another id.
+    pub struct LinkId;
+}
+
+/// A user and a password. Only the connections of one account share a link, so followers enforce the roles.
+pub struct Account {
+    digest: AccountDigest,
+    /// `None` in a cluster without passwords.
+    login: Option<(Vec<u8>, Password)>,
+}
+
+/// Accounts are compared by a hash, so that the time taken reveals nothing about a password.
+type AccountDigest = [u8; 16];
+
+/// The names of the link types that are known to be defined.
+pub type LinkTypes = Map<Box<[u8]>, ()>;
+
+/// Why a link has failed.
+pub enum Failure {
+    Broken(String),
+    /// The follower has refused the account, with this reply.
+    Refused(Vec<u8>),
+}
+
+/// Work that takes time, which the thread does in a task.
+pub enum Chore {
+    /// Connect the link to this address, and serve it.
+    Dial(LinkId, String),
+    /// Call [`Upstream::end_gathering`] after this long.
+    EndGathering(Duration),
+    /// Run the hedging monitor until it is idle.
+    Monitor,
+}
+
+pub struct Upstream {
+    pub now: Millis,
+    pub links: SlotMap<LinkId, Link>,
+    pub followers: Followers,
+    pub floors: Floors,
+    pub link_types: Arc<LinkTypes>,
+    pub hedges: Budget,
+    pub metrics: Metrics,
+    /// How many connections wait for a read.
+    pub readers: usize,
+    pub is_monitoring: bool,
+    shared_links: Map<(AccountDigest, usize, Lane), LinkId>,
+    gathering: Vec<LinkId>,
+    /// The proxy's own account. If it has a password, it is used only for pings.
+    own_account: Rc<Account>,
+    chores: UnboundedSender<Chore>,
+}
+
+impl Account {
+    pub fn new(login: Option<Login>) -> Rc<Account> {
+        let login = login.map(|Login { user, password }| (user.unwrap_or(b"default"), password));
+        Rc::new(Account {
+            digest: secure_hash(&login),
+            login: login.map(|(user, password)| (user.into(), Password::new(password))),
+        })
+    }
+}
+
+impl Upstream {
+    pub fn new(
+        directory: Arc<Directory>,
+        password: Option<&str>,
+        chores: UnboundedSender<Chore>,
+        metrics: Metrics,
+    ) -> Upstream {
+        Upstream {
+            now: 0,
+            links: SlotMap::default(),
+            followers: Followers::new(directory),
+            floors: Floors::default(),
+            link_types: Arc::default(),
+            hedges: Budget::default(),
+            metrics,
+            readers: 0,
+            is_monitoring: false,
+            shared_links: Map::default(),
+            gathering: Vec::new(),
+            own_account: Account::new(password.map(|it| Login { user: None, password: it.as_bytes() })),
+            chores,
+        }
+    }
+
+    /// A follower that does not know a command's link type holds up all later commands of that connection while it asks.
+    pub fn knows_types(&self, link_types: &[&[u8]]) -> bool {
+        link_types.iter().all(|&name| self.link_types.contains_key(name))
+    }
+
+    /// The account of every connection, if the cluster has no passwords.
+    pub fn anonymous_account(&self) -> Option<Rc<Account>> {
+        self.own_account.login.is_none().then(|| self.own_account.clone())
+    }
+
+    /// Whether a follower still accepts the account. It would have closed the link otherwise.
+    pub fn has_accepted(&self, account: &Account) -> bool {
+        let link_to = |follower| self.shared_links.get(&(account.digest, follower, Lane::Reads));
+        (0..self.followers.health.len()).filter_map(link_to).any(|&id| self.links[id].is_greeted)
+    }
+
+    pub fn open(&mut self, follower: usize, account: &Rc<Account>, lane: Lane, protocol: Protocol) -> LinkId {
+        let id = self.links.insert(Link::new(follower, account.clone(), lane, protocol));
+        _ = self.chores.send(Chore::Dial(id, self.followers.directory.followers[follower].address.clone()));
+        id
+    }
+
+    /// The account's link to the follower, which is opened if there is none.
+    pub fn shared_link(&mut self, follower: usize, account: &Rc<Account>, lane: Lane) -> LinkId {
+        let key = (account.digest, follower, lane);
+        let id = self.shared_links.get(&key).copied().unwrap_or_else(|| {
+            let id = self.open(follower, account, lane, Protocol::Resp3);
+            if lane == Lane::Reads {
+                self.followers.health[follower].progress.sent += self.links[id].unreplied() as u64;
+            }
+            self.shared_links.insert(key, id);
+            id
+        });
+        self.links[id].unused_for = 0;
+        id
+    }
+
+    /// How long reads now wait for others to share their packet. It is zero unless the thread is busy.
+    pub fn gathering_period(&self) -> Duration {
+        self.followers.routes.gather_for(self.readers)
+    }
+
+    /// Like [`Upstream::shared_link`], for a read that the caller will send at once.
+    pub fn link_for_read(&mut self, follower: usize, account: &Rc<Account>) -> LinkId {
+        let id = self.shared_link(follower, account, Lane::Reads);
+        self.followers.health[follower].progress.sent += 1;
+        if !std::mem::replace(&mut self.is_monitoring, true) {
+            _ = self.chores.send(Chore::Monitor);
+        }
+        let period = self.gathering_period();
+        let link = &mut self.links[id];
+        // Reads that have waited already must not wait again.
+        if !period.is_zero() && !link.is_gathering && link.port.unsent() == 0 {
+            link.is_gathering = true;
+            if self.gathering.is_empty() {
+                _ = self.chores.send(Chore::EndGathering(period));
+            }
+            self.gathering.push(id);
+        }
+        id
+    }
+
+    pub fn end_gathering(&mut self) {
+        for id in self.gathering.drain(..) {
+            if let Some(link) = self.links.get_mut(id) {
+                link.is_gathering = false;
+                link.port.wake();
+            }
+        }
+    }
+
+    /// Closes a link, without telling those who wait for it.
+    pub fn close(&mut self, id: LinkId) -> Option<Link> {
+        let mut link = self.links.remove(id)?;
+        self.shared_links.remove(&(link.account.digest, link.follower, link.lane));
+        link.port.wake();
+        Some(link)
+    }
+
+    /// Like [`Upstream::close`], and draws the conclusions about the follower.
+    pub fn fail(&mut self, id: LinkId, failure: &Failure) -> Option<Link> {
+        let link = self.close(id)?;
+        self.metrics.failed_links.inc();
+        // Even a stranger can make a private link fail, so that says nothing of its follower.
+        if link.lane.is_shared() {
+            match failure {
+                Failure::Broken(reason) => self.suspect(link.follower, reason),
+                Failure::Refused(_) => self.trust(link.follower),
+            }
+        }
+        Some(link)
+    }
+}
+
+/// The code of a reply that is an error.
+#[inline]
+pub fn code_of(reply: &[u8]) -> Option<&str> {
+    str::from_utf8(reply.strip_prefix(b"-")?.split(u8::is_ascii_whitespace).next()?).ok()
+}

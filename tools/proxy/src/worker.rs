@@ -1,0 +1,210 @@
+//! One serving thread: a task for each socket and each timer, all of which drive one [`Relay`].
+//!
+//! Tasks run in the order in which they were woken. So every client whose command has arrived puts it in a link's
+//! buffer before that link's task sends the buffer, and batches grow with the load even when nothing is delayed.
+
+use std::cell::{RefCell, RefMut};
+use std::future::poll_fn;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use liana_client::Discovery;
+use liana_client::hedging::TICK;
+use liana_client::timeouts::{ANSWER_WITHIN, CONNECT_WITHIN};
+use liana_security::Credentials;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, LocalSet, spawn_local};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::connection::ConnectionId;
+use crate::metrics::Metrics;
+use crate::relay::{Relay, UPKEEP_EVERY};
+use crate::upstream::{Chore, Failure, LinkId, LinkTypes, Upstream};
+
+const READ_BYTES: usize = 64 << 10;
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+/// How long a client's input is discarded after its last reply. Closing a socket that has unread input resets it, which
+/// can destroy replies on their way.
+const LINGER: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct Settings {
+    pub discovery: Discovery,
+    pub link_types: watch::Receiver<Arc<LinkTypes>>,
+    pub credentials: Credentials,
+    /// For the clients' side.
+    pub tls: Option<TlsAcceptor>,
+    pub memory: usize,
+    pub metrics: Metrics,
+}
+
+struct Worker {
+    settings: Settings,
+    relay: RefCell<Relay>,
+    scratch: RefCell<Vec<u8>>,
+    started: Instant,
+}
+
+/// Starts a thread that serves the `sockets`. Once their sender is dropped, it drains and ends.
+pub fn spawn(
+    number: u16,
+    settings: Settings,
+    sockets: UnboundedReceiver<std::net::TcpStream>,
+) -> io::Result<JoinHandle<()>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let serve = move || LocalSet::new().block_on(&runtime, serve(number, settings, sockets));
+    std::thread::Builder::new().name(format!("proxy-{number}")).spawn(serve)
+}
+
+async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<std::net::TcpStream>) {
+    let (chores, to_do) = unbounded_channel();
+    let Settings { discovery, link_types, credentials, metrics, memory, .. } = &settings;
+    let mut upstream =
+        Upstream::new(discovery.directory(), credentials.password.as_deref(), chores, metrics.clone());
+    upstream.link_types = link_types.borrow().clone();
+    let worker = Rc::new(Worker {
+        relay: Relay::new(number, upstream, *memory).into(),
+        settings,
+        scratch: vec![0; READ_BYTES].into(),
+        started: Instant::now(),
+    });
+    spawn_local(worker.clone().do_chores(to_do));
+    spawn_local(worker.clone().keep_up());
+    let mut clients = JoinSet::new();
+    loop {
+        tokio::select! {
+            socket = sockets.recv() => match socket {
+                Some(socket) => _ = clients.spawn_local(worker.clone().welcome(socket)),
+                None => break,
+            },
+            Some(_) = clients.join_next() => worker.settings.metrics.clients.dec(),
+        }
+    }
+    worker.relay().drain();
+    _ = timeout(ANSWER_WITHIN, clients.join_all()).await;
+}
+
+impl Worker {
+    fn relay(&self) -> RefMut<'_, Relay> {
+        let mut relay = self.relay.borrow_mut();
+        relay.upstream.now = self.started.elapsed().as_millis() as u64;
+        relay
+    }
+
+    async fn keep_up(self: Rc<Self>) {
+        loop {
+            sleep(Duration::from_millis(UPKEEP_EVERY)).await;
+            let mut relay = self.relay();
+            relay.upstream.link_types = self.settings.link_types.borrow().clone();
+            relay.keep_up(self.settings.discovery.directory());
+        }
+    }
+
+    async fn do_chores(self: Rc<Self>, mut chores: UnboundedReceiver<Chore>) {
+        while let Some(chore) = chores.recv().await {
+            spawn_local(self.clone().do_chore(chore));
+        }
+    }
+
+    async fn do_chore(self: Rc<Self>, chore: Chore) {
+        match chore {
+            Chore::Dial(id, address) => {
+                if let Err(error) = Box::pin(self.serve_link(id, &address)).await {
+                    self.relay().fail_link(id, Failure::Broken(error.to_string()));
+                }
+            }
+            Chore::EndGathering(period) => {
+                sleep(period).await;
+                self.relay().upstream.end_gathering();
+            }
+            Chore::Monitor => loop {
+                sleep(TICK).await;
+                if !self.relay().hedge() {
+                    return;
+                }
+            },
+        }
+    }
+
+    async fn serve_link(&self, id: LinkId, address: &str) -> io::Result<()> {
+        let mut socket = timeout(CONNECT_WITHIN, self.settings.credentials.dial(address)).await??;
+        poll_fn(|context| {
+            let relay = &mut *self.relay();
+            while let Some(link) = relay.upstream.links.get_mut(id) {
+                link.port.waker = None;
+                if !link.is_gathering && link.port.send(&mut socket, context)? {
+                    self.settings.metrics.batches.inc();
+                }
+                if !link.port.receive(&mut socket, context, &mut self.scratch.borrow_mut())? {
+                    link.port.waker = Some(context.waker().clone());
+                    return Poll::Pending;
+                }
+                relay.take_replies(id);
+            }
+            Poll::Ready(Ok(()))
+        })
+        .await
+    }
+
+    async fn welcome(self: Rc<Self>, socket: std::net::TcpStream) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        let socket = TcpStream::from_std(socket)?;
+        let Some(tls) = &self.settings.tls else { return self.serve_client(socket).await };
+        // Boxing keeps the state of TLS out of every other client's task.
+        Box::pin(async { self.serve_client(timeout(HANDSHAKE_WITHIN, tls.accept(socket)).await??).await })
+            .await
+    }
+
+    async fn serve_client(&self, mut socket: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let id = self.relay().add_connection();
+        let outcome = poll_fn(|context| self.poll_client(id, &mut socket, context)).await;
+        self.relay().remove_connection(id);
+        outcome?;
+        let linger = async {
+            socket.shutdown().await?;
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+        };
+        timeout(LINGER, linger).await?.map(drop)
+    }
+
+    fn poll_client(
+        &self,
+        id: ConnectionId,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        context: &mut Context,
+    ) -> Poll<io::Result<()>> {
+        let relay = &mut *self.relay();
+        let mut turn = 0;
+        while let Some(connection) = relay.connections.get_mut(id) {
+            connection.port.waker = None;
+            let before = connection.port.input.len();
+            let has_news = connection.wants_input()
+                && connection.port.receive(socket, context, &mut self.scratch.borrow_mut())?;
+            let received = connection.port.input.len() - before;
+            connection.take_commands(received, &mut relay.read, &mut relay.upstream);
+            let has_made_room = connection.port.send(socket, context)? && connection.note_sent();
+            if connection.is_finished() {
+                break;
+            }
+            if !has_news && !has_made_room {
+                connection.port.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            relay.note_growth(received);
+            turn += received;
+            if turn >= READ_BYTES {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}

@@ -39,6 +39,8 @@ pub(super) struct Applier<'a> {
     pub feed: &'a mut FeedWriter,
     /// How many bytes of stored data the entry's commands have processed. See [`MAX_COST`](super::MAX_COST).
     pub cost: &'a mut usize,
+    /// The strong digest of the command that is being executed, if the prefetch has computed it.
+    pub prepared_digest: Option<Digest>,
 }
 
 impl Applier<'_> {

@@ -305,11 +305,13 @@ impl StateMachine {
             }
             self.follow_proposer(&payload, batch);
             let begun_cut = self.cut_begun_by(&payload);
+            let mut digests = self.lookahead.take_digests(position).into_iter();
             let mut applier = self.applier(topology, batch, changes);
             applier.advance_clocks(&payload);
             applier.begin_or_expire_cut(begun_cut);
             applier.begin_feed_entries(payload.feed_retention);
             for command in payload.commands {
+                applier.prepared_digest = digests.next().flatten();
                 results.push(applier.execute(command)?);
             }
             applier.end_feed_entries();
@@ -373,6 +375,7 @@ impl StateMachine {
             changes,
             feed: &mut self.feed,
             cost: &mut self.last_entry_cost,
+            prepared_digest: None,
         }
     }
 }

@@ -35,7 +35,11 @@ impl Applier<'_> {
     pub fn once_key_of(&self, once: Option<Once>, operation: &Operation) -> Result<Option<Digest>> {
         let Some(once) = once else { return Ok(None) };
         let is_filed_as_sent = self.applied.has_old_rules() || self.find_once_key(once.digest)?.is_some();
-        Ok(Some(if is_filed_as_sent { once.digest } else { strong_digest(once, operation) }))
+        if is_filed_as_sent {
+            return Ok(Some(once.digest));
+        }
+        debug_assert!(self.prepared_digest.is_none_or(|digest| digest == strong_digest(once, operation)));
+        Ok(Some(self.prepared_digest.unwrap_or_else(|| strong_digest(once, operation))))
     }
 
     /// The shards that an earlier attempt has chosen for the write's new ids, unless those are their key shards. They are

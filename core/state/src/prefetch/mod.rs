@@ -26,12 +26,13 @@ mod rows;
 use std::collections::VecDeque;
 
 use liana_model::cluster::{LogPosition, Topology};
+use liana_model::command::Digest;
 use liana_model::list::List;
 
 use self::once_filter::OnceFilter;
 pub use self::queue::{FetchedRows, PrefetchQueue, PrefetchRead, PrefetchResults};
 use self::queue::{PageRequest, PrefetchMemory, Request, ReservedRow, WantedRows};
-use self::read_set::Lookup;
+use self::read_set::{Lookup, Prediction};
 use self::rows::RowHandle;
 pub use self::rows::{RowCache, Rows};
 use super::{EntryPayload, StateMachine};
@@ -56,6 +57,8 @@ struct PreparedEntry {
     /// It is `None` if the entry has no payload, or if the payload does not decode, which the replica then finds for
     /// itself.
     payload: Option<EntryPayload>,
+    digests: Vec<Option<Digest>>,
+    is_large: bool,
     bytes: usize,
     new_objects: usize,
     read_set: Vec<RowHandle>,
@@ -90,13 +93,18 @@ impl Lookahead {
 
     /// Whether the next entry is [large](crate::large_entries).
     pub fn next_is_large(&self) -> bool {
-        let payload = self.entries.front().and_then(|next| next.payload.as_ref());
-        payload.is_some_and(|payload| large_entries::are_large(&payload.commands))
+        self.entries.front().is_some_and(|next| next.is_large)
     }
 
     /// The next entry's payload, if it has been decoded.
     pub fn take_payload(&mut self) -> Option<EntryPayload> {
         self.entries.front_mut()?.payload.take()
+    }
+
+    /// The [digests](Prediction::digests) of the entry at `position`. There are none if the entry has not been prepared.
+    pub(super) fn take_digests(&mut self, position: LogPosition) -> Vec<Option<Digest>> {
+        let next = self.entries.front_mut().filter(|next| next.position == position);
+        next.map(|next| std::mem::take(&mut next.digests)).unwrap_or_default()
     }
 
     /// Releases the rows of the entry that has just been applied.
@@ -173,7 +181,7 @@ impl StateMachine {
     ) {
         let payload = EntryPayload::decode(data).unwrap_or(None);
         let commands = payload.as_ref().map_or(&[][..], |payload| &payload.commands);
-        let (lookups, new_objects) = self.read_set(commands, topology);
+        let Prediction { lookups, new_objects, digests } = self.read_set(commands, topology);
 
         let lookahead = &mut self.lookahead;
         let number = queue.next_entry_number();
@@ -197,8 +205,17 @@ impl StateMachine {
             size_of::<PreparedEntry>() + data.len() + size_of_val(commands) + size_of_val(&read_set[..]);
         lookahead.entry_bytes += bytes;
         lookahead.new_objects += new_objects;
-        let prepared =
-            PreparedEntry { position, number, payload, bytes, new_objects, read_set, unfinished_reads };
+        let prepared = PreparedEntry {
+            position,
+            number,
+            is_large: large_entries::are_large(commands),
+            payload,
+            digests,
+            bytes,
+            new_objects,
+            read_set,
+            unfinished_reads,
+        };
         lookahead.entries.push_back(prepared);
     }
 }

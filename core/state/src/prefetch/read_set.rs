@@ -34,6 +34,15 @@ pub enum Lookup {
     },
 }
 
+/// What an entry's commands will need.
+pub struct Prediction {
+    pub lookups: Vec<Lookup>,
+    /// How many ids the commands will hand out.
+    pub new_objects: usize,
+    /// For each command, its [`strong_digest`], if it is a keyed write that this shard executes.
+    pub digests: Vec<Option<Digest>>,
+}
+
 struct ReadSet<'a> {
     prefix: CopyPrefix,
     topology: &'a Topology,
@@ -44,8 +53,7 @@ struct ReadSet<'a> {
 }
 
 impl StateMachine {
-    /// Returns the lookups, and how many ids the commands will hand out.
-    pub(super) fn read_set(&mut self, commands: &[Command], topology: &Topology) -> (Vec<Lookup>, usize) {
+    pub(super) fn read_set(&mut self, commands: &[Command], topology: &Topology) -> Prediction {
         let prefix = self.prefix;
         let age = self.applied.watermark.age;
         let lookups = Vec::with_capacity(commands.len());
@@ -57,10 +65,11 @@ impl StateMachine {
             lookups,
             new_objects: 0,
         };
-        for command in commands {
+        let mut digests = vec![None; commands.len()];
+        for (command, digest) in commands.iter().zip(&mut digests) {
             match command {
-                Command::Write(write) => set.add_write(write),
-                Command::Pipelined(write, pipelining) => set.add_pipelined(write, *pipelining),
+                Command::Write(write) => *digest = set.add_write(write),
+                Command::Pipelined(write, pipelining) => *digest = set.add_pipelined(write, *pipelining),
                 Command::OutboxWrites { from, writes, .. } | Command::Delivery { from, writes, .. } => {
                     set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
                     writes.iter().for_each(|write| set.add_outbox_write(write));
@@ -75,19 +84,21 @@ impl StateMachine {
             let ids = self.ids.upcoming(self.applied.last_id, topology).skip(self.lookahead.new_objects);
             ids.take(set.new_objects).for_each(|id| set.add_item(Key::object(id)));
         }
-        (set.lookups, set.new_objects)
+        Prediction { lookups: set.lookups, new_objects: set.new_objects, digests }
     }
 }
 
 impl ReadSet<'_> {
-    fn add_write(&mut self, write: &Write) {
+    /// Returns the write's strong digest.
+    fn add_write(&mut self, write: &Write) -> Option<Digest> {
         if let Operation::Fenced { fence, write: inner } = &write.operation {
             self.lookups.push(Lookup::Row(self.prefix.fence(fence.name)));
             return self.add_write(&Write { operation: inner.to_operation(), ..write.clone() });
         }
-        if let Some(once) = write.once {
+        let digest = write.once.map(|once| strong_digest(once, &write.operation));
+        if let Some((once, digest)) = write.once.zip(digest) {
             self.add_once(&once.digest);
-            self.add_once(&strong_digest(once, &write.operation));
+            self.add_once(&digest);
         }
         match write.operation.access() {
             Access::Single(write) => self.add_target(write.target),
@@ -99,25 +110,26 @@ impl ReadSet<'_> {
                 }
             }
         }
+        digest
     }
 
-    fn add_pipelined(&mut self, write: &Write, Pipelining { run, handling }: Pipelining) {
+    fn add_pipelined(&mut self, write: &Write, Pipelining { run, handling }: Pipelining) -> Option<Digest> {
         if !run.is_first {
             self.add_once(&run.digest());
         }
         match handling {
             Handling::Own => self.add_write(write),
             Handling::Delegated => self.add_passed_on(write),
-            Handling::Relayed { .. } => {}
+            Handling::Relayed { .. } => None,
         }
     }
 
     /// Adds a write that has been relayed or delegated to this shard.
-    fn add_passed_on(&mut self, write: &Write) {
+    fn add_passed_on(&mut self, write: &Write) -> Option<Digest> {
         if let (Some(once), Operation::Block(_)) = (write.once, &write.operation) {
             self.add_once(&digest_at_delegate(strong_digest(once, &write.operation)));
         }
-        self.add_write(write);
+        self.add_write(write)
     }
 
     fn add_outbox_write(&mut self, write: &OutboxWrite) {
@@ -125,7 +137,7 @@ impl ReadSet<'_> {
             OutboxPayload::Inverse(inverse)
             | OutboxPayload::Repair(inverse)
             | OutboxPayload::Move { inverse, .. } => self.add_inverse_write(inverse),
-            OutboxPayload::Relayed(write) => self.add_passed_on(write),
+            OutboxPayload::Relayed(write) => _ = self.add_passed_on(write),
             OutboxPayload::PurgeDelete(delete) => {
                 self.add_local_directions((delete.id1, delete.kind, delete.id2))
             }

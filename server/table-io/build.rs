@@ -3,7 +3,8 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 3] = ["src/file_system.cc", "src/compaction_errors.cc", "src/super_version.cc"];
+const SOURCES: [&str; 4] =
+    ["src/file_system.cc", "src/memtable.cc", "src/compaction_errors.cc", "src/super_version.cc"];
 /// What librocksdb-sys defines on Linux. The layout of RocksDB's internal classes depends on these.
 const DEFINITIONS: [&str; 10] = [
     "NDEBUG",

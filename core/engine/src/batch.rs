@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use liana_model::Map;
 
-use super::keys::{self, CopyPrefix, RawKey};
+use super::keys::{self, RawKey};
 
 /// One of the engine's key spaces, which RocksDB calls column families. They are kept apart because the graph is
 /// overwritten and read for ever, while the log and the feed are written once, seldom read, and dropped in order.
@@ -28,14 +28,6 @@ impl Space {
     /// The space that holds the state machine's row with this key.
     pub fn of_state_key(key: &[u8]) -> Space {
         if keys::is_feed_row(key) { Space::Feed } else { Space::Graph }
-    }
-
-    /// How many bytes of a key say which shard and which table it belongs to.
-    pub fn table_prefix(self) -> usize {
-        match self {
-            Space::Graph => CopyPrefix::LENGTH + 1,
-            Space::Log | Space::Feed => CopyPrefix::LENGTH,
-        }
     }
 }
 

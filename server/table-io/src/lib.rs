@@ -22,7 +22,8 @@
 //! sync seldom has to save a new file length (`file_system.cc`).
 //!
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
-//! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`).
+//! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
+//! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]).
 
 #[cfg(target_os = "linux")]
 mod linux;
@@ -33,12 +34,12 @@ mod waits;
 #[cfg(target_os = "linux")]
 pub use linux::{
     Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks,
+    options_for_full_disks, options_for_memtables,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks,
+    options_for_full_disks, options_for_memtables,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

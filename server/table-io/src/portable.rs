@@ -44,6 +44,11 @@ pub fn options_for_full_disks() -> Result<Options, Error> {
     Ok(Options::default())
 }
 
+/// Returns the default options, under which a memtable is a skip list.
+pub fn options_for_memtables() -> Result<Options, Error> {
+    Ok(Options::default())
+}
+
 /// Returns `get(0)` to `get(count - 1)`, running the gets one after another.
 pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
     // There is no telling whether these gets will wait for the disk.

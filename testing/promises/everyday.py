@@ -20,10 +20,12 @@ class Everyday:
 
     async def persist(self, node, what, commands, **about):
         began, reply = now(), BROKEN
+        shape = "items" if commands[0][0] == "READ" else "raw"
         while code(reply) not in (None, "CONFLICT", "ERR", "EXECABORT") and now() < began + 200:
             nearby = self.rng.choice([n for n in self.nodes if n["region"] == node["region"]])
             if connection := await self.shared(nearby):
-                reply = await connection.send({"k": "attempt", "words": commands}, commands, "raw")
+                reply = await connection.send({"k": "attempt", "words": commands}, commands, shape)
+                reply = reply if code(reply) else next(filter(code, reply), reply)
             await asyncio.sleep(0.2 if code(reply) else 0)
         self.log.note({"k": what, "t0": began, "t1": now(), "r": reply, **about})
         return reply

@@ -16,6 +16,8 @@ use super::list_rows::Head;
 
 /// A scan fills a tail to this many links, and a head stores no more.
 const TAIL_LINKS: usize = 48;
+/// A shorter list is scanned whole, which costs less than the seeks of a search.
+const SHORT_LIST: usize = 1024;
 const POSITION_BYTES: usize = size_of::<u128>();
 
 /// The end of a list.
@@ -83,7 +85,8 @@ impl Applier<'_> {
         let mut tail = Tail::decode(head.tail);
         if tail.positions.len() < links.min(head.list.count as usize) {
             let wanted = links.max(TAIL_LINKS) - tail.positions.len();
-            let found = self.positions_before(list, tail.start, wanted)?;
+            let limit = (2 * wanted).max(if head.list.count < SHORT_LIST as u64 { SHORT_LIST } else { 0 });
+            let found = self.positions_before(list, tail.start, wanted, limit)?;
             tail.start = Some(if found.len() < wanted { LinkPosition::TOP } else { found[0] });
             found.into_iter().rev().for_each(|position| tail.positions.push_front(position));
         }
@@ -91,12 +94,13 @@ impl Applier<'_> {
     }
 
     /// The last links before `end`, in list order: `wanted` of them, or else all. An engine scans only forwards, and the list
-    /// may have millions of links, so this is a binary search for a start from which few are left.
+    /// may have millions of links, so this is a binary search for a start from which fewer than `limit` are left.
     fn positions_before(
         &self,
         list: Key,
         end: Option<LinkPosition>,
         wanted: usize,
+        limit: usize,
     ) -> Result<Vec<LinkPosition>> {
         let rows = self.prefix.link_rows_after(list, LinkPosition::TOP);
         let key_at = |position| self.prefix.link_row(list, position);
@@ -110,7 +114,6 @@ impl Applier<'_> {
         let (mut low, mut end) = (LinkPosition::TOP, end);
         let mut start = low;
         while found.len() < wanted && end != Some(low) {
-            let limit = 2 * wanted;
             let range = key_at(start)..end.map_or(rows.end.clone(), key_at);
             let mut page = Vec::new();
             batch.engine().scan(Space::Graph, keys::borrow(&range), &mut |key, _| {

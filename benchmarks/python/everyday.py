@@ -172,6 +172,35 @@ def hot_inbox() -> None:
     assert home.session().get(query.count(lists[1][0], "inbox"), fresh=True).count == CAP
 
 
+def stories() -> None:
+    """Loads a million stories that all expire within one minute, and watches a sample of them."""
+    count, first, start = 1_000_000, new_id(), time.monotonic() + 70
+
+    def deadline(n: int) -> float:
+        return start + 60 * n / count
+
+    flood(
+        ADDRESS,
+        count,
+        lambda n: (
+            b"OBJ.PUT %d story hello TTL %d\r\n" % (first + n, 1 + 1000 * (deadline(n) - time.monotonic()))
+        ),
+        window=20_000,
+    )
+    time.sleep(start - time.monotonic())
+    late = []
+    with renders(60):
+        for n in range(0, count, 997):
+            time.sleep(max(deadline(n) - time.monotonic(), 0))
+            while home.session().get(query.obj(first + n)):
+                time.sleep(0.02)
+            late.append(time.monotonic() - deadline(n))
+        home.session().purge_object(first)
+        print(
+            f"A million expiries in a minute: a sample was gone at most {max(late):.1f} s after its deadlines"
+        )
+
+
 home.define_link("admires", inverse="admired-by")
 home.define_link("blocks", inverse="blocked_by")
 home.define_link("views")

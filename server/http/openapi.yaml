@@ -551,7 +551,10 @@ components:
       description: The data is up to 1 MiB.
       additionalProperties: false
       required: [type]
-      properties: {type: *name, <<: *data}
+      properties:
+        <<: *data
+        type: *name
+        ttl_ms: &ttl {type: integer, minimum: 1, maximum: 9223372036854775807, description: The object is purged once this time has passed (TTL).}
       oneOf: *oneForm
       examples: [{type: post, data: '{"title":"Hello"}'}]
     Object:
@@ -618,11 +621,11 @@ components:
       oneOf:
         - <<: *closed
           required: [write, type]
-          properties: {write: {const: add}, type: *name, home: *name, near: *decimal, <<: *data}
+          properties: {write: {const: add}, type: *name, ttl_ms: *ttl, home: *name, near: *decimal, <<: *data}
           oneOf: *oneForm
         - <<: *closed
           required: [write, id, type]
-          properties: {write: {const: put}, type: *name, <<: [&ofObject {id: *decimal, if_version: *decimal}, *data]}
+          properties: {write: {const: put}, type: *name, ttl_ms: *ttl, <<: [&ofObject {id: *decimal, if_version: *decimal}, *data]}
           oneOf: *oneForm
         - <<: *closed
           required: [write, id]

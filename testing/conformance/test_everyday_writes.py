@@ -1,6 +1,7 @@
-"""Conditions, counters and caps. test_contract.py says how to run these."""
+"""Conditions, counters, caps and expiry. test_contract.py says how to run these."""
 
 import random
+from time import monotonic, sleep
 
 import pytest
 from test_contract import (
@@ -188,3 +189,36 @@ def test_bad_input_changes_nothing(db):
     ]:
         assert db(f"LINK.{name}", a, kind, 1, *rest) == "ERR"
     assert db("READ", "COUNT", a, LIKES, "COUNT", a, FOLLOWS, "FRESH") == [[0, 0]] * 2
+
+
+def test_an_object_expires_with_its_links_unless_a_put_or_a_delete_cancels_that(db):
+    updated, merged, shortened, cancelled, extended, deleted, fan = ids = [new_id() for _ in range(7)]
+    for command in [
+        ("OBJ.PUT", fan, "story", "", "TTL", 0),
+        ("OBJ.UPDATE", fan, "", "TTL", 1),
+        ("OBJ.NEWID", "TTL", 1),
+    ]:
+        assert db(*command) == "ERR"
+    began = monotonic()
+    added, *_ = results(
+        db.pipeline(
+            ("OBJ.ADD", "story", "", "TTL", 3000),
+            *(("OBJ.PUT", id, "story", "{}", "TTL", MAX if id == shortened else 3000) for id in ids[:-1]),
+            ("OBJ.UPDATE", updated, "new"),
+            ("OBJ.MERGE", merged, "{}"),
+            ("OBJ.PUT", shortened, "story", "", "TTL", 3000),
+            ("OBJ.PUT", cancelled, "story", ""),
+            ("OBJ.PUT", extended, "story", "kept", "TTL", MAX),
+            ("OBJ.DEL", deleted),
+            ("LINK.ADD", fan, FOLLOWS, updated),
+            ("LINK.ADD", fan, FOLLOWS, deleted),
+        )
+    )
+    written_by = monotonic()
+    read = ["READ", *(word for id in (added, updated, merged, shortened) for word in ("OBJ", id))]
+    while monotonic() < written_by + 3:
+        assert all(db(*read)) or monotonic() > began + 3
+        sleep(0.05)
+    eventually(lambda: not any(db(*read)))
+    eventually(lambda: [link[0] for link in db.links(fan, FOLLOWS)] == [deleted])
+    assert db("OBJ.GET", cancelled, "FRESH") and db("OBJ.GET", extended, "FRESH")[1:] == [b"story", b"kept"]

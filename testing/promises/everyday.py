@@ -6,6 +6,8 @@ from wire import BROKEN, code, now
 
 FIRST_PAIR = 10**12
 COUNTER, KEEP = 900, 100
+# In seconds.
+TTL = 2
 # One block writes to all four: every vote, the newest votes, every vote by `NX`, and their number.
 TALLY = [["RANGE", id, "saw", 0, 10_000] for id in (901, 902, 903, 904)]
 
@@ -61,6 +63,37 @@ class Everyday:
         async for a, b in self.races(node, 2):
             await self.decide(
                 node, "blocking", ["LINK.ADD", b, "loves", a], ["LINK.DEL", a, "likes", b], id=a
+            )
+
+    async def storyteller(self, node):
+        while self.is_running:
+            id, began = next(self.new_ids), now()
+            await self.decide(
+                node,
+                "story",
+                ["LINK.ADD", id, "friend", id + 10**8],
+                ["OBJ.PUT", id, "story", "", "TTL", TTL * 1000],
+            )
+            written, last_seen, gone, reply = now(), began, None, [True, None]
+            while (reply[0] or reply[1][1]) and now() < began + 90:
+                asked = now()
+                answer = await self.persist(
+                    node, "look", [["READ", "OBJ", id, "COUNT", id + 10**8, "friend", "FRESH"]]
+                )
+                if not code(answer):
+                    reply = answer
+                    last_seen, gone = (asked, None) if reply[0] else (last_seen, gone or now())
+                await asyncio.sleep(0.05)
+            self.log.note(
+                {
+                    "k": "expiry",
+                    "t0": began,
+                    "t1": now(),
+                    "written": written,
+                    "last seen": last_seen,
+                    "gone": gone,
+                    "r": reply,
+                }
             )
 
     async def counter(self, node):

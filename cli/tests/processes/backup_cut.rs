@@ -290,3 +290,33 @@ fn a_backup_counts_and_caps_as_if_a_late_block_had_come_before_the_writes_that_i
     assert_eq!([2, 50].map(time_of), [0, 0]);
     assert_eq!(count(&mut restored, PERSON, "inbox"), 99 + 2);
 }
+
+#[test]
+fn a_restored_object_has_the_time_that_it_had_left_also_after_a_late_block() {
+    const HOUR: u64 = 3_600_000;
+    let mut scene = Scene::new(0);
+    let shard = scene.shard;
+    let is_late = |db: &mut Client, id| {
+        db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {id}")).0 == shard
+    };
+    let coordinator = (0..).find(|&id: &u64| !is_late(&mut scene.db, id)).unwrap();
+    scene.db.write(&format!("OBJ.PUT {PERSON} story old TTL {HOUR}"));
+    std::thread::sleep(Duration::from_secs(1));
+    let (_server, mut restored) = scene.back_up_without_pause(move |db, number| {
+        db.write(&format!("SHARD.OPENCUT {shard} {number}"));
+        let block = [
+            format!("OBJ.PUT {coordinator} user name ONCE late"),
+            format!("OBJ.UPDATE {PERSON} updated"),
+            format!("OBJ.ADD story added NEAR {PERSON} TTL {}", 2 * HOUR),
+        ];
+        eventually("the block is made", || db.block::<redis::Value>(&block).is_ok());
+    });
+    let (view, ..): (u64, u64, String) = restored.call(&format!("SHARD.READVIEW {shard}"));
+    let page: Vec<redis::Value> = restored.call(&format!("SHARD.SCAN {shard} {view} 0"));
+    let objects =
+        page[2].as_sequence().unwrap().iter().map(|it| redis::from_redis_value(it.clone()).unwrap());
+    let left =
+        Vec::from_iter(objects.map(|(_, _, _, data, ttl): (u64, u64, String, String, u64)| (data, ttl)));
+    assert!(left[0].0 == "updated" && (HOUR / 2..=HOUR - 1000).contains(&left[0].1), "{left:?}");
+    assert!(left[1].0 == "added" && (HOUR..=2 * HOUR).contains(&left[1].1), "{left:?}");
+}

@@ -88,6 +88,8 @@ fn the_writes_of_format_11_are_refused_until_it_is_finalised() {
     db.call::<()>("LINK.DEFINE saw");
     let writes = [
         "LINK.ADD 1 saw 2 NX",
+        "OBJ.PUT 1 story a TTL 9",
+        "OBJ.ADD story a TTL 9",
         "LINK.ADD 1 saw 2 KEEP 1",
         "LINK.INCR 1 saw 2 1",
         "LINK.CHECK 1 saw 2 EXISTS",

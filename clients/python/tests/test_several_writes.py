@@ -1,4 +1,5 @@
 import re
+import time
 
 import pytest
 
@@ -95,3 +96,14 @@ def test_a_link_can_be_added_once_capped_and_checked(graph, id):
     assert block.commit()[0] == liana.Changed(found=True, version=0)
     with pytest.raises(liana.Conflict, match="command 1"):
         block.commit()
+
+
+def test_the_objects_of_a_block_expire(graph, id):
+    session = graph.session()
+    block = session.block()
+    block.add_object("story", "", ttl_ms=1)
+    block.put_object(id, "story", "", ttl_ms=1)
+    ids, deadline = [block.commit()[0].id, id], time.monotonic() + 30
+    while any(session.read(*map(query.obj, ids))):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)

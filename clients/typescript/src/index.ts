@@ -17,7 +17,7 @@ export type { Query } from "./query.js";
 export type { Batch, Block } from "./collectors.js";
 export type { Changes, ChangesOptions } from "./feed.js";
 export type { Answers, ReadOptions, Session } from "./session.js";
-export type { NewLink, ObjectWrite, Placement, Write, WriteResult } from "./writes.js";
+export type { Expiring, NewLink, ObjectWrite, Placement, Write, WriteResult } from "./writes.js";
 export type {
   Added,
   Change,

@@ -30,6 +30,11 @@ export interface Placement extends Write {
   near?: Int;
 }
 
+export interface Expiring {
+  /** Purges the object once this many milliseconds have passed. */
+  ttlMs?: Int;
+}
+
 export interface NewLink extends Write {
   time?: Int;
   data?: Data;
@@ -59,9 +64,12 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
   protected abstract submit<T extends WriteResult>(make: () => PendingWrite<T>): Returns<T>[Mode];
 
   /** Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`. */
-  addObject(type: string, data: Data, placement: Placement = {}): Returns<Added>[Mode] {
+  addObject(type: string, data: Data, placement: Placement & Expiring = {}): Returns<Added>[Mode] {
     return this.submit(() =>
-      placed(["OBJ.ADD", type, bytes(data)], placement, (id, version) => ({ id, version })),
+      placed(["OBJ.ADD", type, bytes(data), ...ttl(placement)], placement, (id, version) => ({
+        id,
+        version,
+      })),
     );
   }
 
@@ -71,8 +79,8 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
   }
 
   /** Creates or replaces the object with your id. */
-  putObject(id: Int, type: string, data: Data, options: ObjectWrite = {}): Returns<Put>[Mode] {
-    return this.submit(() => write("OBJ.PUT", id, [type, bytes(data)], options, put));
+  putObject(id: Int, type: string, data: Data, options: ObjectWrite & Expiring = {}): Returns<Put>[Mode] {
+    return this.submit(() => write("OBJ.PUT", id, [type, bytes(data), ...ttl(options)], options, put));
   }
 
   /** Replaces an existing object's data. */
@@ -135,6 +143,7 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
   }
 }
 
+const ttl = ({ ttlMs }: Expiring): Word[] => intOption("TTL", ttlMs);
 const put: Decode<Put> = (result, version) => ({ created: result === 1n, version });
 const changed: Decode<Changed> = (result, version) => ({ found: result === 1n, version });
 const cleared: Decode<Cleared> = (result, version) => ({ count: Number(result), version });

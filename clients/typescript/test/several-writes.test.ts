@@ -102,3 +102,12 @@ test("a link can be added once, capped and checked", async () => {
   deepEqual((await block.commit())[0], { found: true, version: 0n });
   await rejects(block.commit(), Conflict);
 });
+
+test("the objects of a block expire", { timeout: 30_000 }, async () => {
+  const [session, id] = [graph.session(), newId()];
+  const block = session.block();
+  block.addObject("story", "", { ttlMs: 1 });
+  block.putObject(id, "story", "", { ttlMs: 1 });
+  const [added] = (await block.commit()) as { id: bigint }[];
+  while ((await session.read([query.obj(id), query.obj(added!.id)])).some(Boolean));
+});

@@ -13,7 +13,9 @@
 //!               shard copy ClusterConfig "c"                     the latest cut of a backup
 //!               shard copy ClusterConfig "c" page                a full page of that cut's late writes
 //!               shard copy ClusterConfig "u"                     when the last watch on a link ends
+//!               shard copy ClusterConfig "v"                     the latest deadline that any object has had
 //!               shard copy ClusterConfig "w" name                a fence's number
+//!               shard copy ClusterConfig "x" deadline id         the size of an object that expires
 //!               shard copy OutboxCursor  source
 //!               shard copy Outbox        destination sequence    an inverse write
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
@@ -36,6 +38,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use liana_model::command::Digest;
+use liana_model::expiry::Expiry;
 use liana_model::feed::FeedId;
 use liana_model::list::LinkPosition;
 use liana_model::recovery::CopyNumber;
@@ -258,6 +261,25 @@ impl CopyPrefix {
             )
             .end
     }
+}
+
+/// The index of [deadlines](liana_model::expiry).
+impl CopyPrefix {
+    /// No deadline in the index is later than this row says.
+    pub fn latest_deadline(self) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"v"])
+    }
+
+    /// One object's row in the index.
+    pub fn expiry(self, Expiry { deadline, id }: Expiry) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"x", &deadline.to_be_bytes(), &id.to_be_bytes()])
+    }
+}
+
+/// Undoes [`CopyPrefix::expiry`].
+pub fn expiry_of_key(key: &[u8]) -> Expiry {
+    let bits = key.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
+    Expiry { deadline: (bits >> 64) as u64, id: bits as u64 }
 }
 
 /// The change feed.

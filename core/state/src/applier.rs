@@ -29,6 +29,7 @@ pub(super) struct Applier<'a> {
     pub backlog_checksum: &'a mut u64,
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
+    pub latest_deadline: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
     pub purges: &'a mut Purges,
     pub cut: &'a mut Cut,
@@ -73,6 +74,10 @@ impl Applier<'_> {
             }
             Command::PurgeSteps(steps) => {
                 self.apply_purge_steps(steps)?;
+                Ok(self.receipt(0, 0).into())
+            }
+            Command::Expire(due) => {
+                self.expire(due)?;
                 Ok(self.receipt(0, 0).into())
             }
             Command::HighestType => Ok(Outcome::HighestType(self.highest_type()?).into()),
@@ -144,7 +149,10 @@ impl Applier<'_> {
             );
         }
         let result = match operation {
-            Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),
+            Operation::Add { kind, data } => self.add_object(&kind, &data, None, &[])?.into(),
+            Operation::AddWithTtl { kind, data, ttl } => {
+                self.add_object(&kind, &data, Some(ttl), &[])?.into()
+            }
             Operation::NewId => self.new_id()?.into(),
             Operation::Block(_) | Operation::Place(_) | Operation::Fenced { .. } => {
                 unreachable!("the caller handles these")

@@ -128,7 +128,10 @@ impl Applier<'_> {
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
         let result = match write {
             None => self.receipt(0, 0).into(),
-            Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, avoid)?.into(),
+            Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, None, avoid)?.into(),
+            Some(BlockWrite::AddWithTtl { kind, data, ttl, .. }) => {
+                self.add_object(&kind, &data, Some(ttl), avoid)?.into()
+            }
             Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
             Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),
             Some(BlockWrite::Link { id1, kind, id2, edit }) => {

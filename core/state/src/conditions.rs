@@ -17,7 +17,7 @@ use liana_model::access::Target;
 use liana_model::block::{BlockWrite, MAX_MERGED_BYTES, WriteIndex};
 use liana_model::command::{LinkEdit, ObjectEdit, Outcome, Refusal};
 use liana_model::object::Object;
-use liana_model::{Id, Key, Map, Version};
+use liana_model::{Id, Key, Map, Version, expiry};
 
 use super::MAX_COST;
 use super::applier::Applier;
@@ -63,7 +63,10 @@ impl Applier<'_> {
                     objects.insert(id, object);
                     edit.map(|edit| BlockWrite::Object { id, if_version: None, edit })
                 }
-                BlockWrite::Object { .. } | BlockWrite::Add { .. } | BlockWrite::NewId { .. } => Some(write),
+                BlockWrite::Object { .. }
+                | BlockWrite::Add { .. }
+                | BlockWrite::AddWithTtl { .. }
+                | BlockWrite::NewId { .. } => Some(write),
                 BlockWrite::Link { ref edit, .. } => match edit {
                     // An `AddIf` has a condition, but is refused before its block enters the log. The checks have passed.
                     LinkEdit::Add { .. }
@@ -111,7 +114,7 @@ impl Applier<'_> {
 
     fn scratch_copy(&self, id: Id) -> Result<ScratchObject> {
         let state = self.rows.get(self.prefix.item(Key::object(id)))?.unwrap_or_default();
-        let object = Object::decode(&state);
+        let object = Object::decode(expiry::split(&state).1);
         Ok(ScratchObject {
             // The type is copied, since a slice of the row would keep the whole row in memory.
             value: object.map(|object| (Bytes::copy_from_slice(object.kind), state.slice_ref(object.data))),
@@ -142,15 +145,27 @@ impl ScratchObject {
             return Err(Outcome::Conflict(self.stored_version));
         }
         let edit = match (edit, &self.value) {
-            (ObjectEdit::Put { kind, keep_type: true, .. }, Some((old, _))) if old != kind.as_bytes() => {
+            (
+                ObjectEdit::Put { kind, keep_type: true, .. }
+                | ObjectEdit::PutWithTtl { kind, keep_type: true, .. },
+                Some((old, _)),
+            ) if old != kind.as_bytes() => {
                 return Err(Outcome::OtherType(String::from_utf8_lossy(old).into()));
             }
             (ObjectEdit::Merge(_), None) => return Ok(None),
             (ObjectEdit::Merge(patch), Some((_, data))) => ObjectEdit::Update(merged(data, &patch)?),
-            (edit @ (ObjectEdit::Put { .. } | ObjectEdit::Update(_) | ObjectEdit::Delete), _) => edit,
+            (
+                edit @ (ObjectEdit::Put { .. }
+                | ObjectEdit::PutWithTtl { .. }
+                | ObjectEdit::Update(_)
+                | ObjectEdit::Delete),
+                _,
+            ) => edit,
         };
         self.value = match (&edit, self.value.take()) {
-            (ObjectEdit::Put { kind, data, .. }, _) => Some((kind.clone().into(), data.clone())),
+            (ObjectEdit::Put { kind, data, .. } | ObjectEdit::PutWithTtl { kind, data, .. }, _) => {
+                Some((kind.clone().into(), data.clone()))
+            }
             (ObjectEdit::Update(data), Some((kind, _))) => Some((kind, data.clone())),
             (ObjectEdit::Update(_), None) | (ObjectEdit::Delete, _) => None,
             (ObjectEdit::Merge(_), _) => unreachable!("a merge has just become an update"),

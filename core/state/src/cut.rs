@@ -156,6 +156,10 @@ impl Applier<'_> {
                 let edit = ObjectEdit::Put { kind, data, keep_type: false };
                 Some(BlockWrite::Object { id: result, if_version: None, edit })
             }
+            BlockWrite::AddWithTtl { kind, data, ttl, .. } => {
+                let edit = ObjectEdit::PutWithTtl { kind, data, keep_type: false, ttl };
+                Some(BlockWrite::Object { id: result, if_version: None, edit })
+            }
             BlockWrite::Link { id1, kind, id2, edit: LinkEdit::Add { time: None, data } } => {
                 let time = Some(self.default_link_time());
                 Some(BlockWrite::Link { id1, kind, id2, edit: LinkEdit::Add { time, data } })
@@ -174,7 +178,11 @@ impl Applier<'_> {
             BlockWrite::Object { edit: ObjectEdit::Update(_), .. }
             | BlockWrite::Link { edit: LinkEdit::Retype(_), .. } => (result == 1).then_some(write),
             BlockWrite::Object {
-                edit: ObjectEdit::Put { .. } | ObjectEdit::Merge(_) | ObjectEdit::Delete,
+                edit:
+                    ObjectEdit::Put { .. }
+                    | ObjectEdit::PutWithTtl { .. }
+                    | ObjectEdit::Merge(_)
+                    | ObjectEdit::Delete,
                 ..
             }
             | BlockWrite::Link {

@@ -33,6 +33,7 @@ mod blocks;
 mod conditions;
 mod cut;
 mod entry;
+mod expiry;
 pub(crate) mod feed;
 pub(crate) mod feed_row;
 mod feed_state;
@@ -172,6 +173,8 @@ pub struct StateMachine {
     highest_type: Option<TypeId>,
     /// See [`link_watches`]. No link is watched once the shard has this age.
     watches_until: Millis,
+    /// See [`StateMachine::latest_deadline`].
+    latest_deadline: Millis,
     /// On the catalog's shard, the last history in which every shard has reported its highest type.
     types_reserved_in: HistoryId,
     purges: Purges,
@@ -195,6 +198,7 @@ impl StateMachine {
             backlog_checksum: outbox_backlog::checksum(&backlogs),
             backlogs,
             highest_type: None,
+            latest_deadline: load(engine, &prefix.latest_deadline())?.unwrap_or(0),
             watches_until: load(engine, &prefix.watches_until())?.unwrap_or(0),
             types_reserved_in: type_numbers::read_reserved_in(engine, prefix, topology)?,
             purges: Purges::read(engine, prefix)?,
@@ -365,6 +369,7 @@ impl StateMachine {
             backlogs: &mut self.backlogs,
             backlog_checksum: &mut self.backlog_checksum,
             highest_type: &mut self.highest_type,
+            latest_deadline: &mut self.latest_deadline,
             watches_until: &mut self.watches_until,
             types_reserved_in: &mut self.types_reserved_in,
             purges: &mut self.purges,

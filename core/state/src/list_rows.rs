@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use liana_model::list::{Link, LinkPosition, List};
-use liana_model::{Key, TypeId, Version};
+use liana_model::{Key, TypeId, Version, expiry};
 use serde::{Deserialize, Serialize};
 
 use super::list_tails::Tail;
@@ -89,6 +89,8 @@ impl<'a> Head<'a> {
 pub fn cached_state(key: Key, mut row: Bytes) -> Bytes {
     if !key.is_object() {
         row.truncate(state_length(&row));
+    } else if let (Some(_), state) = expiry::split(&row) {
+        return row.slice_ref(state);
     }
     row
 }

@@ -11,9 +11,10 @@ use liana_engine::Result;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
+use liana_model::expiry::{self, Expiry};
 use liana_model::feed::FeedChange;
 use liana_model::object::{MAX_DATA, Object};
-use liana_model::{Id, Key, TypeId, Version, json};
+use liana_model::{Id, Key, Millis, TypeId, Version, json};
 
 use super::MAX_COST;
 use super::applier::Applier;
@@ -30,9 +31,16 @@ const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 
 impl Applier<'_> {
     /// The new id is none of those to `avoid`.
-    pub fn add_object(&mut self, kind: &str, data: &[u8], avoid: &[Id]) -> Result<Receipt> {
+    pub fn add_object(
+        &mut self,
+        kind: &str,
+        data: &[u8],
+        ttl: Option<Millis>,
+        avoid: &[Id],
+    ) -> Result<Receipt> {
         let id = self.allocate_id(avoid)?;
-        let version = self.set_object(Key::object(id), kind.as_bytes(), data);
+        let version =
+            self.set_object(Key::object(id), kind.as_bytes(), data, ttl.map(|ttl| self.deadline_after(ttl)));
         Ok(self.receipt(id, version))
     }
 
@@ -44,23 +52,33 @@ impl Applier<'_> {
         if !self.charge(cost) {
             return Ok(Outcome::Refused(Refusal::Costly));
         }
-        let old = Object::decode(&state);
+        let old = Object::decode(expiry::split(&state).1);
         let current_version = old.map_or(0, |object| object.version);
         if if_version.is_some_and(|expected| expected != current_version) {
             return Ok(Outcome::Conflict(current_version));
         }
         let edit = match (edit, old) {
-            (ObjectEdit::Put { kind, keep_type: true, .. }, Some(old)) if old.kind != kind.as_bytes() => {
+            (
+                ObjectEdit::Put { kind, keep_type: true, .. }
+                | ObjectEdit::PutWithTtl { kind, keep_type: true, .. },
+                Some(old),
+            ) if old.kind != kind.as_bytes() => {
                 return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
             }
             (ObjectEdit::Merge(patch), Some(old)) => match merged(old.data, &patch) {
                 Ok(data) => ObjectEdit::Update(data),
                 Err(outcome) => return Ok(outcome),
             },
-            (edit @ (ObjectEdit::Put { .. } | ObjectEdit::Update(_) | ObjectEdit::Delete), _)
+            (
+                edit @ (ObjectEdit::Put { .. }
+                | ObjectEdit::PutWithTtl { .. }
+                | ObjectEdit::Update(_)
+                | ObjectEdit::Delete),
+                _,
+            )
             | (edit @ ObjectEdit::Merge(_), None) => edit,
         };
-        Ok(Outcome::Done(self.replace_object(key, old, edit)))
+        Ok(Outcome::Done(self.replace_object(key, &state, edit)))
     }
 
     /// Makes an edit of a committed block, whose conditions have been checked and whose merges have become updates.
@@ -68,17 +86,25 @@ impl Applier<'_> {
         let key = Key::object(id);
         let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
         *self.cost += state.len() / READS_PER_REWRITE;
-        Ok(self.replace_object(key, Object::decode(&state), edit))
+        Ok(self.replace_object(key, &state, edit))
     }
 
-    fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
+    fn replace_object(&mut self, key: Key, row: &[u8], edit: ObjectEdit) -> Receipt {
+        let (deadline, state) = expiry::split(row);
+        if let Some(deadline) = deadline {
+            self.rows.delete(self.prefix.expiry(Expiry { deadline, id: key.id }));
+        }
+        let old = Object::decode(state);
         let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
-                (old.is_none(), self.set_object(key, kind.as_bytes(), &data))
+                (old.is_none(), self.set_object(key, kind.as_bytes(), &data, None))
+            }
+            (ObjectEdit::PutWithTtl { kind, data, ttl, .. }, _) => {
+                (old.is_none(), self.set_object(key, kind.as_bytes(), &data, Some(self.deadline_after(ttl))))
             }
             (_, None) => (false, 0),
             (ObjectEdit::Delete, Some(old)) => (true, self.delete_object(key, old.kind)),
-            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, old.kind, &data)),
+            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, old.kind, &data, deadline)),
             (ObjectEdit::Merge(_), Some(_)) => unreachable!("the caller turns a merge into an update"),
         };
         self.receipt(result.into(), version)
@@ -92,7 +118,7 @@ impl Applier<'_> {
         }
         let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse, number) {
-            Ok(true) => _ = self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data()),
+            Ok(true) => _ = self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data(), None),
             Ok(false) => {}
             Err(reason) => return Ok(Outcome::Invalid(reason)),
         }
@@ -116,10 +142,23 @@ impl Applier<'_> {
     }
 
     /// Writes an object, and returns its new version.
-    pub(super) fn set_object(&mut self, key: Key, kind: &[u8], data: &[u8]) -> Version {
+    pub(super) fn set_object(
+        &mut self,
+        key: Key,
+        kind: &[u8],
+        data: &[u8],
+        deadline: Option<Millis>,
+    ) -> Version {
         let version = self.next_version();
-        let state = Bytes::from(Object { version, kind, data }.encode());
-        self.rows.put(self.prefix.item(key), state.clone());
+        let mut row = Object { version, kind, data }.encode();
+        let state_length = row.len();
+        if let Some(deadline) = deadline {
+            row = expiry::join(deadline, &row);
+            self.index_deadline(Expiry { deadline, id: key.id }, row.len());
+        }
+        let row = Bytes::from(row);
+        let state = row.slice(row.len() - state_length..);
+        self.rows.put(self.prefix.item(key), row);
         if key != Key::CATALOG {
             // The feed shares the state's memory, so that the data is not copied once more.
             let object = Object::decode(&state).expect("the state has just been encoded");

@@ -10,7 +10,7 @@ use super::assignments::{LinkId, both_directions};
 use super::unfinished_purges::Purges;
 use super::{OutboxCursor, StateMachine};
 
-/// A shard with this many unfinished purges refuses further ones. Every replica holds them all in memory.
+/// A shard with this many of its clients' purges unfinished refuses further ones. Every replica holds them all in memory.
 pub const MAX_PURGES: usize = 16_384;
 /// Deleting a link rewrites its list's head, so it counts for this much of an entry's cost.
 const COST_PER_LINK: usize = 1 << 10;
@@ -24,12 +24,14 @@ impl StateMachine {
 impl Applier<'_> {
     /// Executes `LINK.CLEAR` or `OBJ.PURGE`.
     pub fn start_purge(&mut self, target: PurgeTarget) -> Result<Outcome> {
-        if self.purges.unfinished.len() >= MAX_PURGES || !self.admit_multi_shard_write() {
+        if self.purges.unfinished.len() - self.purges.of_expiries.len() >= MAX_PURGES
+            || !self.admit_multi_shard_write()
+        {
             return Ok(Outcome::Refused(Refusal::Overloaded));
         }
         let Some(kind) = target.kind else {
             let receipt = self.edit_object_unconditionally(target.id, ObjectEdit::Delete)?;
-            self.add_purge(target, 0);
+            self.add_purge(target, 0, false);
             return Ok(Outcome::Done(self.receipt(receipt.result, receipt.version)));
         };
         let list = Key::list(target.id, kind);
@@ -38,13 +40,14 @@ impl Applier<'_> {
         }
         let length = self.list_length(list)?;
         if length > 0 {
-            self.add_purge(target, length);
+            self.add_purge(target, length, false);
         }
         Ok(Outcome::Done(self.receipt(length, self.list_version(list)?)))
     }
 
-    fn add_purge(&mut self, target: PurgeTarget, links_left: u64) {
+    pub fn add_purge(&mut self, target: PurgeTarget, links_left: u64, is_expiry: bool) {
         let version = self.next_version();
+        self.purges.of_expiries.extend(is_expiry.then_some(version));
         let cursor = PurgeCursor::default();
         self.save_purge(
             version,
@@ -55,7 +58,10 @@ impl Applier<'_> {
     fn save_purge(&mut self, version: Version, purge: Purge) {
         self.purges.unfinished.insert(version, purge);
         fail::fail_point!("purge-not-saved", |_| ());
-        self.rows.save(self.prefix.purge(version), &purge);
+        match self.purges.of_expiries.contains(&version) {
+            true => self.rows.save(self.prefix.purge(version), &(purge, true)),
+            false => self.rows.save(self.prefix.purge(version), &purge),
+        }
     }
 
     pub fn apply_purge_steps(&mut self, steps: Vec<PurgeStep>) -> Result<()> {
@@ -98,6 +104,7 @@ impl Applier<'_> {
             );
         } else {
             self.purges.unfinished.remove(&step.purge);
+            self.purges.of_expiries.remove(&step.purge);
             self.rows.delete(self.prefix.purge(step.purge));
         }
         Ok(())

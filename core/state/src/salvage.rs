@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use liana_engine::{CopyPrefix, Read, ReadableRows, Result, Space, WriteBatch, keys};
 use liana_model::list::List;
 use liana_model::object::Object;
-use liana_model::{Id, Key, Version};
+use liana_model::{Id, Key, Version, expiry};
 
 use super::StateMachine;
 use super::list_repair::ListRepair;
@@ -33,7 +33,7 @@ impl StateMachine {
         let heads = self.prefix.items_from(Key::object(0));
         rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
             visit(if keys::item_of_row(row).is_object() {
-                Object::decode(head).map_or(0, |object| object.version)
+                Object::decode(expiry::split(head).1).map_or(0, |object| object.version)
             } else {
                 List::decode(head).version
             });
@@ -60,6 +60,9 @@ impl StateMachine {
         }
         for range in rows.skipped_in(Space::Graph, &prefix.all()) {
             batch.clear(Space::Graph, range);
+        }
+        if is_unverified || !rows.skipped_in(Space::Graph, &prefix.all()).is_empty() {
+            self.restore_deadlines(rows, batch)?;
         }
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Applier<'_> {
         let mut catalog =
             Catalog::decode(&self.rows.get(self.prefix.item(Key::CATALOG))?.unwrap_or_default());
         catalog.reserve_through(highest_stored);
-        self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data());
+        self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data(), None);
         *self.types_reserved_in = self.applied.history;
         self.rows.save(self.prefix.types_reserved_in(), &self.applied.history);
         Ok(())

@@ -92,6 +92,17 @@ def test_a_link_is_added_once_counted_checked_and_capped(server):
     assert ids(server("GET", "/v1/lists/8/scores")) == ["2"]
 
 
+def test_objects_expire(server):
+    story = {"type": "story", "data": "", "ttl_ms": 1}
+    added = server("POST", "/v1/objects", story).json()["id"]
+    assert server("PUT", "/v1/objects/81", story).status_code == 201
+    writes = [{"write": "add", **story}, {"write": "put", "id": "82", **story}]
+    in_block = server("POST", "/v1/write", {"writes": writes}).json()["writes"][0]["result"]
+    deadline = time.monotonic() + 30
+    while any(server("GET", f"/v1/objects/{id}").status_code != 404 for id in (added, 81, in_block, 82)):
+        assert time.monotonic() < deadline
+
+
 def test_a_list_is_read_in_every_way(server):
     for post in range(11, 16):
         assert server("PUT", f"/v1/links/7/likes/{post}", {"time": str(post * 10)}).status_code == 201

@@ -40,6 +40,8 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.INCR id type id n write",
     "LINK.CHECK id type id EXISTS write",
     "LINK.CHECK id type id ABSENT write",
+    "OBJ.PUT id type data TTL n write",
+    "OBJ.ADD type data TTL n write",
     "LINK.DEL id type id write",
     "LINK.RETYPE id type id type write",
     "LINK.CLEAR id type write",

@@ -1,10 +1,10 @@
-"""`NX`, `LINK.CHECK`, `LINK.INCR` and `KEEP`, as the clients of everyday.py use them."""
+"""`NX`, `LINK.CHECK`, `LINK.INCR`, `KEEP` and `TTL`, as the clients of everyday.py use them."""
 
 from collections import defaultdict
 
-from everyday import KEEP
+from everyday import KEEP, TTL
 from falsify import lie
-from judge import Timeline, check
+from judge import LIMIT, Timeline, check
 from wire import code
 
 
@@ -93,3 +93,22 @@ def the_votes_add_up_at_the_end_and_in_every_backup(h):
 @lie(the_votes_add_up_at_the_end_and_in_every_backup)
 def restore_a_later_count(h):
     next(event for event in h.of["restored"] if event["r"][3][2])["r"][3][2][0][1] += 1
+
+
+@check("E5")
+def a_story_expires_with_its_links_and_never_early(h):
+    for event in h.of["expiry"]:
+        if not event["gone"] or event["r"][1][1]:
+            yield event, "never", f"{event['r']} is left"
+        elif event["gone"] < event["t0"] + TTL:
+            yield event, "early", f"it was gone after {event['gone'] - event['t0']:.2f} s"
+        elif event["last seen"] > event["written"] + TTL + LIMIT and h.is_calm(event["t0"], event["gone"]):
+            yield event, "late", f"it was there after {event['last seen'] - event['written']:.2f} s"
+        else:
+            yield None
+
+
+@lie(a_story_expires_with_its_links_and_never_early)
+def expire_a_story_early(h):
+    event = next(iter(h.of["expiry"]))
+    event["gone"] = event["t0"] + TTL / 2

@@ -64,5 +64,5 @@ fn select(page: Page, row_type: &RowType) -> Vec<Row> {
             .collect();
     }
     let objects = page.objects.into_iter().filter(|(_, object)| object.kind == row_type.kind());
-    objects.map(|(id, object)| Row::Object { id, data: object.data }).collect()
+    objects.map(|(id, object)| Row::Object { id, data: object.data, ttl: None }).collect()
 }

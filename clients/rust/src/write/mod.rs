@@ -5,6 +5,7 @@ mod block;
 pub mod verb;
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use redis::{Cmd, ToRedisArgs};
@@ -84,6 +85,11 @@ impl<'a, V> Write<'a, V> {
 }
 
 impl Write<'_, verb::AddObject> {
+    /// Purges the object once this time has passed, rounded up to a millisecond. It is not for a bare new id.
+    pub fn ttl(self, ttl: Duration) -> Self {
+        self.option("TTL", ttl.as_nanos().div_ceil(1_000_000).to_string())
+    }
+
     /// The region that will order the object's writes. The default is the client's own.
     pub fn home(self, region: &str) -> Self {
         self.option("HOME", region)
@@ -96,6 +102,11 @@ impl Write<'_, verb::AddObject> {
 }
 
 impl Write<'_, verb::EditObject> {
+    /// Purges the object once this time has passed, rounded up to a millisecond. It is only for a put.
+    pub fn ttl(self, ttl: Duration) -> Self {
+        self.option("TTL", ttl.as_nanos().div_ceil(1_000_000).to_string())
+    }
+
     /// Fails with [`Error::Conflict`] unless the object is at this version. An absent object is at version 0.
     pub fn if_version(mut self, version: Version) -> Self {
         self.pending.if_version = Some(version);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use liana_model::catalog::Catalog;
+use liana_model::expiry;
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::scan::{Page, ScanError};
@@ -128,10 +129,15 @@ fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog
         .bulk(format!("{checksum:032x}"));
     let (objects, lists): (Vec<(Key, Bytes)>, _) = items.into_iter().partition(|(key, _)| key.is_object());
     let visible = objects.iter().filter(|(key, _)| *key != Key::CATALOG);
-    let objects: Vec<_> = visible.filter_map(|(key, state)| Some((key.id, Object::decode(state)?))).collect();
+    let objects: Vec<_> = visible
+        .map(|(key, row)| (key.id, expiry::split(row)))
+        .filter_map(|(id, (ttl, state))| Some((id, ttl, Object::decode(state)?)))
+        .collect();
     reply.array(objects.len());
-    for (id, object) in objects {
-        reply.array(4).integer(id).integer(object.version).bulk(object.kind).bulk(object.data);
+    for (id, ttl, object) in objects {
+        reply.array(4 + usize::from(ttl.is_some()));
+        reply.integer(id).integer(object.version).bulk(object.kind).bulk(object.data);
+        ttl.into_iter().for_each(|ttl| _ = reply.integer(ttl));
     }
     let with_name = |(key, state): (Key, Bytes)| Some((key, state, catalog.name(key.kind)?));
     let lists: Vec<_> = lists.into_iter().filter_map(with_name).collect();

@@ -25,12 +25,13 @@ pub fn render(writes: &[LateWrite], catalog: &Catalog) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
-/// The seventh field, which only an add with `KEEP` has.
+/// The seventh field, which is the argument of `KEEP` or `TTL`.
 fn limit_of(write: &LateWrite) -> Option<u64> {
-    let LateWrite::OfBlock(BlockWrite::Link { edit: LinkEdit::AddWith { keep, .. }, .. }) = write else {
-        return None;
-    };
-    *keep
+    match *write {
+        LateWrite::OfBlock(BlockWrite::Link { edit: LinkEdit::AddWith { keep, .. }, .. }) => keep,
+        LateWrite::OfBlock(BlockWrite::Object { edit: ObjectEdit::PutWithTtl { ttl, .. }, .. }) => Some(ttl),
+        LateWrite::OfBlock(_) | LateWrite::Inverse(..) => None,
+    }
 }
 
 /// No shard records a write with a condition, or one that leaves it a choice.
@@ -38,7 +39,9 @@ fn fields<'a>(write: &'a LateWrite, catalog: &'a Catalog) -> Option<Fields<'a>> 
     Some(match write {
         LateWrite::Inverse(list, id2) => ("inverse", list.id, catalog.name(list.kind)?, *id2, 0, b""),
         LateWrite::OfBlock(BlockWrite::Object { id, edit, .. }) => match edit {
-            ObjectEdit::Put { kind, data, .. } => ("put", *id, kind, 0, 0, data),
+            ObjectEdit::Put { kind, data, .. } | ObjectEdit::PutWithTtl { kind, data, .. } => {
+                ("put", *id, kind, 0, 0, data)
+            }
             ObjectEdit::Update(data) => ("update", *id, "", 0, 0, data),
             ObjectEdit::Delete => ("del", *id, "", 0, 0, b""),
             ObjectEdit::Merge(_) => return None,
@@ -59,6 +62,8 @@ fn fields<'a>(write: &'a LateWrite, catalog: &'a Catalog) -> Option<Fields<'a>> 
             };
             (operation, *id1, catalog.name(kind.id)?, *id2, time, data)
         }
-        LateWrite::OfBlock(BlockWrite::Add { .. } | BlockWrite::NewId { .. }) => return None,
+        LateWrite::OfBlock(
+            BlockWrite::Add { .. } | BlockWrite::AddWithTtl { .. } | BlockWrite::NewId { .. },
+        ) => return None,
     })
 }

@@ -128,6 +128,9 @@ impl Operation {
         Access::Single(match self {
             Operation::Block(block) => return Access::Block(block),
             Operation::Add { kind: _, data } => SingleAccess::of_new_object(None, data),
+            Operation::AddWithTtl { kind: _, data, ttl: _ } => {
+                SingleAccess { format: Format::FLEET, ..SingleAccess::of_new_object(None, data) }
+            }
             Operation::NewId => SingleAccess::of_new_id(None),
             Operation::Object { id, if_version, edit } => edit.access(*id, if_version.is_some()),
             Operation::Link { id1, kind, id2, edit } => edit.access(*id1, *kind, *id2, false),
@@ -181,6 +184,9 @@ impl BlockWrite {
     pub fn access(&self) -> SingleAccess {
         match self {
             BlockWrite::Add { shard, kind: _, data } => SingleAccess::of_new_object(Some(*shard), data),
+            BlockWrite::AddWithTtl { shard, kind: _, data, ttl: _ } => {
+                SingleAccess { format: Format::FLEET, ..SingleAccess::of_new_object(Some(*shard), data) }
+            }
             BlockWrite::NewId { shard } => SingleAccess::of_new_id(Some(*shard)),
             BlockWrite::Object { id, if_version, edit } => edit.access(*id, if_version.is_some()),
             BlockWrite::Link { id1, kind, id2, edit } => edit.access(*id1, *kind, *id2, true),
@@ -215,6 +221,9 @@ impl ObjectEdit {
         let (action, is_conditional, cost, format) = match self {
             ObjectEdit::Put { kind: _, data, keep_type } => {
                 (Store, *keep_type, Cost::of_write(data.len()), Format::FIRST)
+            }
+            ObjectEdit::PutWithTtl { kind: _, data, keep_type, ttl: _ } => {
+                (Store, *keep_type, Cost::of_write(data.len()), Format::FLEET)
             }
             ObjectEdit::Update(data) => (Store, false, Cost::of_write(data.len()), Format::FIRST),
             ObjectEdit::Merge(patch) => {

@@ -11,6 +11,7 @@ pub use super::once::Write;
 pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Operation, link_digest};
 pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
 pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal};
+use crate::expiry::Expiry;
 use crate::pipeline::Pipelining;
 use crate::purge::PurgeStep;
 use crate::{ShardId, TypeId};
@@ -61,6 +62,8 @@ pub enum Command {
     HighestType,
     /// Tells a recovered catalog the highest link type that any shard has stored, so that it may define types again.
     ReserveTypes(TypeId),
+    /// Purges the objects that still have these deadlines, if those have passed. It is new in format 11.
+    Expire(Vec<Expiry>),
 }
 
 impl Command {
@@ -71,6 +74,7 @@ impl Command {
             Command::Barrier
             | Command::OutboxWrites { .. }
             | Command::TrimOutbox { .. }
+            | Command::Expire(_)
             | Command::PurgeSteps(_)
             | Command::Delivery { .. }
             | Command::HighestType
@@ -87,6 +91,7 @@ impl Command {
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
                 writes.iter().map(OutboxWrite::cost).chain([header]).sum()
             }
+            Command::Expire(due) => Cost::of_bytes(header.bytes + size_of_val(&due[..])),
             Command::PurgeSteps(steps) => {
                 Cost::of_bytes(header.bytes + steps.iter().map(PurgeStep::size).sum::<usize>())
             }
@@ -111,6 +116,7 @@ impl Command {
             Command::Write(_)
             | Command::Pipelined(..)
             | Command::PurgeSteps(_)
+            | Command::Expire(_)
             | Command::ReserveTypes(_) => true,
         }
     }

@@ -7,6 +7,7 @@ pub mod access;
 pub mod block;
 pub mod command;
 pub mod cut;
+pub mod expiry;
 pub mod feed;
 pub mod gaps;
 pub mod history;

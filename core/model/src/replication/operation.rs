@@ -79,6 +79,9 @@ pub enum Operation {
     /// A write to an object or a link, which is refused if the ordering shard has seen a higher number of the fence.
     #[expect(missing_docs, reason = "the variant's comment says it")]
     Fenced { fence: Fence, write: Box<BlockWrite> },
+    /// [`Operation::Add`] for an object that [expires](crate::expiry).
+    #[expect(missing_docs, reason = "the other fields are those of `Add`")]
+    AddWithTtl { kind: String, data: Bytes, ttl: Millis },
 }
 
 /// The writes of a block, in the order in which the client sent them.
@@ -97,6 +100,8 @@ pub enum BlockWrite {
     Object { id: Id, if_version: Option<Version>, edit: ObjectEdit },
     /// [`Operation::Link`].
     Link { id1: Id, kind: LinkType, id2: Id, edit: LinkEdit },
+    /// [`Operation::AddWithTtl`], on the shard that the follower has chosen.
+    AddWithTtl { shard: ShardId, kind: String, data: Bytes, ttl: Millis },
 }
 
 /// Asks a key shard where a write's new ids go, or which shard decides a block.
@@ -193,6 +198,9 @@ pub enum ObjectEdit {
     Merge(Bytes),
     /// Deletes the object, and leaves its lists.
     Delete,
+    /// `Put` for an object that [expires](crate::expiry).
+    #[expect(missing_docs, reason = "the other fields are those of `Put`")]
+    PutWithTtl { kind: String, data: Bytes, keep_type: bool, ttl: Millis },
 }
 
 /// What a write does to a link.
@@ -279,6 +287,9 @@ impl BlockWrite {
     pub fn new(operation: Operation) -> Option<BlockWrite> {
         match operation {
             Operation::Add { kind, data } => Some(BlockWrite::Add { shard: 0, kind, data }),
+            Operation::AddWithTtl { kind, data, ttl } => {
+                Some(BlockWrite::AddWithTtl { shard: 0, kind, data, ttl })
+            }
             Operation::NewId => Some(BlockWrite::NewId { shard: 0 }),
             Operation::Object { id, if_version, edit } => Some(BlockWrite::Object { id, if_version, edit }),
             Operation::Link { id1, kind, id2, edit } => match edit {
@@ -304,7 +315,9 @@ impl BlockWrite {
     /// Where the follower records the shard that it has chosen, if the write hands out an id.
     pub fn shard_of_new_id(&mut self) -> Option<&mut ShardId> {
         match self {
-            BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } => Some(shard),
+            BlockWrite::Add { shard, .. }
+            | BlockWrite::AddWithTtl { shard, .. }
+            | BlockWrite::NewId { shard } => Some(shard),
             BlockWrite::Object { .. } | BlockWrite::Link { .. } => None,
         }
     }
@@ -313,6 +326,7 @@ impl BlockWrite {
     pub fn to_operation(&self) -> Operation {
         match self.clone() {
             BlockWrite::Add { kind, data, .. } => Operation::Add { kind, data },
+            BlockWrite::AddWithTtl { kind, data, ttl, .. } => Operation::AddWithTtl { kind, data, ttl },
             BlockWrite::NewId { .. } => Operation::NewId,
             BlockWrite::Object { id, if_version, edit } => Operation::Object { id, if_version, edit },
             BlockWrite::Link { id1, kind, id2, edit } => Operation::Link { id1, kind, id2, edit },

@@ -86,6 +86,7 @@ fn authorize_proposal(
         | Command::TrimOutbox { .. }
         | Command::HighestType
         | Command::ReserveTypes(_)
+        | Command::Expire(_)
         | Command::PurgeSteps(_) => Err(Forbidden::LeadersOnly),
     }
 }

@@ -68,6 +68,7 @@ fn is_valid_proposal(proposal: &Proposal, topology: &Topology) -> bool {
 fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     match operation {
         Operation::Add { kind, data } => is_valid_object(kind, data),
+        Operation::AddWithTtl { kind, data, ttl } => is_valid_object(kind, data) && is_ttl(*ttl),
         Operation::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
         Operation::Place(Placement { shards, delegate, .. }) => {
             shards.len() <= block::MAX_WRITES
@@ -98,6 +99,9 @@ fn is_valid_block(block: &Block, topology: &Topology) -> bool {
         BlockWrite::Add { shard, kind, data } => {
             *shard < topology.catalog_shard() && is_valid_object(kind, data)
         }
+        BlockWrite::AddWithTtl { shard, kind, data, ttl } => {
+            *shard < topology.catalog_shard() && is_valid_object(kind, data) && is_ttl(*ttl)
+        }
         BlockWrite::NewId { shard } => *shard < topology.catalog_shard(),
         BlockWrite::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
         BlockWrite::Link { edit: LinkEdit::AddIf { .. }, .. } => false,
@@ -114,6 +118,7 @@ fn is_valid_object_edit(id: Id, edit: &ObjectEdit) -> bool {
     id <= MAX_NUMBER
         && match edit {
             ObjectEdit::Put { kind, data, .. } => is_valid_object(kind, data),
+            ObjectEdit::PutWithTtl { kind, data, ttl, .. } => is_valid_object(kind, data) && is_ttl(*ttl),
             ObjectEdit::Update(data) => data.len() <= object::MAX_DATA,
             ObjectEdit::Merge(patch) => patch.len() <= MAX_PATCH,
             ObjectEdit::Delete => true,
@@ -144,6 +149,10 @@ fn is_valid_link_edit(id1: Id, kind: LinkType, id2: Id, edit: &LinkEdit) -> bool
             LinkEdit::Delete | LinkEdit::Check { .. } => true,
             LinkEdit::Retype(new) => is_type(*new) && crate::resp::check_retype(id1, kind, id2, *new).is_ok(),
         }
+}
+
+fn is_ttl(ttl: u64) -> bool {
+    (1..=MAX_NUMBER).contains(&ttl)
 }
 
 fn is_name(name: &str) -> bool {

@@ -38,7 +38,7 @@ fn alternative_to(keyword: &[u8]) -> Option<&'static str> {
         b"SMEMBERS" | b"ZRANGE" | b"ZREVRANGE" | b"LRANGE" => "read a list with LINK.RANGE",
         b"SCARD" | b"ZCARD" | b"LLEN" => "count a list with LINK.COUNT id1 type",
         b"EXPIRE" | b"PEXPIRE" | b"TTL" | b"SETEX" => {
-            "nothing expires; docs/use/cookbook.md has a recipe for stories that do"
+            "make an object expire with OBJ.PUT id type data TTL ms"
         }
         b"EVAL" | b"EVALSHA" | b"SCRIPT" | b"FCALL" => {
             "there are no scripts; use MULTI, with IFVERSION or LINK.CHECK for conditions"

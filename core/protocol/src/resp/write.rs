@@ -181,11 +181,29 @@ struct EditOptions {
     expected: Option<[u64; 2]>,
     if_absent: Option<()>,
     keep: Option<u64>,
+    ttl: Option<u64>,
 }
 
 impl EditOptions {
     fn apply(self, operation: &mut Operation) -> Parsed<()> {
-        let EditOptions { expected, if_absent, keep } = self;
+        let EditOptions { expected, if_absent, keep, ttl } = self;
+        match (ttl, &mut *operation) {
+            (Some(0), _) => return Err(invalid("the TTL must be at least 1 ms")),
+            (Some(ttl), Operation::Add { kind, data }) => {
+                *operation = Operation::AddWithTtl { kind: take(kind), data: take(data), ttl }
+            }
+            (Some(ttl), Operation::Object { edit, .. }) => {
+                if let ObjectEdit::Put { kind, data, keep_type } = edit {
+                    *edit = ObjectEdit::PutWithTtl {
+                        kind: take(kind),
+                        data: take(data),
+                        keep_type: *keep_type,
+                        ttl,
+                    };
+                }
+            }
+            _ => {}
+        }
         if let Operation::Link { edit, .. } = operation
             && let LinkEdit::Add { time, data } = edit
         {
@@ -232,6 +250,9 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             {
                 *keep_type = true;
             }
+            (b"TTL", Operation::Add { .. } | Operation::Object { edit: ObjectEdit::Put { .. }, .. }) => {
+                set_once(&mut edit_options.ttl, arguments.number("the TTL")?, word)?;
+            }
             (b"TIME", Operation::Link { edit: LinkEdit::Add { time, .. }, .. }) => {
                 set_once(time, arguments.number("the time")?, word)?;
             }
@@ -256,7 +277,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     edit_options.apply(&mut operation)?;
     if fence.is_some() && !operation.takes_fence() {
         return Err(invalid(
-            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL, or LINK.ADD without IFLINK, NX and KEEP",
+            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and TTL",
         ));
     }
     let format = operation.access().format();

@@ -75,6 +75,7 @@ impl StateMachine {
                     writes.iter().for_each(|write| set.add_outbox_write(write));
                 }
                 Command::PurgeSteps(steps) => steps.iter().for_each(|step| set.add_purge_step(step)),
+                Command::Expire(due) => due.iter().for_each(|expiry| set.add_item(Key::object(expiry.id))),
                 Command::HighestType => set.lookups.push(Lookup::Row(prefix.highest_type())),
                 Command::ReserveTypes(_) => set.add_item(Key::CATALOG),
                 Command::Barrier | Command::TrimOutbox { .. } => {}

@@ -3,6 +3,7 @@
 //! [`items`] serves cache misses, [`scan`] serves backups and checks, [`feed`] serves `XREAD`, and [`purges`] finds
 //! the links that a purge must delete. [`crate::lists`] explains the rows of a list.
 
+mod expiry;
 mod feed;
 mod items;
 mod purges;

@@ -7,7 +7,7 @@ use liana_engine::{CopyPrefix, Result, Space, keys};
 use liana_model::list::{Link, LinkPosition, Links, List};
 use liana_model::purge::PurgeTarget;
 use liana_model::scan::{Cursor, Page};
-use liana_model::{Id, Key};
+use liana_model::{Id, Key, MAX_NUMBER, expiry};
 
 use super::items::Reader;
 use crate::Purges;
@@ -61,7 +61,7 @@ impl ShardView {
             }
             if key.is_object() {
                 size.add(head.len());
-                items.push((key, head));
+                items.push((key, self.with_time_left(head)?));
                 continue;
             }
             let after = if key == from.key { from.after } else { LinkPosition::TOP };
@@ -103,6 +103,13 @@ impl ShardView {
             }
         }
         Ok(Page::new(items, None))
+    }
+
+    /// A deadline means nothing outside its shard. An object that is overdue has a millisecond left.
+    fn with_time_left(&self, row: Bytes) -> Result<Bytes> {
+        let (Some(deadline), state) = expiry::split(&row) else { return Ok(row) };
+        let age = crate::AppliedState::load(&*self.reader.view, self.prefix)?.watermark.age;
+        Ok(expiry::join(deadline.saturating_sub(age).clamp(1, MAX_NUMBER), state).into())
     }
 
     /// At most a page's worth of objects and list heads, and the cursor at which the rest start.

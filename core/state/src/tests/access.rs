@@ -17,6 +17,8 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
     vec![
         Operation::Add { kind: "post".into(), data: data() },
         Operation::NewId,
+        Operation::AddWithTtl { kind: "story".into(), data: data(), ttl: 1 },
+        object(None, ObjectEdit::PutWithTtl { kind: "story".into(), data: data(), keep_type: true, ttl: 1 }),
         object(None, put("post", false)),
         object(None, put("photo", true)),
         object(Some(0), put("post", false)),
@@ -45,6 +47,25 @@ fn make(shard: &mut Shard, operation: &Operation) -> (bool, Vec<Change>) {
     let results = shard.state.apply(position, Some(payload), &shard.topology, &mut shard.batch, &mut changes);
     shard.batch.write().unwrap();
     (matches!(results.unwrap()[..], [CommandResult::Final(Outcome::Done(_))]), changes)
+}
+
+#[test]
+fn every_edit_has_an_example() {
+    use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
+    let mut tracer = Tracer::new(TracerConfig::default());
+    tracer.trace_simple_type::<LinkEdit>().unwrap();
+    tracer.trace_simple_type::<ObjectEdit>().unwrap();
+    let examples = format!("{:?}", writes_to(1, 2));
+    for container in tracer.registry().unwrap().into_values() {
+        let ContainerFormat::Enum(variants) = container else { continue };
+        for name in variants.into_values().map(|variant| variant.name) {
+            let has_example = [' ', '('].iter().any(|end| examples.contains(&format!("edit: {name}{end}")));
+            assert!(
+                has_example,
+                "{name} needs an example, and the last steps of the tour's \"Adding a write command\""
+            );
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use liana_engine::{Engine, ReadableRows, Space};
-use liana_model::command::{AdminCommand, Refusal};
+use liana_model::command::{AdminCommand, ObjectEdit, Refusal};
+use liana_model::expiry::Expiry;
 use liana_model::purge::PurgeTarget;
 
 use super::writes::receipt;
@@ -177,4 +178,29 @@ fn a_purge_that_has_deleted_nothing_yet_is_a_copys_last_write() {
         StateMachine::read_ends_and_terms(&*shard.engine, shard.state.prefix).unwrap();
     assert!(feed_end.version < purge);
     assert_eq!(last_write, purge);
+}
+
+#[test]
+fn expiries_wait_for_their_deadline_and_take_no_room_from_the_purges_of_clients() {
+    let mut shard = Shard::new(0);
+    let ids = Vec::from_iter((0..).filter(|&id| shard.topology.shard_of(id) == 0).take(MAX_PURGES));
+    let deadline = shard.state.watermark().age + 1_000_000;
+    let put = |&id: &Id| {
+        let edit = ObjectEdit::PutWithTtl {
+            kind: "story".into(),
+            data: "".into(),
+            keep_type: false,
+            ttl: 1_000_000,
+        };
+        let operation = Operation::Object { id, if_version: None, edit };
+        Command::Write(Write { operation, once: None, expires: Millis::MAX })
+    };
+    shard.apply_entry(EntryPayload { commands: ids.iter().map(put).collect(), ..EntryPayload::default() });
+    for (elapsed, purges) in [(1_000_000, 0), (1, MAX_PURGES)] {
+        let commands = vec![Command::Expire(ids.iter().map(|&id| Expiry { deadline, id }).collect())];
+        shard.apply_entry(EntryPayload { elapsed, commands, ..EntryPayload::default() });
+        shard.restart();
+        assert_eq!(shard.state.purges.unfinished.len(), purges);
+    }
+    assert!((0..MAX_PURGES).all(|_| matches!(shard.purge(ids[0]), CommandResult::Final(Outcome::Done(_)))));
 }

@@ -85,7 +85,7 @@ fn count_changes(rows: &ReadableRows, state: &StateMachine, tail: &[LogEntry]) -
 /// A shard that has gone back to old disks is probed by every other shard that has restarted with it.
 fn may_change_graph(command: &Command) -> bool {
     match command {
-        Command::Write(_) | Command::Pipelined(..) | Command::PurgeSteps(_) => true,
+        Command::Write(_) | Command::Pipelined(..) | Command::PurgeSteps(_) | Command::Expire(_) => true,
         Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),
         Command::Barrier | Command::TrimOutbox { .. } | Command::HighestType | Command::ReserveTypes(_) => {
             false

@@ -34,6 +34,8 @@ enum BlockWrite {
         home: Option<Name>,
         #[serde(default, deserialize_with = "not_null")]
         near: Option<Decimal>,
+        #[serde(default, deserialize_with = "optional_number")]
+        ttl_ms: Option<Decimal>,
     },
     Put {
         id: Decimal,
@@ -44,6 +46,8 @@ enum BlockWrite {
         data_base64: Option<String>,
         #[serde(default, deserialize_with = "not_null")]
         if_version: Option<Decimal>,
+        #[serde(default, deserialize_with = "optional_number")]
+        ttl_ms: Option<Decimal>,
     },
     Update {
         id: Decimal,
@@ -161,13 +165,13 @@ fn command_for(json: &str) -> Result<Command> {
         return Ok(Command::new("OBJ.MERGE").word(id).word(patch.get()).option("IFVERSION", if_version));
     }
     Ok(match parse_object(json, usize::MAX)? {
-        BlockWrite::Add { r#type, data, data_base64, home, near } => {
+        BlockWrite::Add { r#type, data, data_base64, home, near, ttl_ms } => {
             let command = Command::new("OBJ.ADD").word(r#type).word(required(data, data_base64)?);
-            command.option("HOME", home).option("NEAR", near)
+            command.option("HOME", home).option("NEAR", near).option("TTL", ttl_ms)
         }
-        BlockWrite::Put { id, r#type, data, data_base64, if_version } => {
+        BlockWrite::Put { id, r#type, data, data_base64, if_version, ttl_ms } => {
             let command = Command::new("OBJ.PUT").word(id).word(r#type).word(required(data, data_base64)?);
-            command.option("IFVERSION", if_version)
+            command.option("IFVERSION", if_version).option("TTL", ttl_ms)
         }
         BlockWrite::Update { id, data, data_base64, if_version } => {
             let command = Command::new("OBJ.UPDATE").word(id).word(required(data, data_base64)?);

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::Follower;
 use super::input::{Body, NoParameters, Options, Path, Query, RawBody, ReadOptions, WriteOptions};
 use super::output::{Merged, Object, WriteResult};
-use super::values::{self, Decimal, Name, not_null};
+use super::values::{self, Decimal, Name, not_null, optional_number};
 use crate::error::{ApiError, Result};
 use crate::gateway::Command;
 
@@ -18,6 +18,8 @@ use crate::gateway::Command;
 pub struct NewObject {
     #[serde(rename = "type")]
     kind: Name,
+    #[serde(default, deserialize_with = "optional_number")]
+    ttl_ms: Option<Decimal>,
     #[serde(default, deserialize_with = "not_null")]
     data: Option<String>,
     #[serde(default, deserialize_with = "not_null")]
@@ -65,7 +67,8 @@ pub async fn add(
     Body(body): Body<NewObject>,
 ) -> Result<Response> {
     let command = Command::new("OBJ.ADD").word(body.kind).word(required(body.data, body.data_base64)?);
-    let command = command.option("HOME", placement.home).option("NEAR", placement.near);
+    let command =
+        command.option("TTL", body.ttl_ms).option("HOME", placement.home).option("NEAR", placement.near);
     let written = WriteResult::from_reply(follower.send(options.add_to(command)).await?)?;
     let location = [(header::LOCATION, format!("/v1/objects/{}", written.result))];
     let body = Merged { first: json!({ "id": Decimal::from(written.result) }), second: written };
@@ -89,7 +92,7 @@ pub async fn put(
     Body(body): Body<NewObject>,
 ) -> Result<Response> {
     let command = Command::new("OBJ.PUT").word(id).word(body.kind);
-    let command = command.word(required(body.data, body.data_base64)?);
+    let command = command.word(required(body.data, body.data_base64)?).option("TTL", body.ttl_ms);
     Ok(write(follower, command, query).await?.created_or_replaced())
 }
 

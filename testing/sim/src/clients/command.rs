@@ -141,6 +141,9 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         Operation::Place(_) => unreachable!("only a follower makes a placement"),
         Operation::Block(_) => unreachable!("a block is several commands"),
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
+        Operation::AddWithTtl { kind, data, ttl } => {
+            words.data("OBJ.ADD").data(kind).data(data).option("TTL", Some(ttl))
+        }
         Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
             unreachable!("the operator sends these as admin commands")
         }
@@ -155,6 +158,9 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         }
         Operation::Object { id, if_version, edit } => match edit {
             ObjectEdit::Put { kind, data, .. } => words.data("OBJ.PUT").word(id).data(kind).data(data),
+            ObjectEdit::PutWithTtl { kind, data, ttl, .. } => {
+                words.data("OBJ.PUT").word(id).data(kind).data(data).option("TTL", Some(ttl))
+            }
             ObjectEdit::Update(data) => words.data("OBJ.UPDATE").word(id).data(data),
             ObjectEdit::Merge(patch) => words.data("OBJ.MERGE").word(id).data(patch),
             ObjectEdit::Delete => words.data("OBJ.DEL").word(id),

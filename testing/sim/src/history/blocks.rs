@@ -109,9 +109,9 @@ impl Model {
                 return false;
             }
             match edit {
-                ObjectEdit::Put { .. } => *version = NEW,
+                ObjectEdit::Put { .. } | ObjectEdit::PutWithTtl { .. } => *version = NEW,
                 ObjectEdit::Update(_) | ObjectEdit::Merge(_) if *version != 0 => *version = NEW,
-                _ => *version = 0,
+                ObjectEdit::Update(_) | ObjectEdit::Merge(_) | ObjectEdit::Delete => *version = 0,
             }
         }
         true

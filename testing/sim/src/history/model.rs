@@ -63,6 +63,8 @@ pub struct Model {
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) purges: Purges,
+    /// For each object that expires, the age of its shard after which it must.
+    pub(super) deadlines: BTreeMap<Id, Millis>,
     /// For each shard that has been recovered, the `ONCE` keys of its recovered copy and of the block parts since.
     pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
     /// For each `ONCE` key that a block's part has brought to a shard, the period of the shard's age in which it was saved.
@@ -95,6 +97,7 @@ impl Model {
             topology,
             outboxes: BTreeMap::new(),
             purges: Purges::default(),
+            deadlines: BTreeMap::new(),
             keys_since_recovery: BTreeMap::new(),
             part_key_periods: BTreeMap::new(),
             keys_to_look_up: Vec::new(),
@@ -151,11 +154,12 @@ impl Model {
                 Command::PurgeSteps(steps) => {
                     steps.into_iter().for_each(|step| self.apply_purge_step(shard, step))
                 }
+                Command::Expire(due) => due.into_iter().for_each(|expiry| self.expire(shard, expiry)),
                 Command::ReserveTypes(_) => _ = self.next_version(shard),
                 Command::TrimOutbox { to, through } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
                 }
-                _ => {}
+                Command::Write(_) | Command::Barrier | Command::HighestType => {}
             }
             self.pad_unless_issued(shard, owed);
         }
@@ -236,6 +240,11 @@ impl Model {
         let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
         let effect = match operation {
             Operation::Add { kind, data } => Some(self.add_object(shard, Value::Object { kind, data })),
+            Operation::AddWithTtl { kind, data, ttl } => {
+                let effect = self.add_object(shard, Value::Object { kind, data });
+                self.deadlines.insert(effect.result, self.shards[usize::from(shard)].age + ttl);
+                Some(effect)
+            }
             Operation::Object { id, if_version, edit } => self.edit_object(shard, id, if_version, edit),
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
@@ -291,8 +300,17 @@ impl Model {
         if if_version.is_some_and(|version| version != visible_version) {
             return None;
         }
+        match edit {
+            ObjectEdit::PutWithTtl { ttl, .. } => {
+                _ = self.deadlines.insert(id, self.shards[usize::from(shard)].age + ttl)
+            }
+            ObjectEdit::Put { .. } | ObjectEdit::Delete => _ = self.deadlines.remove(&id),
+            ObjectEdit::Update(_) | ObjectEdit::Merge(_) => {}
+        }
         let (result, value) = match (edit, old.value) {
-            (ObjectEdit::Put { kind, data, .. }, _) => (!exists, Value::Object { kind, data }),
+            (ObjectEdit::Put { kind, data, .. } | ObjectEdit::PutWithTtl { kind, data, .. }, _) => {
+                (!exists, Value::Object { kind, data })
+            }
             (ObjectEdit::Update(data), Value::Object { kind, .. }) => (true, Value::Object { kind, data }),
             // Each patch that the workload sends adds one new member, so a merge is a concatenation.
             (ObjectEdit::Merge(patch), Value::Object { kind, data }) => (

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 
 use liana_model::catalog::LinkType;
 use liana_model::command::ObjectEdit;
+use liana_model::expiry::Expiry;
 use liana_model::purge::{PurgeDelete, PurgeStep, PurgeTarget};
 use liana_model::{Id, Key, ShardId, Version};
 use liana_store::{Reader, Replica};
@@ -24,6 +25,20 @@ impl Model {
     /// How many links are doomed and not yet deleted.
     pub fn doomed_links(&self) -> usize {
         self.purges.unfinished.values().map(|purge| purge.doomed.len()).sum()
+    }
+
+    /// How many objects have yet to expire, on the shards whose logs the model follows.
+    pub fn expiring_objects(&self) -> usize {
+        self.deadlines
+            .keys()
+            .filter(|&&id| !self.data_loss.forked.contains_key(&self.topology.shard_of(id)))
+            .count()
+    }
+
+    pub(super) fn expire(&mut self, shard: ShardId, Expiry { deadline, id }: Expiry) {
+        if self.deadlines.get(&id) == Some(&deadline) && deadline < self.shards[usize::from(shard)].age {
+            self.start_purge(shard, PurgeTarget { id, kind: None });
+        }
     }
 
     pub(super) fn start_purge(&mut self, shard: ShardId, target: PurgeTarget) -> Effect {
@@ -124,9 +139,16 @@ impl Model {
         }
     }
 
-    /// Takes the purges and the links' versions from a recovered replica, whose items the model already has.
+    /// Takes the deadlines, the purges and the links' versions from a recovered replica, whose items the model already has.
     pub(super) fn continue_purges_from(&mut self, replica: &Replica, reader: &Reader) {
         let shard = replica.shard();
+        self.deadlines.retain(|&id, _| self.topology.shard_of(id) != shard);
+        for key in self.items.keys().filter(|key| key.is_object() && self.topology.shard_of(key.id) == shard)
+        {
+            let deadline =
+                reader.deadline_of(replica.prefix(), key.id).expect("a recovered shard is readable");
+            self.deadlines.extend(deadline.map(|deadline| (key.id, deadline)));
+        }
         let mut links = Vec::new();
         for list in self.items.keys().filter(|&key| !key.is_object() && self.shard_of(key) == shard) {
             let versions = replica.link_versions(reader, list).expect("a recovered shard is readable");

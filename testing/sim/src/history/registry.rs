@@ -3,7 +3,6 @@
 //! No two writes have the same operation, so the model can tell which client's write a log entry holds.
 
 use bytes::Bytes;
-use liana_model::block::BlockWrite;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, Key, Map, Version};
 
@@ -177,7 +176,7 @@ fn encode(operation: &Operation) -> Vec<u8> {
     let mut operation = operation.clone();
     if let Operation::Block(block) = &mut operation {
         for write in &mut block.0 {
-            if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = write {
+            if let Some(shard) = write.shard_of_new_id() {
                 *shard = 0;
             }
         }

@@ -30,6 +30,8 @@ pub struct CommandGenerator {
     padding: u64,
     /// How many pieces of data have been drawn, which makes each one unique.
     data_count: u64,
+    /// An expiry clears its lists, so most runs have none, and keep their long list.
+    has_ttls: bool,
 }
 
 impl CommandGenerator {
@@ -46,6 +48,7 @@ impl CommandGenerator {
             length,
             padding,
             data_count: 0,
+            has_ttls: random.one_in(4),
             random,
         }
     }
@@ -65,7 +68,10 @@ impl CommandGenerator {
 
     pub fn write(&mut self, model: &Model) -> Operation {
         match self.random.in_range(..16) {
-            0 => Operation::Add { kind: "user".into(), data: self.data() },
+            0 => match self.ttl(model) {
+                Some(ttl) => Operation::AddWithTtl { kind: "user".into(), data: self.data(), ttl },
+                None => Operation::Add { kind: "user".into(), data: self.data() },
+            },
             1..=5 => {
                 let id = self.id();
                 self.edit_object(id, model)
@@ -189,7 +195,12 @@ impl CommandGenerator {
             0 => ObjectEdit::Delete,
             1 => ObjectEdit::Update(self.data()),
             2 => ObjectEdit::Merge(self.data()),
-            _ => ObjectEdit::Put { kind: "post".into(), data: self.data(), keep_type: false },
+            _ => match self.ttl(model) {
+                Some(ttl) => {
+                    ObjectEdit::PutWithTtl { kind: "post".into(), data: self.data(), keep_type: false, ttl }
+                }
+                None => ObjectEdit::Put { kind: "post".into(), data: self.data(), keep_type: false },
+            },
         };
         Operation::Object { id, if_version, edit }
     }
@@ -236,6 +247,11 @@ impl CommandGenerator {
             time: (!self.random.one_in(8)).then(|| self.random.in_range(..TIMES)),
             data: self.data(),
         }
+    }
+
+    fn ttl(&mut self, model: &Model) -> Option<u64> {
+        let expires = self.has_ttls && model.first_format() >= Format::FLEET && self.random.one_in(3);
+        expires.then(|| 1 + self.random.skewed(2000))
     }
 
     fn id(&mut self) -> Id {

@@ -167,7 +167,11 @@ impl Scenario {
             cluster.clients.is_idle() && cluster.model.client_writes_are_delivered()
         })?;
         check!(delivered, Promise::Inverses, "some write never reached its other shards");
-        if cluster.model.doomed_links() > 0 {
+        let expiring = cluster.model.expiring_objects();
+        // No TTL is longer than two seconds, and an expiry may be five late.
+        let expired = cluster.run_until(7 * SECOND, |cluster| cluster.model.expiring_objects() == 0)?;
+        check!(expired, Promise::Purges, "some object never expired");
+        if expiring > 0 || cluster.model.doomed_links() > 0 {
             cluster.await_purges()?;
             deadline = cluster.world.now() + 5 * SECOND;
         }

@@ -1,7 +1,7 @@
-//! Conditions, counters and caps. The model checks every reply, and every replica's rows and feed.
+//! Conditions, counters, caps and expiry. The model checks every reply, and every replica's rows and feed.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{LinkEdit, Operation};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key};
 use liana_sim::clients::{FRIEND, LIKES, Read, Reply, TAG};
 use liana_sim::world::Latencies;
@@ -101,5 +101,45 @@ fn a_fill_that_races_with_a_capped_add_takes_all_of_its_changes() -> Checked {
     save(&mut cluster, HOME.follower, link(id, TAG, 5, add_with(5, false, Some(2))))?;
     assert_eq!(cluster.clients.kept_replies[&miss], None, "the fill is still on its way");
     assert_eq!(cluster.reply(miss)?.parts()[1], Reply::Integer(2));
+    Ok(())
+}
+
+fn story(id: Id, ttl: u64) -> Operation {
+    let edit = ObjectEdit::PutWithTtl { kind: "story".into(), data: "story".into(), keep_type: false, ttl };
+    Operation::Object { id, if_version: None, edit }
+}
+
+#[test]
+fn a_put_that_is_on_its_way_when_the_deadline_passes_cancels_the_expiry() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, story(id, 400))?;
+    for leader in [NEAR.leader, FAR.leader] {
+        cluster.world.pause(leader);
+    }
+    pipeline(&mut cluster, [put(id, "for ever")]);
+    cluster.run_for(900 * MS)?;
+    for leader in [NEAR.leader, FAR.leader] {
+        cluster.world.resume(leader);
+    }
+    cluster.run_for(8 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "for ever");
+    Ok(())
+}
+
+#[test]
+fn an_object_of_an_idle_shard_expires_with_its_links_after_a_failover_and_no_clock_hastens_that() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, block([story(id, 16_000), link(id, FRIEND, 1000, add(1))]))?;
+    set_all_clocks(&mut cluster, 3600 * SECOND as i64)?;
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, get(id))?), "story");
+    cluster.world.pause(HOME.leader);
+    cluster.run_for(4 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, get(id))?), "story");
+    cluster.run_for(6 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, get(id))?), "nil");
+    assert_eq!(
+        cluster.read(NEAR.follower, Read::whole(Key::list(1000, FRIEND.id)))?.parts()[1],
+        Reply::Integer(0)
+    );
     Ok(())
 }

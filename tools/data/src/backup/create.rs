@@ -11,7 +11,7 @@ use liana_client::{Error, Id};
 use liana_model::new_ids::follows_lost_history;
 
 use super::cut::Cut;
-use super::folder::{BackupFolder, FORMAT, LockedFolder, Manifest};
+use super::folder::{BackupFolder, FORMAT, FORMAT_WITH_TTLS, LockedFolder, Manifest};
 use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::late_writes::{Redo, is_saved_side};
 use super::marker;
@@ -36,6 +36,14 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     connect: ConnectArgs,
+}
+
+/// What one shard's file holds.
+#[derive(Default)]
+struct SavedRows {
+    objects: u64,
+    links: u64,
+    has_ttls: bool,
 }
 
 /// Writes a complete backup, or fails and leaves a folder that `liana restore` refuses.
@@ -82,14 +90,14 @@ async fn back_up(
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
     histories.check_unchanged(cluster).await?;
     let manifest = Manifest {
-        format: FORMAT,
+        format: if counts.iter().any(|count| count.has_ttls) { FORMAT_WITH_TTLS } else { FORMAT },
         cluster: cluster.id.clone(),
         began,
         shards: cluster.shards.end,
         link_types,
         last_id,
-        objects: counts.iter().map(|count| count.0).sum(),
-        links: counts.iter().map(|count| count.1).sum(),
+        objects: counts.iter().map(|count| count.objects).sum(),
+        links: counts.iter().map(|count| count.links).sum(),
     };
     folder.finish(&manifest)?;
     Ok(manifest)
@@ -131,7 +139,7 @@ async fn read_shards(
     cut: Cut,
     folder: Option<&LockedFolder<'_>>,
     progress: &Progress,
-) -> Result<Vec<(u64, u64)>> {
+) -> Result<Vec<SavedRows>> {
     progress.bar.set_position(0);
     let unsaved = RefCell::new(UnsavedLinks::new());
     let copy = async {
@@ -163,19 +171,21 @@ async fn read_shard(
     unsaved: &RefCell<UnsavedLinks>,
     folder: Option<&LockedFolder<'_>>,
     progress: &Progress,
-) -> Result<(u64, u64)> {
+) -> Result<SavedRows> {
     let shard = scan.read_view.shard;
     let mut output = folder.map(|it| it.create_rows(shard)).transpose()?;
-    let (mut objects, mut links) = (0, 0);
+    let mut saved = SavedRows::default();
     let mut save = |kind: &str, row: Row| {
-        *if matches!(row, Row::Object { .. }) { &mut objects } else { &mut links } += 1;
+        *if matches!(row, Row::Object { .. }) { &mut saved.objects } else { &mut saved.links } += 1;
+        saved.has_ttls |= matches!(row, Row::Object { ttl: Some(_), .. });
         output.as_mut().map_or(Ok(()), |output| json::write(output, Some(kind), &row))
     };
     while let Some(page) = scan.next_page().await? {
         progress.add_rows(if folder.is_some() { page.rows() } else { 0 });
         for (id, object) in page.objects {
-            if !redo.takes_object(id, &object) {
-                save(&object.kind, Row::Object { id, data: object.data })?;
+            let ttl = page.ttls.get(&id).copied();
+            if !redo.takes_object(id, &object, ttl) {
+                save(&object.kind, Row::Object { id, data: object.data, ttl })?;
             }
         }
         for mut list in page.lists {
@@ -196,5 +206,5 @@ async fn read_shard(
     redo.finish()?.into_iter().try_for_each(|(kind, row)| save(&kind, row))?;
     output.map(OutputFile::finish).transpose()?;
     progress.bar.inc(1);
-    Ok((objects, links))
+    Ok(saved)
 }

@@ -17,6 +17,8 @@ use crate::cluster::Shard;
 use crate::files::{OutputFile, ensure_still_at, lock_for_writing};
 
 pub const FORMAT: u32 = 1;
+/// The format of a backup in which some object expires. An earlier program would take its TTL for data.
+pub const FORMAT_WITH_TTLS: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 /// This file has the format that `sha256sum --check` reads.
 const CHECKSUMS: &str = "SHA256SUMS";
@@ -105,8 +107,8 @@ impl BackupFolder {
         check(MANIFEST)?;
         let manifest: serde_json::Value = serde_json::from_slice(&fs::read(self.0.join(MANIFEST))?)?;
         ensure!(
-            manifest["format"] == FORMAT,
-            "its format is {}, and this program reads {FORMAT}",
+            manifest["format"] == FORMAT || manifest["format"] == FORMAT_WITH_TTLS,
+            "its format is {}, and this program reads {FORMAT} and {FORMAT_WITH_TTLS}",
             manifest["format"]
         );
         let manifest = serde_json::from_value(manifest)?;

@@ -18,8 +18,8 @@ type LinkKey<'c> = (Id, Id, &'c str);
 pub struct Redo<'c> {
     writes: &'c [LateWrite],
     link_types: &'c [LinkType],
-    /// Each object's type and data.
-    objects: BTreeMap<Id, Option<(String, Vec<u8>)>>,
+    /// Each object's type and row.
+    objects: BTreeMap<Id, Option<(String, Row)>>,
     /// The saved sides, each with whether it is doomed. A retype can still move a doomed link.
     links: BTreeMap<LinkKey<'c>, Option<(Link, bool)>>,
     /// The lists that an add with `KEEP` names, by their id1 and type.
@@ -73,10 +73,12 @@ impl<'c> Redo<'c> {
     }
 
     /// Returns true if the object must not be saved as it is.
-    pub fn takes_object(&mut self, id: Id, object: &Object) -> bool {
+    pub fn takes_object(&mut self, id: Id, object: &Object, ttl: Option<u64>) -> bool {
         self.objects
             .get_mut(&id)
-            .map(|held| *held = Some((object.kind.clone(), object.data.clone())))
+            .map(|held| {
+                *held = Some((object.kind.clone(), Row::Object { id, data: object.data.clone(), ttl }))
+            })
             .is_some()
     }
 
@@ -101,16 +103,19 @@ impl<'c> Redo<'c> {
         for write in self.writes {
             let object = self.objects.get_mut(&write.id);
             match (write.operation.as_str(), object) {
-                ("put", Some(object)) => *object = Some((write.kind.clone(), write.link.data.clone())),
-                ("update", Some(Some((_, data)))) => data.clone_from(&write.link.data),
+                ("put", Some(object)) => {
+                    *object = Some((
+                        write.kind.clone(),
+                        Row::Object { id: write.id, data: write.link.data.clone(), ttl: write.limit },
+                    ))
+                }
+                ("update", Some(Some((_, Row::Object { data, .. })))) => data.clone_from(&write.link.data),
                 ("del", Some(object)) => *object = None,
                 ("link" | "linknx" | "incr" | "decr" | "unlink" | "retype", _) => self.redo_link(write)?,
                 _ => {}
             }
         }
-        let objects = self.objects.into_iter();
-        let objects =
-            objects.filter_map(|(id, held)| held.map(|(kind, data)| (kind, Row::Object { id, data })));
+        let objects = self.objects.into_values().flatten();
         let links = self.links.into_iter().filter_map(|((id1, id2, kind), held)| {
             let (link, _) = held.filter(|(_, is_doomed)| !is_doomed)?;
             Some((kind.to_owned(), Row::link(id1, Link { id2, ..link })))

@@ -11,7 +11,7 @@ use liana_admin::ConnectArgs;
 use liana_model::command::AdminCommand;
 use liana_model::new_ids;
 
-use super::folder::{BackupFolder, LinkTypes, Manifest};
+use super::folder::{BackupFolder, FORMAT_WITH_TTLS, LinkTypes, Manifest};
 use super::marker;
 use crate::cluster::{Cluster, InFlightArgs, Loader, Page};
 use crate::files::{Lines, json};
@@ -123,28 +123,36 @@ async fn load(
     let mut loader = Loader::new(client, in_flight);
     // If the backup has an object with the marker's id, it is written last, and replaces the marker.
     let mut object_with_marker_id = None;
-    for shard in 0..manifest.shards {
-        let mut lines = Lines::open(&folder.rows_path(shard), &progress.bar)?;
-        while let Some(line) = lines.next()? {
-            let (kind, row) =
-                json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
-            while let Some(((), outcome)) = loader.wait_if_full().await {
-                outcome?;
+    // The objects that expire come last. An expiry would otherwise spare the links that are loaded after it.
+    for is_expiring in std::iter::once(false).chain((manifest.format == FORMAT_WITH_TTLS).then_some(true)) {
+        progress.bar.set_position(0);
+        for shard in 0..manifest.shards {
+            let mut lines = Lines::open(&folder.rows_path(shard), &progress.bar)?;
+            while let Some(line) = lines.next()? {
+                let (kind, row) = json::read_typed(&line)
+                    .map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
+                if matches!(row, Row::Object { ttl: Some(_), .. }) != is_expiring {
+                    continue;
+                }
+                while let Some(((), outcome)) = loader.wait_if_full().await {
+                    outcome?;
+                }
+                match row {
+                    Row::Object { id: marker::ID, .. } => object_with_marker_id = Some((kind, row)),
+                    row => loader.push(kind, row, ()),
+                }
+                progress.add_rows(1);
             }
-            match row {
-                Row::Object { id: marker::ID, data } => object_with_marker_id = Some((kind, data)),
-                row => loader.push(kind, row, ()),
-            }
-            progress.add_rows(1);
+        }
+        while let Some(((), outcome)) = loader.next().await {
+            outcome?;
         }
     }
-    while let Some(((), outcome)) = loader.next().await {
-        outcome?;
-    }
     match object_with_marker_id {
-        Some((kind, data)) => client.put_object(marker::ID, &kind, data).await?,
-        None => client.delete_object(marker::ID).await?,
-    };
+        Some((kind, row)) => loader.push(kind, row, ()),
+        None => _ = client.delete_object(marker::ID).await?,
+    }
+    loader.next().await.map(|((), outcome)| outcome).transpose()?;
     Ok(())
 }
 

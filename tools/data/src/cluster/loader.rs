@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use liana_client::{Client, Error, Id, Sequence, Window, item};
 use liana_model::command::link_digest;
@@ -128,10 +128,14 @@ fn key(row: &Row) -> Key {
 
 async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> liana_client::Result<bool> {
     let written = match row {
-        Row::Object { id, data } => match overwrite {
-            Overwrite::Anything => client.put_object(id, kind, data).await,
-            Overwrite::SameType => client.put_object_keeping_type(id, kind, data).await,
-            Overwrite::Nothing(_) => return put_object_if_absent(client, id, kind, data).await,
+        Row::Object { id, data, ttl } => match (overwrite, ttl) {
+            (Overwrite::Anything, None) => client.put_object(id, kind, data).await,
+            (Overwrite::Anything, Some(ttl)) => {
+                client.put_object(id, kind, data).ttl(Duration::from_millis(ttl)).await
+            }
+            (Overwrite::SameType, None) => client.put_object_keeping_type(id, kind, data).await,
+            (Overwrite::Nothing(_), None) => return put_object_if_absent(client, id, kind, data).await,
+            (_, Some(_)) => unreachable!("only a restore has TTLs, and it overwrites anything"),
         },
         Row::Link { id1, id2, time, data } => {
             let mut add = client.add_link(id1, kind, id2).data(data);

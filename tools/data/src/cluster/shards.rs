@@ -1,5 +1,6 @@
 //! The admin commands that work on one shard, and the scan that is built on them.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -58,6 +59,8 @@ pub struct Page {
     pub checksum: String,
     /// The page's objects, of all types.
     pub objects: Vec<(Id, Object)>,
+    /// The milliseconds that are left to those of the objects that expire.
+    pub ttls: HashMap<Id, u64>,
     /// The page's lists, of all types.
     pub lists: Vec<ScannedList>,
 }
@@ -87,7 +90,7 @@ pub struct LateWrite {
     pub kind: String,
     /// For an object only the data counts. The data of a retype is the new type.
     pub link: Link,
-    /// The argument of `KEEP`.
+    /// The argument of `KEEP` or `TTL`.
     pub limit: Option<u64>,
 }
 
@@ -232,11 +235,8 @@ impl Cluster {
                 .await
             {
                 Err(liana_client::Error::Invalid(_)) => return Ok(None),
-                reply => rows(reply?, |mut fields: Vec<Value>| {
-                    let limit = if fields.len() > 6 { fields.pop() } else { None };
-                    let limit = limit.map(u64::from_redis_value).transpose()?;
-                    let (operation, id, kind, id2, time, data) =
-                        FromRedisValue::from_redis_value(Value::Array(fields))?;
+                reply => rows(reply?, |fields| {
+                    let ((operation, id, kind, id2, time, data), limit) = with_optional_number(fields, 6)?;
                     Ok(LateWrite { operation, id, kind, link: Link { id2, time, data }, limit })
                 })?,
             };
@@ -253,12 +253,17 @@ impl Cluster {
         let mut command = cmd("SHARD.SCAN");
         command.arg(read_view.shard).arg(read_view.index).arg(cursor).arg(options);
         let (next, checksum, objects, lists) = self.client.call(&command).await?;
-        let objects = rows(objects, |(id, version, kind, data)| Ok((id, Object { version, kind, data })))?;
+        let objects = rows(objects, |fields| {
+            let ((id, version, kind, data), ttl) = with_optional_number(fields, 4)?;
+            Ok((id, Object { version, kind, data }, ttl))
+        })?;
+        let ttls = objects.iter().filter_map(|&(id, _, ttl)| Some((id, ttl?))).collect();
+        let objects = objects.into_iter().map(|(id, object, _)| (id, object)).collect();
         let lists = rows(lists, |(id, name, inverse, version, count, links)| {
             let links = rows(links, |(id2, time, data)| Ok(Link { id2, time, data }))?;
             Ok(ScannedList { id, kind: LinkType { name, inverse }, version, count, links })
         })?;
-        Ok(Page { next, checksum, objects, lists })
+        Ok(Page { next, checksum, objects, ttls, lists })
     }
 
     async fn page_from_any(
@@ -313,4 +318,13 @@ impl Page {
 
 fn rows<F: FromRedisValue, T>(rows: Vec<Value>, build: impl Fn(F) -> Result<T>) -> Result<Vec<T>> {
     rows.into_iter().map(|row| build(F::from_redis_value(row)?)).collect()
+}
+
+/// Parses a row that has `length` fields, and perhaps one more.
+fn with_optional_number<F: FromRedisValue>(
+    mut fields: Vec<Value>,
+    length: usize,
+) -> Result<(F, Option<u64>)> {
+    let number = if fields.len() > length { fields.pop() } else { None };
+    Ok((F::from_redis_value(Value::Array(fields))?, number.map(u64::from_redis_value).transpose()?))
 }

@@ -164,7 +164,7 @@ impl ColumnMap {
             let id = number("the id", &record[self.id])?;
             let data =
                 self.data.map_or_else(|| self.rest_as_json(&record), |index| Ok(record[index].clone()))?;
-            return Ok(Row::Object { id, data });
+            return Ok(Row::Object { id, data, ttl: None });
         };
         Ok(Row::Link {
             id1: number("id1", &record[self.id])?,

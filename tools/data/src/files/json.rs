@@ -11,6 +11,7 @@ use serde_json::value::RawValue;
 use super::columns::{Columns, Parsed, link_time, number};
 use crate::row::Row;
 
+const TTL: &str = "ttl_ms";
 const BASE64: &str = "data_base64";
 
 /// The fields of one line. Their text is kept as it is, so numbers stay exact.
@@ -31,7 +32,7 @@ struct Line<'r> {
 /// Writes one row. Pass `kind` if the file holds rows of more than one type.
 pub fn write(out: &mut impl Write, kind: Option<&str>, row: &Row) -> std::io::Result<()> {
     let numbers = match *row {
-        Row::Object { id, .. } => [("id", id)].into(),
+        Row::Object { id, ttl, .. } => [("id", id)].into_iter().chain(ttl.map(|ttl| (TTL, ttl))).collect(),
         Row::Link { id1, id2, time, .. } => {
             [("id1", id1), ("id2", id2)].into_iter().chain(time.map(|time| ("time", time))).collect()
         }
@@ -47,7 +48,12 @@ pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
     let mut fields = Fields::parse(line)?;
     let kind = String::from_utf8_lossy(&fields.require("type")?).into_owned();
     let is_link = fields.0.contains_key("id1");
-    Ok((kind, fields.row(is_link, &Columns::default())?))
+    let time_left = fields.take(TTL).map(|text| number(TTL, &text?)).transpose()?;
+    let mut row = fields.row(is_link, &Columns::default())?;
+    if let Row::Object { ttl, .. } = &mut row {
+        *ttl = time_left;
+    }
+    Ok((kind, row))
 }
 
 impl<'l> Fields<'l> {
@@ -67,7 +73,7 @@ impl<'l> Fields<'l> {
             let is_raw = columns.data.is_some() || self.0.keys().eq(["data"]) || self.0.keys().eq([BASE64]);
             let data =
                 if is_raw { self.data(columns)? } else { serde_json::to_vec(&self.0).expect("it was JSON") };
-            return Ok(Row::Object { id, data });
+            return Ok(Row::Object { id, data, ttl: None });
         }
         let id1 = id(&columns.id1, "id1")?;
         let id2 = id(&columns.id2, "id2")?;

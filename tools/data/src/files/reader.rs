@@ -94,7 +94,7 @@ mod tests {
     }
 
     fn object(id: u64, data: &str) -> Parsed<Row> {
-        Ok(Row::Object { id, data: data.into() })
+        Ok(Row::Object { id, data: data.into(), ttl: None })
     }
 
     #[test]

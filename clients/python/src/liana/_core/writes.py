@@ -39,10 +39,11 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         *,
         home: str | None = None,
         near: int | None = None,
+        ttl_ms: int | None = None,
         once: str | None = None,
     ) -> AddedT:
         """Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`."""
-        words = ("OBJ.ADD", type, data, *present(HOME=home, NEAR=near))
+        words = ("OBJ.ADD", type, data, *present(HOME=home, NEAR=near, TTL=ttl_ms))
         return cast(AddedT, self._submit(Write(_route(near), words, once, Added)))
 
     def new_id(self, *, home: str | None = None, near: int | None = None, once: str | None = None) -> IdT:
@@ -51,10 +52,17 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         return cast(IdT, self._submit(Write(_route(near), words, once, lambda id, _: id)))
 
     def put_object(
-        self, id: int, type: str, data: Data, *, if_version: int | None = None, once: str | None = None
+        self,
+        id: int,
+        type: str,
+        data: Data,
+        *,
+        if_version: int | None = None,
+        ttl_ms: int | None = None,
+        once: str | None = None,
     ) -> PutT:
-        """Creates or replaces the object with your id."""
-        return self._put(id, ("OBJ.PUT", id, type, data, *present(IFVERSION=if_version)), once)
+        """Creates or replaces the object with your id. With `ttl_ms`, it is purged after that time."""
+        return self._put(id, ("OBJ.PUT", id, type, data, *present(IFVERSION=if_version, TTL=ttl_ms)), once)
 
     def update_object(
         self, id: int, data: Data, *, if_version: int | None = None, once: str | None = None

@@ -33,8 +33,9 @@ fn of_command(command: Command) -> Vec<Value> {
         Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
             writes.into_iter().flat_map(of_row).collect()
         }
-        // An unfinished purge takes its steps again by itself.
+        // Purges and expiries are proposed again until they are done.
         Command::PurgeSteps(_)
+        | Command::Expire(_)
         | Command::Barrier
         | Command::TrimOutbox { .. }
         | Command::HighestType
@@ -70,6 +71,9 @@ fn of_assignment(LinkAssignment { list, id2, value, .. }: LinkAssignment) -> Val
 fn of_operation(operation: Operation) -> Vec<Value> {
     vec![match operation {
         Operation::Add { kind, data } => with_data(json!({ "command": "OBJ.ADD", "type": kind }), &data),
+        Operation::AddWithTtl { kind, data, ttl } => {
+            with_data(json!({ "command": "OBJ.ADD", "type": kind, "ttl_ms": ttl }), &data)
+        }
         Operation::Object { id, if_version, edit } => {
             with(of_object_edit(id, edit), "if_version", if_version.map(|version| version.to_string()))
         }
@@ -102,6 +106,9 @@ fn of_object_edit(id: Id, edit: ObjectEdit) -> Value {
         ObjectEdit::Put { kind, data, keep_type } => {
             let put = with(object("OBJ.PUT", id), "type", Some(kind));
             with_data(with(put, "keep_type", keep_type.then_some(true)), &data)
+        }
+        ObjectEdit::PutWithTtl { kind, data, keep_type, ttl } => {
+            with(of_object_edit(id, ObjectEdit::Put { kind, data, keep_type }), "ttl_ms", Some(ttl))
         }
         ObjectEdit::Update(data) => with_data(object("OBJ.UPDATE", id), &data),
         ObjectEdit::Merge(patch) => with_data(object("OBJ.MERGE", id), &patch),

@@ -8,6 +8,8 @@
 //! The shards take turns, and so do the purges of each shard, so a small purge never waits for a large one to finish.
 //! All progress is in the shard's log. This module keeps only whose turn it is, which a new primary does not need.
 
+mod expiry;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use liana_model::{Id, Millis, Now, ShardId, Version};
 use liana_store::engine::{CopyPrefix, Result};
 use liana_store::{Reader, Replica, Store};
 
+use self::expiry::{ExpiryDriver, ExpiryRead};
 use crate::damage::unless_damaged;
 use crate::timeouts::{PURGE_RESEND, PURGE_STEP_TIMEOUT};
 
@@ -41,6 +44,9 @@ pub struct PurgeDriver {
     next_shard: ShardId,
     is_read_due: bool,
     is_reading: bool,
+    expiries: ExpiryDriver,
+    /// The expiries that have been read and not yet proposed.
+    expiries_read: Option<ExpiryRead>,
     /// How many links the steps that this worker has proposed have named.
     pub links_proposed: u64,
 }
@@ -67,6 +73,7 @@ pub struct PurgeRead {
     budget: usize,
     started_at: Millis,
     shards: Vec<ShardRead>,
+    expiries: Option<ExpiryRead>,
 }
 
 struct ShardRead {
@@ -83,6 +90,7 @@ struct ShardRead {
 pub struct PurgeResult {
     started_at: Millis,
     shards: Vec<ShardSteps>,
+    expiries: Option<ExpiryRead>,
 }
 
 struct ShardSteps {
@@ -102,6 +110,8 @@ impl PurgeDriver {
             next_shard: 0,
             is_read_due: false,
             is_reading: false,
+            expiries: ExpiryDriver::default(),
+            expiries_read: None,
             links_proposed: 0,
         }
     }
@@ -142,7 +152,8 @@ impl PurgeDriver {
                 });
             }
         }
-        if shards.is_empty() {
+        let expiries = self.expiries.start_read(store, now);
+        if shards.is_empty() && expiries.is_none() {
             return None;
         }
         self.is_reading = true;
@@ -151,6 +162,7 @@ impl PurgeDriver {
             topology: store.topology().clone(),
             budget: self.budget,
             started_at: now.steady,
+            expiries,
             shards,
         })
     }
@@ -158,6 +170,7 @@ impl PurgeDriver {
     /// Queues the steps that have been read.
     pub fn finish(&mut self, result: PurgeResult, store: &Store) {
         self.is_reading = false;
+        self.expiries_read = result.expiries;
         for ShardSteps { shard, term, last_purge, steps } in result.shards {
             self.next_shard = shard.wrapping_add(1);
             let (Some(turn), Some(replica)) = (self.shards.get_mut(&shard), store.replica(shard)) else {
@@ -176,6 +189,9 @@ impl PurgeDriver {
 
     /// Proposes one entry's worth of each shard's queued steps. Steps that are refused, or lost, are simply read again.
     pub fn propose(&mut self, store: &mut Store) {
+        if let Some(read) = self.expiries_read.take() {
+            self.expiries.finish(read, store);
+        }
         for (&shard, turn) in &mut self.shards {
             let mut steps = Vec::new();
             let mut links = 0;
@@ -199,7 +215,7 @@ impl PurgeDriver {
 
     /// Whether some steps were left for a later iteration, which should come within milliseconds.
     pub fn has_queued_steps(&self) -> bool {
-        self.shards.values().any(|turn| !turn.queued.is_empty())
+        self.expiries_read.is_some() || self.shards.values().any(|turn| !turn.queued.is_empty())
     }
 }
 
@@ -259,7 +275,8 @@ impl PurgeRead {
                 break;
             }
         }
-        Ok(PurgeResult { started_at: self.started_at, shards })
+        let expiries = self.expiries.map(|read| read.run(&self.reader)).transpose()?;
+        Ok(PurgeResult { started_at: self.started_at, shards, expiries })
     }
 
     /// Reads consecutive steps of one purge, until its pass or the budget ends.

@@ -1,0 +1,38 @@
+//! Objects with a `TTL`, which are purged when it has passed.
+//!
+//! A *deadline* is an age of the object's shard. The age is a sum of monotonic times, so no wall clock can bring a deadline
+//! closer. It stands still while the shard has no primary.
+//!
+//! Nothing expires by being read. The primary finds the deadlines that have passed, and proposes them. Every replica checks
+//! each again, since a put may have come in between, and then does what `OBJ.PURGE` does. So caches and the change feed see
+//! an ordinary delete, and need no clock.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Id, Millis, Version};
+
+/// It stands in the place of an object's version, which is never 0.
+const MARKER: [u8; size_of::<Version>()] = [0; _];
+
+/// An object's deadline. The earliest sorts first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Expiry {
+    /// The object expires once its shard is older than this.
+    pub deadline: Millis,
+    /// The object's id.
+    pub id: Id,
+}
+
+/// Puts a time before an object's state. In a row, that is its deadline. In a scan's page, it is the time that is left.
+pub fn join(time: Millis, state: &[u8]) -> Vec<u8> {
+    [&MARKER, &time.to_le_bytes(), state].concat()
+}
+
+/// Undoes [`join`]. An object that does not expire has only its state.
+#[inline]
+pub fn split(row: &[u8]) -> (Option<Millis>, &[u8]) {
+    match row.strip_prefix(&MARKER).and_then(<[u8]>::split_first_chunk) {
+        Some((time, state)) => (Some(Millis::from_le_bytes(*time)), state),
+        None => (None, row),
+    }
+}

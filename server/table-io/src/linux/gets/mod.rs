@@ -11,6 +11,7 @@ mod block;
 mod block_index;
 mod filter;
 mod levels;
+mod row_index;
 mod search;
 mod sort_key;
 mod summary;

@@ -11,7 +11,6 @@ mod block;
 mod block_index;
 mod filter;
 mod levels;
-mod row_index;
 mod search;
 mod sort_key;
 mod summary;

@@ -8,11 +8,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::block::{Block, Extent, Row, Unpacker};
+use super::block::{Block, Row, Unpacker};
 use super::block_index::{BlockIndex, Cursor};
 use super::filter::Probe;
 use super::levels::{Levels, LiveTable};
-use super::row_index::{self, IN_BLOCK, Slot};
 use super::sort_key::SortKey;
 use super::summary::Summary;
 use super::super_version::filter_hash;
@@ -25,7 +24,7 @@ use crate::linux::ring::MAX_READ_BYTES;
 struct Candidate<'a> {
     table: &'a LiveTable,
     summary: &'a Summary,
-    hash: u64,
+    probe: Option<Probe<'a>>,
     cover: Option<Cover>,
 }
 
@@ -46,8 +45,6 @@ struct Descent<'a, 'b> {
     candidate: &'b Candidate<'a>,
     index: &'a BlockIndex,
     cursor: Cursor,
-    /// Set if the cursor is at the row itself.
-    row: Option<Slot>,
 }
 
 /// The answers of a batch, all undecided at first.
@@ -107,11 +104,11 @@ impl<'a> Search<'a> {
                 self.has_loaded = table.load_summary();
             }
             let Some(summary) = table.summary() else { return false };
-            let cover = summary.tombstones.cover(&sort_key);
+            let (probe, cover) = (summary.filter.probe(&sort_key, hash), summary.tombstones.cover(&sort_key));
             if cover.is_some_and(|cover| cover.newest > snapshot) {
                 return false;
             }
-            self.candidates.push(Candidate { table, summary, hash, cover });
+            self.candidates.push(Candidate { table, summary, probe, cover });
             true
         });
         self.gets.push(Get { at, key, candidates: start..self.candidates.len(), has_all_candidates });
@@ -119,26 +116,19 @@ impl<'a> Search<'a> {
 
     pub fn run(self, answers: &mut Answers) {
         let Search { snapshot, mut gets, candidates, .. } = self;
-        prefetch(candidates.iter().map(|candidate| candidate.summary.rows.first_byte(candidate.hash)));
+        prefetch(candidates.iter().filter_map(|candidate| Some(candidate.probe?.line[0])));
         let (mut unpacker, mut scratch) = (Unpacker::new(MAX_READ_BYTES), Vec::new());
         // A further round is needed only where a filter was wrong, or a row is newer than the snapshot.
         while !gets.is_empty() {
             let mut descents = Vec::with_capacity(gets.len());
-            descents
-                .extend(gets.drain(..).filter_map(|get| get.choose_table(snapshot, &candidates, answers)));
+            descents.extend(gets.drain(..).filter_map(|get| get.choose_table(&candidates, answers)));
             find_blocks(&mut descents);
-            let reads = descents.into_iter().filter_map(|Descent { get, candidate, cursor, row, .. }| {
+            let reads = descents.into_iter().filter_map(|Descent { get, candidate, cursor, .. }| {
                 let (offset, length) = (cursor.extent.offset, cursor.extent.length as usize);
                 let table = candidate.table.file().filter(|_| length <= MAX_READ_BYTES)?;
-                Some((BlockRead { table, offset, length }, (get, candidate, offset, row)))
+                Some((BlockRead { table, offset, length }, (get, candidate, offset)))
             });
-            read_each(reads, |(get, candidate, offset, row), stored| {
-                if let Some(row) = row {
-                    if answers.has_room() && row_index::checksum(stored, candidate.hash) == row.checksum {
-                        answers.set(get.at, Lookup::Found(Bytes::copy_from_slice(stored)));
-                    }
-                    return;
-                }
+            read_each(reads, |(get, candidate, offset), stored| {
                 let contents = unpacker.unpack(stored, offset, candidate.summary.salt);
                 let row = contents.and_then(|it| Block::parse(it)?.find(get.key, snapshot, &mut scratch));
                 match row.filter(|_| answers.has_room()).map(|row| candidate.decide(row)) {
@@ -155,28 +145,13 @@ impl<'a> Get<'a> {
     /// Goes to the next table whose filter matches, unless the answer is known before that.
     fn choose_table<'b>(
         mut self,
-        snapshot: u64,
         all: &'b [Candidate<'a>],
         answers: &mut Answers,
     ) -> Option<Descent<'a, 'b>> {
         while let Some(candidate) = self.candidates.next().map(|at| &all[at]) {
-            let Candidate { summary, hash, .. } = *candidate;
-            let is_alone = |row: &Slot| {
-                (1..IN_BLOCK).contains(&row.length)
-                    && candidate.cover.is_none()
-                    && summary.rows.largest_sequence <= snapshot
-            };
-            if let Some(row) = summary.rows.find(hash)
-                && (is_alone(&row)
-                    || summary.filter.probe(&SortKey::new(self.key), hash).is_some_and(Probe::may_match))
-            {
+            if candidate.probe.is_some_and(Probe::may_match) {
                 let index = candidate.summary.blocks.as_ref().expect("a table with a filter has blocks");
-                let row = Some(row).filter(is_alone);
-                let cursor = row.map_or(index.root(), |row| Cursor {
-                    extent: Extent { offset: row.offset.into(), length: row.length.into() },
-                    height: 0,
-                });
-                return Some(Descent { get: self, candidate, index, cursor, row });
+                return Some(Descent { get: self, candidate, index, cursor: index.root() });
             }
             if let Some(lookup) = candidate.decide(Row::Missing) {
                 answers.set(self.at, lookup);

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use super::block::{Block, Extent, Unpacker, split_internal_key, take_varint};
 use super::block_index::{BlockIndex, BlockIndexBuilder};
 use super::filter::Filter;
-use super::row_index::RowIndex;
 use super::sort_key::SortKey;
 use super::super_version::Listing;
 use super::tombstones::Tombstones;
@@ -32,7 +31,6 @@ pub struct Summary {
     /// A random number of this table's, which is part of each checksum.
     pub salt: u32,
     pub filter: Filter,
-    pub rows: RowIndex,
     /// `None` if the table holds only range tombstones.
     pub blocks: Option<BlockIndex>,
     pub tombstones: Tombstones,
@@ -55,7 +53,6 @@ impl Summary {
         let tail = if data_bytes < end.offset { Tail::read(file, data_bytes)? } else { end };
 
         let (mut filter, mut blocks) = (Filter::default(), BlockIndexBuilder::default());
-        let mut extents = Vec::new();
         if data_bytes > 0 {
             match part("partitionedfilter.rocksdb.BuiltinBloomFilter") {
                 Some(top) => {
@@ -70,7 +67,6 @@ impl Summary {
             let mut add = |index| {
                 tail.index(index, suffix, |key, block| {
                     indexed_bytes = block.length.saturating_add(indexed_bytes);
-                    extents.push(block);
                     blocks.push(key, block)
                 })
             };
@@ -96,7 +92,6 @@ impl Summary {
         }
         Some(Summary {
             salt: tail.salt,
-            rows: RowIndex::build(file, &extents, number("rocksdb.num.entries")? as usize, tail.salt)?,
             filter,
             blocks: blocks.finish(),
             tombstones: Tombstones::new(ranges),
@@ -104,10 +99,7 @@ impl Summary {
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.bytes()
-            + self.filter.bytes()
-            + self.blocks.as_ref().map_or(0, BlockIndex::bytes)
-            + self.tombstones.bytes()
+        self.filter.bytes() + self.blocks.as_ref().map_or(0, BlockIndex::bytes) + self.tombstones.bytes()
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustix::io::Errno;
 
 use super::ring::Ring;
-use super::table::Table;
+use super::table::{PAGE, Table};
 use crate::waiting;
 
 /// What this thread's reads do when their bytes are not in memory.
@@ -108,7 +108,8 @@ pub struct BlockRead {
 /// Reads blocks, and visits each with its tag, in any order. Those that are not in the page cache are submitted together.
 /// A block that cannot be read is not visited.
 pub fn read_each<T>(reads: impl Iterator<Item = (BlockRead, T)>, mut visit: impl FnMut(T, &[u8])) {
-    let (mut buffer, mut uncached) = (Vec::new(), VecDeque::new());
+    let (mut buffer, mut uncached) =
+        (vec![0; 2 * PAGE], VecDeque::with_capacity(reads.size_hint().1.unwrap_or(0)));
     for (read, tag) in reads {
         buffer.resize(read.length.max(buffer.len()), 0);
         if read.table.read_cached(read.offset, &mut buffer[..read.length]) {

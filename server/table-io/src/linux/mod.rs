@@ -8,6 +8,7 @@ mod ffi;
 mod gets;
 mod memtable;
 mod open_tables;
+mod queue_depth;
 mod ring;
 mod table;
 #[cfg(test)]

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use io_uring::{IoUring, opcode, types};
 use rustix::io::Errno;
 
+use super::queue_depth::QUEUE_DEPTH;
 use super::table::{AlignedBuffer, Table, copy_from};
 
 /// The maximum number of reads in one batch. Any further read blocks.
@@ -66,6 +67,10 @@ impl Ring {
 
     /// Submits the queued reads, and waits for all of them.
     pub fn run(&mut self) {
+        QUEUE_DEPTH.run(self.reads.len() - self.finished, || self.submit_and_wait());
+    }
+
+    fn submit_and_wait(&mut self) {
         let memory = self.memory.bytes().as_mut_ptr();
         for (number, read) in self.reads.iter().enumerate().skip(self.finished) {
             let file = types::Fd(read.table.file.as_raw_fd());

@@ -213,20 +213,20 @@ impl StoredItem<'_> {
     }
 
     fn find_by_ids(&self, ids: &[Id], found: &mut LinkBuffer, max_bytes: usize) -> Result<()> {
+        let keys: Vec<_> = ids.iter().map(|&id2| self.prefix.link_time(self.key, id2)).collect();
         let mut positions = Vec::new();
-        for &id2 in ids {
-            if let Some(time) = self.reader.view.get(Space::Graph, &self.prefix.link_time(self.key, id2))? {
+        for (&id2, time) in ids.iter().zip(self.reader.view.get_many(Space::Graph, &keys)?) {
+            if let Some(time) = time {
                 positions.push(LinkPosition { time: decode::<LinkTime>(&time)?.time, id2 });
             }
         }
         positions.sort_unstable();
-        for position in positions {
-            let data = self
-                .reader
-                .view
-                .get(Space::Graph, &self.prefix.link_row(self.key, position))?
-                .unwrap_or_default();
-            found.push(Link { position, data: &data });
+        let keys: Vec<_> =
+            positions.iter().map(|&position| self.prefix.link_row(self.key, position)).collect();
+        // If some rows are left out, the others take more than `max_bytes`, so the caller sees that the answer is cut.
+        let rows = self.reader.view.get_many_within(Space::Graph, &keys, max_bytes)?;
+        for (position, data) in positions.into_iter().zip(rows) {
+            found.push(Link { position, data: &data.unwrap_or_default() });
             if found.bytes.len() > max_bytes {
                 break;
             }

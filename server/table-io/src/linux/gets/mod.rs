@@ -29,6 +29,9 @@ use self::summary::Summary;
 use self::super_version::SuperVersion;
 use crate::Lookup;
 
+/// With more keys than this, what one step of a search has fetched would leave the processor's cache before the next step.
+const KEYS_PER_SEARCH: usize = 256;
+
 /// Gets the rows of one column family of one open database. It is disabled at first.
 #[derive(Default)]
 pub struct Getter {
@@ -64,17 +67,19 @@ impl Getter {
         let Some(levels) = self.levels_of(&version, db) else { return answers.lookups };
         // The present is read after the version. Otherwise a compaction in between could drop the rows of that moment.
         let snapshot = snapshot.map_or_else(|| db.latest_sequence_number(), Snapshot::sequence_number);
-        let mut search = Search::new(&levels, snapshot, keys.len());
-        for (at, key) in keys.iter().map(AsRef::as_ref).enumerate() {
-            match version.search_memtables(key, snapshot) {
-                Some(lookup) => answers.set(at, lookup),
-                None => search.add(at, key),
+        for (first, keys) in (0..).step_by(KEYS_PER_SEARCH).zip(keys.chunks(KEYS_PER_SEARCH)) {
+            let mut search = Search::new(&levels, snapshot, keys.len());
+            for (at, key) in (first..).zip(keys.iter().map(AsRef::as_ref)) {
+                if !answers.has_room() {
+                    return answers.lookups;
+                }
+                match version.search_memtables(key, snapshot) {
+                    Some(lookup) => answers.set(at, lookup),
+                    None => search.add(at, key),
+                }
             }
-            if !answers.has_room() {
-                return answers.lookups;
-            }
+            search.run(&mut answers);
         }
-        search.run(&mut answers);
         answers.lookups
     }
 

@@ -7,12 +7,17 @@ use bytes::Bytes;
 use liana_store::Reader;
 use liana_store::engine::{CopyPrefix, Result};
 
+use super::batch_size::BatchSize;
 use super::job::{Job, States};
 use crate::damage::unless_damaged;
 
 /// While a worker has yet to take results of this size, its further jobs are shed. The reader threads go on while the
 /// worker is busy, and a job of a few bytes may read megabytes.
 const MAX_RESULT_BYTES: usize = 16 << 20;
+
+const CACHE_LINE: usize = 64;
+/// The processor finds the rest of a longer state by itself.
+const PREFETCHED_LINES: usize = 16;
 
 /// The size of what a worker's jobs have read, and the worker has not taken yet.
 pub(super) type ResultBytes = Arc<AtomicUsize>;
@@ -29,14 +34,22 @@ pub struct ItemReads {
 
 /// The result of an [`ItemReads`].
 pub struct ItemResults {
-    jobs: Vec<(CopyPrefix, Job)>,
-    states: Vec<Option<States>>,
-    result_bytes: ResultBytes,
+    pub(super) jobs: Vec<(CopyPrefix, Job)>,
+    pub(super) states: Vec<Option<States>>,
+    /// The size of all the states.
+    pub(super) bytes: usize,
 }
 
 impl ItemReads {
     pub(super) fn is_slow(&self) -> bool {
         self.jobs.first().is_some_and(|(_, job)| job.is_slow())
+    }
+
+    /// Moves the last jobs to a batch of the smallest size, if this batch is larger than that.
+    pub(super) fn split_off(&mut self) -> Option<ItemReads> {
+        let kept = self.jobs.len().checked_sub(BatchSize::MIN).filter(|&kept| kept > 0)?;
+        let (reader, result_bytes) = (self.reader.clone(), self.result_bytes.clone());
+        Some(ItemReads { reader, jobs: self.jobs.split_off(kept), result_bytes, max_bytes: self.max_bytes })
     }
 
     pub(super) fn run(self) -> Result<ItemResults> {
@@ -53,15 +66,16 @@ impl ItemReads {
         // If the items were not looked up, or that met damage, no job has run, and all of them are shed. So
         // are the jobs for whose items there was no room.
         results.resize(self.jobs.len(), None);
-        Ok(ItemResults { jobs: self.jobs, states: results, result_bytes: self.result_bytes })
+        Ok(ItemResults { jobs: self.jobs, bytes: results.iter().map(size_of_states).sum(), states: results })
     }
 }
 
 impl ItemResults {
-    /// Returns each job with what it read, or with `None` if it was shed.
-    pub(crate) fn into_jobs(self) -> impl Iterator<Item = (Job, Option<States>)> {
-        self.result_bytes.fetch_sub(self.states.iter().map(size_of_states).sum(), Relaxed);
-        self.jobs.into_iter().map(|(_, job)| job).zip(self.states)
+    /// Another core has written the states. Touching them all first lets their cache lines arrive together.
+    pub(crate) fn prefetch(&self) {
+        let states = self.states.iter().flatten().flatten();
+        let lines = states.flat_map(|state| state.iter().step_by(CACHE_LINE).take(PREFETCHED_LINES));
+        std::hint::black_box(lines.fold(0, |all, byte| all | byte));
     }
 }
 

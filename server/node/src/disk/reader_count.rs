@@ -2,7 +2,7 @@
 
 use super::DataFolder;
 
-/// A reader is blocked while its batch of 32 is at the disk. With this many, all of the 1,024 misses that a follower may have
+/// A reader is blocked while its batch of 32 or more is at the disk. With this many, all of the 1,024 misses that a follower may have
 /// in flight wait for a slow disk together. Without io_uring each reader has one read in flight, and a fast disk needs as
 /// many to reach its full rate. Idle readers cost nothing.
 const MIN_READERS: usize = 32;

@@ -18,13 +18,22 @@ pub struct PendingFill {
     pub depth: u64,
     /// Each follower that waits, with the number of links that it asked for.
     pub waiters: SmallVec<[(NodeId, u64); 2]>,
+    /// Whether the leader itself needs the item in its cache.
+    pub is_for_cache: bool,
     /// The item's changes since the read was queued, oldest first.
     concurrent_changes: Vec<Change>,
 }
 
 impl PendingFill {
     pub fn new(shard: ShardId, number: u64, depth: u64) -> PendingFill {
-        PendingFill { shard, number, depth, waiters: SmallVec::new(), concurrent_changes: Vec::new() }
+        PendingFill {
+            shard,
+            number,
+            depth,
+            waiters: SmallVec::new(),
+            is_for_cache: false,
+            concurrent_changes: Vec::new(),
+        }
     }
 
     /// A follower that repeats its fetch is listed only once.

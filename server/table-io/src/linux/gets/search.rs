@@ -176,7 +176,7 @@ impl Candidate<'_> {
                 let sequence = sequence.max(self.table.listing.smallest_sequence);
                 Some(match self.cover {
                     Some(cover) if sequence < cover.oldest => Lookup::Absent,
-                    Some(cover) if sequence <= cover.newest => Lookup::Undecided,
+                    Some(cover) if sequence < cover.newest => Lookup::Undecided,
                     _ => Lookup::Found(Bytes::copy_from_slice(value)),
                 })
             }

@@ -221,6 +221,25 @@ fn a_page_of_the_feed_does_not_queue_behind_a_read_at_a_deep_offset() {
 }
 
 #[test]
+fn small_items_form_large_batches_whose_parts_can_run_separately() {
+    let mut cluster = Cluster::one_region();
+    let ids: Vec<_> = cluster.ids_on(0).take(1_090).collect();
+    let (earlier, later) = ids.split_at(1_000);
+    cluster.open_stream(FOLLOWER);
+    earlier.iter().for_each(|&id| cluster.fetch(FOLLOWER, Key::object(id)));
+    cluster.take_events(FOLLOWER);
+
+    // The first miss starts alone, and the other 89 gather behind it.
+    cluster.hold_reads();
+    later.iter().for_each(|&id| cluster.fetch(FOLLOWER, Key::object(id)));
+    cluster.wait(100);
+    assert_eq!(cluster.split_held_reads(), 2);
+    cluster.finish_held_reads();
+    let events = cluster.take_events(FOLLOWER);
+    assert_eq!(events.iter().filter(|event| matches!(event, StreamEvent::Fill { .. })).count(), later.len());
+}
+
+#[test]
 fn a_batch_in_a_backlog_reads_few_large_items_and_all_small_ones() {
     let mut cluster = Cluster::one_region();
     let ids: Vec<_> = cluster.ids_on(0).take(330).collect();

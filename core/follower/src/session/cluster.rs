@@ -34,9 +34,9 @@ use crate::shared::NodeView;
 use crate::timeouts::REDIRECT_EVERY;
 
 impl Session {
-    /// Returns the `MOVED` error that should answer this read, if any should.
+    /// The follower to which this read should be redirected, if it should be.
     #[inline]
-    pub(super) fn redirect(&mut self, read: &ReadRequest, view: &NodeView, now: Now) -> Option<Error> {
+    pub(super) fn better_owner(&self, read: &ReadRequest, view: &NodeView, now: Now) -> Option<NodeId> {
         if now.steady < self.may_redirect_at {
             return None;
         }
@@ -44,8 +44,13 @@ impl Session {
         if read.items.iter().any(|(key, _)| key.id != id) {
             return None;
         }
-        let slot = slot_of(id);
-        let owner = view.working_owners().of(slot).filter(|&owner| owner != view.me())?;
+        view.working_owners().of(slot_of(id)).filter(|&owner| owner != view.me())
+    }
+
+    /// Returns the `MOVED` error that should answer this read, if any should.
+    pub(super) fn redirect(&mut self, read: &ReadRequest, view: &NodeView, now: Now) -> Option<Error> {
+        let owner = self.better_owner(read, view, now)?;
+        let slot = slot_of(read.items[0].0.id);
         let (host, port) = host_and_port(view.topology().node(owner).cluster_client.as_ref()?);
         // The clock counts whole milliseconds, so one more guarantees a whole second.
         self.may_redirect_at = now.steady + REDIRECT_EVERY + 1;

@@ -114,6 +114,10 @@ impl Session {
         self.needed = 0;
         self.read_ahead_limit = FEW_COMMANDS;
         loop {
+            if let Some(end) = self.take_read(input, taken, view, thread) {
+                taken = end;
+                continue;
+            }
             let framing = Framing::split(&input[taken..], &mut frame);
             let length = match framing {
                 Ok(length) | Err(Framing::Incomplete(length) | Framing::Quoted(length))

@@ -21,8 +21,20 @@ pub const PRIORITIES: Priority = 100;
 
 const MAX_KEYWORD: usize = 16;
 
-pub struct Arguments<'a, 'w> {
-    pub words: &'a [&'w [u8]],
+/// The words of a command that have not been taken yet.
+pub trait Words<'w>: Copy {
+    fn take_word(&mut self) -> Option<&'w [u8]>;
+}
+
+impl<'w> Words<'w> for &[&'w [u8]] {
+    #[inline]
+    fn take_word(&mut self) -> Option<&'w [u8]> {
+        self.split_off_first().copied()
+    }
+}
+
+pub struct Arguments<'a, 'w, W = &'a [&'w [u8]]> {
+    pub words: W,
     pub catalog: &'a Catalog,
     pub topology: &'a Topology,
     pub token_keys: &'a TokenKeys,
@@ -47,21 +59,29 @@ impl Keyword {
         Keyword { bytes, length }
     }
 
+    /// Looks a word up by its upper case. Programs send upper case, so the word is first tried as it is.
+    #[inline(always)]
+    pub fn find<T>(word: &[u8], by_upper_case: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+        by_upper_case(word).or_else(|| by_upper_case(Keyword::new(word).as_bytes()))
+    }
+
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes[..self.length]
     }
 }
 
-impl<'w> Arguments<'_, 'w> {
-    #[inline]
+impl<'w, W: Words<'w>> Arguments<'_, 'w, W> {
+    #[inline(always)]
     pub fn next(&mut self) -> Option<&'w [u8]> {
-        let (first, rest) = self.words.split_first()?;
-        self.words = rest;
-        Some(first)
+        self.words.take_word()
     }
 
-    #[inline]
+    pub fn peek(&self) -> Option<&'w [u8]> {
+        { self.words }.take_word()
+    }
+
+    #[inline(always)]
     pub fn word(&mut self, what: &str) -> Parsed<&'w [u8]> {
         self.next().ok_or_else(|| missing(what))
     }
@@ -76,7 +96,7 @@ impl<'w> Arguments<'_, 'w> {
         decimal::parse(word).filter(|&number| number <= MAX_NUMBER).ok_or_else(|| not_a_number(what, word))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn limit(&mut self) -> Parsed<u64> {
         match self.number("the limit")? {
             limit @ ..=MAX_LIMIT => Ok(limit),
@@ -96,7 +116,7 @@ impl<'w> Arguments<'_, 'w> {
         checked_name(self.word(what)?, what)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn link_type(&mut self) -> Parsed<LinkType> {
         let word = self.word("the link type")?;
         match self.catalog.find(word) {

@@ -102,21 +102,20 @@ fn halves(number: u64) -> (usize, usize) {
 }
 
 /// Parses 1 to 19 digits, which cannot overflow.
-#[inline]
+#[inline(always)]
 pub fn parse(word: &[u8]) -> Option<u64> {
-    if !(1..=19).contains(&word.len()) {
+    let Some(first) = word.first_chunk() else {
+        let add = |number, byte: &u8| byte.is_ascii_digit().then(|| number * 10 + u64::from(byte - b'0'));
+        return if word.is_empty() { None } else { word.iter().try_fold(0, add) };
+    };
+    if word.len() > 19 {
         return None;
     }
-    let (eights, rest) = word.as_chunks();
-    let mut number =
-        eights.iter().try_fold(0, |number, eight| Some(number * EIGHT_DIGITS + parse_eight(*eight)?))?;
-    for byte in rest {
-        if !byte.is_ascii_digit() {
-            return None;
-        }
-        number = number * 10 + u64::from(byte - b'0');
-    }
-    Some(number)
+    // The first one to eight digits are padded with zeros, so that the others come in eights.
+    let (leading, eights) = word[1..].as_rchunks();
+    let padded = (u64::from_le_bytes(*first) ^ ZEROS) << (8 * (7 - leading.len())) ^ ZEROS;
+    let number = parse_eight(padded.to_le_bytes())?;
+    eights.iter().try_fold(number, |number, eight| Some(number * EIGHT_DIGITS + parse_eight(*eight)?))
 }
 
 /// Checks and converts eight digits at once within one 64-bit word, combining neighbours in three steps.

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::arguments::Words;
 use super::quotes::{is_quote, needs_unquoting};
 
 /// These limits are well above what any valid command needs. So a command that is merely too large gets its own error,
@@ -40,27 +41,65 @@ impl Framing {
 
 #[inline]
 fn split_array<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Framing> {
-    let (words, mut at) = length(input, 0, b'*')?;
-    if words > MAX_WORDS {
-        return Err(Framing::Broken("too many arguments"));
+    let mut array = Array::open(input)?;
+    while array.words_left > 0 {
+        frame.push(array.word()?);
     }
-    for _ in 0..words {
-        let (size, start) = length(input, at, b'$')?;
-        at = start + size + 2;
-        if at > MAX_BYTES {
+    Ok(array.at)
+}
+
+/// A cursor over a command that is an array of bulk strings.
+#[derive(Clone, Copy)]
+pub(super) struct Array<'a> {
+    input: &'a [u8],
+    at: usize,
+    words_left: usize,
+}
+
+impl<'a> Array<'a> {
+    #[inline]
+    pub fn open(input: &'a [u8]) -> Result<Array<'a>, Framing> {
+        match length(input, 0, b'*')? {
+            (words_left @ ..=MAX_WORDS, at) => Ok(Array { input, at, words_left }),
+            _ => Err(Framing::Broken("too many arguments")),
+        }
+    }
+
+    /// The command's length, if all of its words have been taken.
+    #[inline]
+    pub fn end(&self) -> Option<usize> {
+        (self.words_left == 0).then_some(self.at)
+    }
+
+    #[inline(always)]
+    fn word(&mut self) -> Result<&'a [u8], Framing> {
+        let (size, start) = length(self.input, self.at, b'$')?;
+        let end = start + size + 2;
+        if end > MAX_BYTES {
             return Err(Framing::Broken("the command is over 16 MiB"));
         }
-        match input.get(start..at) {
-            Some([word @ .., b'\r', b'\n']) => frame.push(word),
-            Some(_) => return Err(Framing::Broken("an argument is longer than its stated length")),
-            None => return Err(Framing::Incomplete(at)),
+        match self.input.get(start..end) {
+            Some([word @ .., b'\r', b'\n']) => {
+                self.at = end;
+                self.words_left -= 1;
+                Ok(word)
+            }
+            Some(_) => Err(Framing::Broken("an argument is longer than its stated length")),
+            None => Err(Framing::Incomplete(end)),
         }
     }
-    Ok(at)
+}
+
+/// A word that is incomplete or malformed is never taken, so [`Array::end`] shows whether there was one.
+impl<'a> Words<'a> for Array<'a> {
+    #[inline(always)]
+    fn take_word(&mut self) -> Option<&'a [u8]> {
+        if self.words_left == 0 { None } else { self.word().ok() }
+    }
 }
 
 /// Reads a line such as `$12` at `at`. Returns the number, and where the next line starts.
-#[inline]
+#[inline(always)]
 fn length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing> {
     let digit = |byte: u8| usize::from(byte - b'0');
     match input[at..] {
@@ -73,6 +112,7 @@ fn length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing
 }
 
 /// The general case of [`length`], which handles only one or two digits itself.
+#[cold]
 fn long_length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing> {
     let incomplete = Err(Framing::Incomplete(input.len() + 1));
     let Some((&first, rest)) = input[at..].split_first() else { return incomplete };

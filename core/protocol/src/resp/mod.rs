@@ -6,6 +6,8 @@
 //! 2. [`Request::parse`] checks the words against the command's grammar, and resolves link types and tokens.
 //! 3. [`Reply`] writes the reply. For a read, it does so straight from the cached state.
 //!
+//! For a whole and valid read, [`ReadRequest::parse_front`] takes the first two steps in one pass, by the same grammar.
+//!
 //! Tools that act as clients use [`CommandBuilder`] and [`Value`] for the opposite direction. The load generator
 //! cannot afford their allocations, so it uses [`CommandWriter`] and [`ReplyReader`], which work in place.
 
@@ -29,6 +31,7 @@ mod read;
 mod reply;
 mod reply_reader;
 mod request;
+mod token_cache;
 mod write;
 
 pub use access::{Access, Login, MAX_LOGIN_DELAY, Password, User, Users, failed_login_delay, no_auth};
@@ -50,5 +53,6 @@ pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use reply_reader::{Parsed, ReplyReader, Unreadable};
 pub use request::{Control, Request};
+pub use token_cache::TokenCache;
 pub(crate) use write::{MAX_PATCH, check_keep, check_retype};
 pub use write::{ObjectPlacement, WriteRequest};

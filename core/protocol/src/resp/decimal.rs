@@ -7,23 +7,7 @@ const FOUR_DIGITS: u64 = 10_000;
 const EIGHT_DIGITS: u64 = FOUR_DIGITS * FOUR_DIGITS;
 const ZEROS: u64 = u64::from_le_bytes(*b"00000000");
 
-/// The four digits of each number below 10,000. Looking them up takes a third of the steps of computing them.
-static DIGITS: [[u8; 4]; FOUR_DIGITS as usize] = {
-    let mut table = [[b'0'; 4]; FOUR_DIGITS as usize];
-    let mut number = 0;
-    while number < table.len() {
-        let digits = [number / 1000, number / 100 % 10, number / 10 % 10, number % 10];
-        let mut place = 0;
-        while place < 4 {
-            table[number][place] += digits[place] as u8;
-            place += 1;
-        }
-        number += 1;
-    }
-    table
-};
-
-/// Writes a few short lines in place at the end of a reply. Space is reserved first, so it can store four bytes and
+/// Writes a few short lines in place at the end of a reply. Space is reserved first, so it can store eight bytes and
 /// keep only some, which is one instruction. Copying just the bytes needed would be a call.
 pub struct LineWriter<'a> {
     buffer: &'a mut [u8; LineWriter::CAPACITY],
@@ -33,7 +17,7 @@ pub struct LineWriter<'a> {
 impl LineWriter<'_> {
     const CAPACITY: usize = 80;
 
-    /// Appends what `write` writes, which must be at most 76 bytes.
+    /// Appends what `write` writes, which must be at most 74 bytes, and end with a line's end.
     #[inline(always)]
     pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut LineWriter)) {
         let start = out.len();
@@ -62,43 +46,66 @@ impl LineWriter<'_> {
         let low = number % EIGHT_DIGITS;
         match high {
             ..EIGHT_DIGITS => self.leading_eight(high),
-            _ => self.leading_four(high / EIGHT_DIGITS).eight(high % EIGHT_DIGITS),
+            _ => self.leading_eight(high / EIGHT_DIGITS).eight(high % EIGHT_DIGITS),
         }
         .eight(low)
+    }
+
+    /// Like [`LineWriter::number`], and quicker for one that is usually small.
+    #[inline(always)]
+    pub fn count(&mut self, number: u64) -> &mut Self {
+        let Some(text) = SMALL_NUMBERS.get(number as usize) else { return self.number(number) };
+        self.text(text).length -= usize::from(text[3]);
+        self
     }
 
     /// Writes exactly eight digits.
     #[inline(always)]
     fn eight(&mut self, number: u64) -> &mut Self {
-        let (high, low) = halves(number);
-        self.text(&DIGITS[high]).text(&DIGITS[low])
+        self.text(&(eight_digits(number) | ZEROS).to_le_bytes())
     }
 
     /// Writes up to eight digits, without leading zeros.
     #[inline(always)]
     fn leading_eight(&mut self, number: u64) -> &mut Self {
-        if number < FOUR_DIGITS {
-            return self.leading_four(number);
-        }
-        let (high, low) = halves(number);
-        self.leading_four(high as u64).text(&DIGITS[low])
-    }
-
-    /// Writes up to four digits, without leading zeros.
-    #[inline(always)]
-    fn leading_four(&mut self, number: u64) -> &mut Self {
-        let digits = u32::from_le_bytes(DIGITS[number as usize]);
-        // The last digit stays, even if it is a zero.
-        let zeros = (digits ^ u32::from_le_bytes(*b"000\0")).trailing_zeros() / 8;
-        self.text(&(digits >> (8 * zeros)).to_le_bytes()).length -= zeros as usize;
+        let (text, zeros) = without_leading_zeros(number);
+        self.text(&text).length -= zeros;
         self
     }
 }
 
-/// Splits a number of eight digits into its first four and its last four.
+/// The digits of each number below 1,000. The last byte says how many of the four are not digits.
+static SMALL_NUMBERS: [[u8; 4]; 1000] = {
+    let mut table = [[0; 4]; 1000];
+    let mut number = 0;
+    while number < table.len() {
+        let (text, zeros) = without_leading_zeros(number as u64);
+        table[number] = [text[0], text[1], text[2], zeros as u8 - 4];
+        number += 1;
+    }
+    table
+};
+
+/// The text of a number of up to eight digits, and how many bytes of padding follow it.
 #[inline(always)]
-fn halves(number: u64) -> (usize, usize) {
-    ((number as u32 / FOUR_DIGITS as u32) as usize, (number as u32 % FOUR_DIGITS as u32) as usize)
+const fn without_leading_zeros(number: u64) -> ([u8; 8], usize) {
+    let digits = eight_digits(number);
+    // The last digit stays, even if it is a zero.
+    let zeros = (digits | 1 << 56).trailing_zeros() / 8;
+    ((digits >> (8 * zeros) | ZEROS).to_le_bytes(), zeros as usize)
+}
+
+/// Puts a digit in each byte, by halving the groups of digits three times within one word. A table of four digits
+/// takes fewer steps, but the cache's entries keep pushing its 40 KB out of the processor's caches.
+#[inline(always)]
+const fn eight_digits(number: u64) -> u64 {
+    let high = (number as u32 / FOUR_DIGITS as u32) as u64;
+    let fours = (number << 32) - high * ((FOUR_DIGITS << 32) - 1);
+    // Each product and shift divides every group by 100, and then by 10.
+    let high = (fours * 10_486) >> 20 & 0x0000_007f_0000_007f;
+    let twos = (fours << 16) - high * ((100 << 16) - 1);
+    let high = (twos * 103) >> 10 & 0x000f_000f_000f_000f;
+    (twos << 8) - high * ((10 << 8) - 1)
 }
 
 /// Parses 1 to 19 digits, which cannot overflow.

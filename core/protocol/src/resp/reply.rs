@@ -26,6 +26,7 @@ pub struct Reply<'a> {
 
 impl<'a> Reply<'a> {
     /// Writes to the end of `out`.
+    #[inline]
     pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
         Reply { out, protocol }
     }
@@ -55,7 +56,15 @@ impl<'a> Reply<'a> {
     pub fn object(&mut self, state: &[u8], absent_at: Option<Version>) {
         match (Object::decode(state), absent_at) {
             (Some(object), _) => {
-                self.raw(b"*3\r\n").integer(object.version).bulk(object.kind).bulk(object.data)
+                let Object { version, kind, data } = object;
+                LineWriter::append(self.out, |line| {
+                    line.text(b"*3\r\n:")
+                        .number(version)
+                        .text(b"\r\n$")
+                        .count(kind.len() as u64)
+                        .text(b"\r\n");
+                });
+                self.raw(kind).raw(b"\r\n").bulk(data)
             }
             (None, Some(version)) => self.raw(b"*3\r\n").integer(version).nil().nil(),
             (None, None) => self.nil(),
@@ -74,9 +83,9 @@ impl<'a> Reply<'a> {
         LineWriter::append(self.out, |line| {
             let counting = matches!(query, Query::Count);
             line.text(if counting { b"*2\r\n:" } else { b"*3\r\n:" }).number(list.version);
-            line.text(b"\r\n:").number(list.count).text(b"\r\n");
+            line.text(b"\r\n:").count(list.count).text(b"\r\n");
             if !counting {
-                line.text(b"*").number(links).text(b"\r\n");
+                line.text(b"*").count(links).text(b"\r\n");
             }
         });
     }
@@ -88,7 +97,7 @@ impl<'a> Reply<'a> {
                 line.text(b"*3\r\n:").number(position.id2).text(b"\r\n:").number(position.time);
                 match data.len() as u64 {
                     0 => line.text(b"\r\n$0\r\n\r\n"),
-                    length => line.text(b"\r\n$").number(length).text(b"\r\n"),
+                    length => line.text(b"\r\n$").count(length).text(b"\r\n"),
                 };
             });
             if !data.is_empty() {
@@ -136,7 +145,7 @@ impl<'a> Reply<'a> {
     /// Starts an array, which must be followed by `length` values.
     #[inline]
     pub fn array(&mut self, length: usize) -> &mut Self {
-        self.line(b'*', length as u64)
+        self.length(b'*', length)
     }
 
     /// Starts a map, which must be followed by `pairs` keys and values. In RESP2, it is a flat array.
@@ -150,7 +159,7 @@ impl<'a> Reply<'a> {
     /// Writes a string that may hold any bytes.
     #[inline(always)]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
-        self.line(b'$', bytes.as_ref().len() as u64).raw(bytes.as_ref()).raw(b"\r\n")
+        self.length(b'$', bytes.as_ref().len()).raw(bytes.as_ref()).raw(b"\r\n")
     }
 
     /// Writes the string, or nil if there is none.
@@ -183,6 +192,16 @@ impl<'a> Reply<'a> {
             self.out,
             #[inline(always)]
             |line| _ = line.text(&[marker]).number(number).text(b"\r\n"),
+        );
+        self
+    }
+
+    #[inline(always)]
+    fn length(&mut self, marker: u8, length: usize) -> &mut Self {
+        LineWriter::append(
+            self.out,
+            #[inline(always)]
+            |line| _ = line.text(&[marker]).count(length as u64).text(b"\r\n"),
         );
         self
     }

@@ -51,6 +51,7 @@ pub(super) struct BatchedRead<'a> {
     /// The command's place in the input.
     pub span: &'a Range<usize>,
     pub witnesses: Witnesses,
+    shard_filter: u64,
     /// The items of this read, followed by those of the later reads.
     prefetched: &'a [Option<PrefetchedItem<'a>>],
 }
@@ -120,7 +121,8 @@ impl Batch {
         reads.iter().map(move |(request, span)| {
             let entries = request.freshness.session.as_ref().map_or(&[][..], |token| token.witnesses());
             let witnesses = Witnesses::judge(entries, |entry| view.fate_of(entry));
-            let read = BatchedRead { request, span, witnesses, prefetched };
+            let shard_filter = if view.is_removed { u64::MAX } else { request.freshness.shard_filter() };
+            let read = BatchedRead { request, span, witnesses, shard_filter, prefetched };
             prefetched = &prefetched[request.items.len()..];
             read
         })
@@ -161,6 +163,12 @@ impl<'a> BatchedRead<'a> {
     #[inline]
     pub fn is_shed(&self) -> bool {
         self.request.items.is_empty()
+    }
+
+    /// Whether any watermark of the shard is fresh enough for this read.
+    #[inline]
+    pub fn accepts_any_watermark(&self, shard: ShardId) -> bool {
+        self.shard_filter >> (shard % 64) & 1 == 0
     }
 
     /// The item at that position, unless it cannot be a hit. Also prefetches a later item.

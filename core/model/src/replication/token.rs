@@ -160,6 +160,13 @@ impl Token {
         &from_first[..from_first.iter().take_while(|entry| entry.key == shard).count()]
     }
 
+    /// A filter of the shards for which the token has an entry or a floor: their bit `shard % 64` is set.
+    #[inline]
+    pub fn shard_filter(&self) -> u64 {
+        let bits = |entry: &Entry| entry.shard().map_or(u64::MAX, |shard| 1 << (shard % 64));
+        self.entries.iter().fold(0, |filter, entry| filter | bits(entry))
+    }
+
     /// The floor for the shards whose first home is this region, or 0. A watermark need not reach it soon.
     pub fn floor(&self, home: RegionId) -> Version {
         self.version_at(FLOOR + u16::from(home))

@@ -1,7 +1,6 @@
 //! The state that the sessions of one thread share.
 
 use liana_model::{Millis, Now};
-use liana_protocol::resp::TokenCache;
 
 use super::batch::Batch;
 use super::pipeline_limits::PipelineLimits;
@@ -35,7 +34,6 @@ pub struct ThreadState {
     /// Spreads new objects over the shards of their home region. It should start at a random value.
     pub placement_counter: u64,
     pub(super) batch: Batch,
-    pub(super) tokens: TokenCache,
     pub(super) overload: Overload,
     /// The limits for the session that is about to be run.
     pub pipeline_limits: PipelineLimits,

@@ -251,13 +251,18 @@ impl Token {
     }
 
     /// Adds the entry, or raises the one with its key and its stamp.
+    #[inline]
     fn raise(&mut self, entry: Entry) {
-        let place = |entry: &Entry| (entry.key, entry.stamp);
         // The entries in a token's text are sorted, so parsing a single token only ever appends.
-        if self.entries.last().is_none_or(|last| place(last) < place(&entry)) {
-            self.entries.push(entry);
-            return;
+        if self.entries.last().is_none_or(|last| last.key < entry.key) {
+            self.entries.push(entry)
+        } else {
+            self.raise_in_place(entry)
         }
+    }
+
+    fn raise_in_place(&mut self, entry: Entry) {
+        let place = |entry: &Entry| (entry.key, entry.stamp);
         match self.entries.binary_search_by_key(&place(&entry), place) {
             Ok(at) => self.entries[at] = self.entries[at].max(entry),
             Err(at) => self.entries.insert(at, entry),

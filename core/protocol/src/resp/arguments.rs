@@ -59,10 +59,10 @@ impl Keyword {
         Keyword { bytes, length }
     }
 
-    /// Looks a word up by its upper case. Programs send upper case, so the word is first tried as it is.
-    #[inline(always)]
-    pub fn find<T>(word: &[u8], by_upper_case: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
-        by_upper_case(word).or_else(|| by_upper_case(Keyword::new(word).as_bytes()))
+    /// Looks a word up in upper case, once it has not been found as it is. Most programs send upper case.
+    #[inline(never)]
+    pub fn retry<T>(word: &[u8], find: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
+        find(Keyword::new(word).as_bytes())
     }
 
     #[inline]

@@ -31,7 +31,6 @@ mod read;
 mod reply;
 mod reply_reader;
 mod request;
-mod token_cache;
 mod write;
 
 pub use access::{Access, Login, MAX_LOGIN_DELAY, Password, User, Users, failed_login_delay, no_auth};
@@ -53,6 +52,5 @@ pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use reply_reader::{Parsed, ReplyReader, Unreadable};
 pub use request::{Control, Request};
-pub use token_cache::TokenCache;
 pub(crate) use write::{MAX_PATCH, check_keep, check_retype};
 pub use write::{ObjectPlacement, WriteRequest};

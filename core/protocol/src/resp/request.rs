@@ -105,7 +105,7 @@ impl<'w> Request<'w> {
         let name = arguments.word("the command")?;
         let keyword = Keyword::new(name);
         if let Some(kind) = ReadKind::of_command(keyword.as_bytes()) {
-            return read.parse(kind, &mut arguments, Arguments::token).map(|()| Request::Read);
+            return read.parse(kind, &mut arguments).map(|()| Request::Read);
         }
         if let Some(write) = write::parse(keyword.as_bytes(), &mut arguments)? {
             return Ok(Request::Write(Box::new(write)));

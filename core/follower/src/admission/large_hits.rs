@@ -12,7 +12,7 @@ pub const LARGE_ANSWER: usize = 16 << 10;
 /// A connection is in `round_robin` exactly if it has a queue, and no queue is empty.
 #[derive(Default)]
 pub struct LargeHits {
-    queues: Map<ClientId, VecDeque<ReadJob>>,
+    queues: Map<ClientId, VecDeque<Box<ReadJob>>>,
     round_robin: VecDeque<ClientId>,
     len: usize,
 }
@@ -22,7 +22,7 @@ impl LargeHits {
         self.len
     }
 
-    pub fn push(&mut self, read: ReadJob) {
+    pub fn push(&mut self, read: Box<ReadJob>) {
         let queue = self.queues.entry(read.client).or_default();
         if queue.is_empty() {
             self.round_robin.push_back(read.client);
@@ -31,7 +31,7 @@ impl LargeHits {
         self.len += 1;
     }
 
-    pub fn pop(&mut self) -> Option<ReadJob> {
+    pub fn pop(&mut self) -> Option<Box<ReadJob>> {
         let client = self.round_robin.pop_front()?;
         let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
         let read = queue.pop_front();
@@ -44,7 +44,7 @@ impl LargeHits {
         read
     }
 
-    pub fn take_if(&mut self, is_taken: impl Fn(&ReadJob) -> bool) -> Vec<ReadJob> {
+    pub fn take_if(&mut self, is_taken: impl Fn(&ReadJob) -> bool) -> Vec<Box<ReadJob>> {
         let mut taken = Vec::new();
         for client in std::mem::take(&mut self.round_robin) {
             for read in self.queues.remove(&client).expect("a scheduled client has a queue") {

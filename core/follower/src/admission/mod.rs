@@ -121,13 +121,19 @@ impl Admission {
         is_admitted
     }
 
-    pub fn queue(&mut self, mut read: ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis, now: Millis) {
+    pub fn queue(
+        &mut self,
+        mut read: Box<ReadJob>,
+        leader: NodeId,
+        round_trip: impl Fn() -> Millis,
+        now: Millis,
+    ) {
         let client = read.client;
         let shard = read.shard;
         read.queued_at = Some(now);
         let flow = self.flow((client, leader), round_trip);
         flow.first_deadline = flow.first_deadline.min(read.deadline);
-        flow.queue.push_back(Box::new(read));
+        flow.queue.push_back(read);
         let is_first = flow.queue.len() == 1;
         let backlog = self.backlogs.entry(leader).or_default();
         backlog.shards.insert(shard);
@@ -144,7 +150,7 @@ impl Admission {
     ///
     /// The read's `queued_at` excludes its wait for a new flow's calibration, because that wait is no sign of
     /// a backlog.
-    pub fn next(&mut self, now: Millis) -> Option<ReadJob> {
+    pub fn next(&mut self, now: Millis) -> Option<Box<ReadJob>> {
         while let Some(leader) = self.ready_leaders.pop_front() {
             if let Some(read) = self.next_for(leader, now) {
                 self.ready_leaders.push_back(leader);
@@ -154,7 +160,7 @@ impl Admission {
         None
     }
 
-    fn next_for(&mut self, leader: NodeId, now: Millis) -> Option<ReadJob> {
+    fn next_for(&mut self, leader: NodeId, now: Millis) -> Option<Box<ReadJob>> {
         let backlog = self.backlogs.get_mut(&leader)?;
         loop {
             let client = *backlog.round_robin.front()?;
@@ -167,7 +173,7 @@ impl Admission {
                 flow.is_blocked = true;
                 continue;
             }
-            let read = flow.queue.pop_front().expect("it has a queue");
+            let mut read = flow.queue.pop_front().expect("it has a queue");
             if flow.queue.is_empty() {
                 backlog.remove(flow);
             } else {
@@ -179,8 +185,9 @@ impl Admission {
             flow.in_flight += 1;
             backlog.in_flight += 1;
             self.queued -= 1;
-            let queued_at = read.queued_at.max(Some(flow.calibrated_at));
-            return Some(ReadJob { admitted_to: Some(leader), queued_at, ..*read });
+            read.queued_at = read.queued_at.max(Some(flow.calibrated_at));
+            read.admitted_to = Some(leader);
+            return Some(read);
         }
     }
 

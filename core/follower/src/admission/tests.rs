@@ -8,7 +8,7 @@ const LEADER: NodeId = 0;
 /// A follower's admission, and the reads that it has let through to the leaders.
 struct Follower {
     admission: Admission,
-    sent: VecDeque<ReadJob>,
+    sent: VecDeque<Box<ReadJob>>,
 }
 
 impl Follower {

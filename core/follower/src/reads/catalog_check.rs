@@ -14,10 +14,9 @@ use crate::job::{ClientId, JobKind, PartitionJob, ReadJob, RequiredFreshness};
 pub(crate) fn begin(client: ClientId, arrived_at: Millis, context: &mut PartitionContext) -> u64 {
     let request = context.next_request();
     let shard = context.shared.schema().topology.catalog_shard();
-    context.jobs.push(PartitionJob(JobKind::Read(ReadJob {
-        required: RequiredFreshness { floor: RequiredFreshness::FRESH, ..RequiredFreshness::default() },
-        catalog_check: Some(request),
-        ..ReadJob::new(client, Protocol::Resp2, shard, Key::CATALOG, arrived_at)
-    })));
+    let mut read = ReadJob::new(client, Protocol::Resp2, shard, Key::CATALOG, arrived_at);
+    read.required.floor = RequiredFreshness::FRESH;
+    read.catalog_check = Some(request);
+    context.jobs.push(PartitionJob(JobKind::Read(read)));
     request
 }

@@ -24,7 +24,7 @@ use crate::timeouts::BARRIER_AFTER;
 pub struct FreshnessQueue {
     /// Each read, with the number of the first request that was made after it arrived. An earlier barrier is
     /// of no use to it.
-    waiting: Vec<(u64, ReadJob)>,
+    waiting: Vec<(u64, Box<ReadJob>)>,
     /// The request number of the last barrier, and when it was sent.
     last_barrier: Option<(u64, Millis)>,
 }
@@ -34,16 +34,16 @@ impl FreshnessQueue {
         self.waiting.len()
     }
 
-    pub fn hold(&mut self, mut read: ReadJob, context: &mut PartitionContext) {
+    pub fn hold(&mut self, mut read: Box<ReadJob>, context: &mut PartitionContext) {
         read.enter(Stage::Freshness, context.now);
         self.waiting.push((context.requests.end, read));
     }
 
     pub fn reads(&self) -> impl Iterator<Item = &ReadJob> {
-        self.waiting.iter().map(|(_, read)| read)
+        self.waiting.iter().map(|(_, read)| &**read)
     }
 
-    pub fn take(&mut self) -> impl Iterator<Item = ReadJob> {
+    pub fn take(&mut self) -> impl Iterator<Item = Box<ReadJob>> {
         self.waiting.drain(..).map(|(_, read)| read)
     }
 
@@ -66,7 +66,7 @@ impl FreshnessQueue {
         watermark: &Watermark,
         context: &mut PartitionContext,
         now: Now,
-    ) -> Vec<ReadJob> {
+    ) -> Vec<Box<ReadJob>> {
         let released = self
             .waiting
             .extract_if(.., |(_, read)| read.required.is_met(watermark))

@@ -105,7 +105,7 @@ impl Misses {
     }
 
     /// Returns `None` if the source has answered first.
-    fn take_hedged(&mut self, key: Key, waiting_at: WaitingAt) -> Option<ReadJob> {
+    fn take_hedged(&mut self, key: Key, waiting_at: WaitingAt) -> Option<Box<ReadJob>> {
         match waiting_at {
             WaitingAt::Fetch { client, reply_id } => {
                 self.take_reader(key, |read| (read.client, first_reply_id(read)) == (client, reply_id))

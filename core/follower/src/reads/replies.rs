@@ -15,10 +15,10 @@ use crate::source::seen_versions::SeenVersion;
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
 const BYTES_PER_LINK_WALKED: u64 = 160;
-/// The smallest initial capacity of a reply. A reply that outgrows its capacity is copied.
-const REPLY_BYTES: usize = 1024;
-/// The reply for an object is at most this much longer than the object's state.
-const OBJECT_FRAMING: usize = 64;
+/// A reply that outgrows its capacity is copied. But a query may want little of a list, so no more than this is reserved.
+const MAX_LIST_RESERVATION: usize = 2048;
+/// Encoding an object takes at most this much more room than its state.
+const FRAMING: usize = 128;
 
 /// Where the state that answers a read came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,8 +63,9 @@ impl ReadJob {
     /// Returns `None` if the state does not hold enough of the list.
     #[inline]
     fn encode(&self, query: &Query, state: ItemState) -> Option<Vec<u8>> {
-        let least = if self.key.is_object() { state.bytes.len() + OBJECT_FRAMING } else { 0 };
-        let mut bytes = Vec::with_capacity(least.max(REPLY_BYTES));
+        let size = state.bytes.len();
+        let expected = if self.key.is_object() { size } else { (2 * size).min(MAX_LIST_RESERVATION) };
+        let mut bytes = Vec::with_capacity(expected + FRAMING);
         Reply::new(&mut bytes, self.protocol)
             .answer(query, state.bytes, self.absent_at(state))
             .then_some(bytes)

@@ -18,9 +18,9 @@ use crate::shared::{NodeView, ShardFreshness};
 /// A session's limits do not count the reads of its batch, so a batch must not hold many large queries.
 const MAX_INPUT_BYTES: usize = 16 << 10;
 /// How many items ahead the rest of an entry is prefetched.
-const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_DISTANCE: usize = 6;
 /// How much of an entry is prefetched. The processor's own prefetcher takes over from there.
-const PREFETCH_BYTES: u16 = 1024;
+const PREFETCH_BYTES: u16 = 1536;
 
 /// Reads that have been parsed and not yet answered.
 #[derive(Default)]

@@ -49,10 +49,9 @@ impl Session {
         }
         self.read_ahead_buffer.mark_checked();
         let shard = view.topology().catalog_shard();
-        thread.jobs.push(PartitionJob(JobKind::Read(ReadJob {
-            required: RequiredFreshness { floor: RequiredFreshness::FRESH, ..RequiredFreshness::default() },
-            ..ReadJob::new(self.client, self.protocol, shard, Key::CATALOG, self.arrived_at)
-        })));
+        let mut read = ReadJob::new(self.client, self.protocol, shard, Key::CATALOG, self.arrived_at);
+        read.required.floor = RequiredFreshness::FRESH;
+        thread.jobs.push(PartitionJob(JobKind::Read(read)));
         None
     }
 }

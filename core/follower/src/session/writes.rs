@@ -11,7 +11,7 @@ use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
 use super::state::Session;
 use super::thread_state::ThreadState;
-use crate::job::{JobKind, PartitionJob, Path, ReadJob, ReplyId, WriteDeadline, WriteJob, error_reply};
+use crate::job::{JobKind, PartitionJob, Path, ReplyId, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView};
 use crate::timeouts::{HANDOVER_PAUSE, SHED_BACKLOG_FOR, TIME_TO_COMMIT, WRITE_TIMEOUT};
@@ -176,7 +176,7 @@ impl Session {
     /// Tells the unanswered writes how long they may take.
     #[inline]
     pub(super) fn note_waiting_commands(&self) {
-        let read = self.blocked_reads.front().map(ReadJob::arrived_at);
+        let read = self.blocked_reads.front().map(|read| read.arrived_at());
         let feed_read = self.blocked_feed_reads.front().map(|job| job.arrived_at);
         let untaken = self.paused.then_some(self.arrived_at);
         self.waiting_since.set([read, feed_read, untaken].into_iter().flatten().min());

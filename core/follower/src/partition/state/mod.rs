@@ -41,7 +41,7 @@ pub struct PartitionState {
     shards_to_check: BTreeSet<ShardId>,
     /// The reads whose tokens' [witnesses](crate::reads::lost_floors) cannot be judged yet, and the shards whose streams
     /// have been requested for them since the last tick.
-    awaiting_witnesses: Vec<ReadJob>,
+    awaiting_witnesses: Vec<Box<ReadJob>>,
     witness_shards: BTreeSet<ShardId>,
     deep_pipelines: DeepPipelines,
     recent_floors: RecentFloors,

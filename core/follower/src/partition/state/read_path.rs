@@ -36,7 +36,7 @@ const FAILURES_PER_ITERATION: usize = 2 * MAX_QUEUED / 16;
 impl PartitionState {
     /// The first step of every read: proceeds if the watermark is fresh enough, and otherwise waits for it.
     #[inline]
-    pub(super) fn check_freshness(&mut self, read: ReadJob, view: &PartitionView) {
+    pub(super) fn check_freshness(&mut self, read: Box<ReadJob>, view: &PartitionView) {
         let queue = &mut self.freshness_queues[usize::from(read.shard)];
         if self.context.source(read.shard).is_lost() {
             read.fail(&shard_is_lost(read.shard), &mut self.context);
@@ -57,7 +57,7 @@ impl PartitionState {
     }
 
     /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
-    pub(super) fn read(&mut self, read: ReadJob, view: &PartitionView) {
+    pub(super) fn read(&mut self, read: Box<ReadJob>, view: &PartitionView) {
         match self.fate_of_token(&read, view) {
             Fate::Settled => {}
             Fate::Unknown => return self.await_witnesses(read),
@@ -93,7 +93,7 @@ impl PartitionState {
 
     /// Opens the streams of the witnesses' shards, and keeps the read until the next tick.
     #[cold]
-    fn await_witnesses(&mut self, mut read: ReadJob) {
+    fn await_witnesses(&mut self, mut read: Box<ReadJob>) {
         if read.deadline <= self.context.now.steady {
             let reason = "the session token covers writes from before a restart, on shards that cannot be reached; try again";
             return read.fail(&Code::Unavailable.because(reason), &mut self.context);
@@ -120,7 +120,7 @@ impl PartitionState {
 
     /// Returns the read if it may proceed at once. Otherwise queues or sheds it.
     #[inline]
-    fn admit(&mut self, mut read: ReadJob, view: &PartitionView) -> Option<ReadJob> {
+    fn admit(&mut self, mut read: Box<ReadJob>, view: &PartitionView) -> Option<Box<ReadJob>> {
         let context = &mut self.context;
         if context.answer_bytes > ITERATION_BYTES && is_large_hit(&read, view, context.now) {
             self.defer_large_hit(read);
@@ -176,7 +176,7 @@ impl PartitionState {
             if is_late(&read) {
                 self.overdue.push_back(read);
             } else {
-                self.check_freshness(*read, view);
+                self.check_freshness(read, view);
             }
         }
         for read in self.large_hits.take_if(is_late).iter() {
@@ -202,7 +202,7 @@ impl PartitionState {
         }
     }
 
-    fn queue(&mut self, mut read: ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis) {
+    fn queue(&mut self, mut read: Box<ReadJob>, leader: NodeId, round_trip: impl Fn() -> Millis) {
         read.enter(Stage::Admission, self.context.now);
         let has_few = self.context.admission.queued_for(read.client, leader) < FEW_QUEUED;
         if self.has_queued(if has_few { 2 * MAX_QUEUED } else { MAX_QUEUED }) {
@@ -213,7 +213,7 @@ impl PartitionState {
     }
 
     #[cold]
-    fn defer_large_hit(&mut self, mut read: ReadJob) {
+    fn defer_large_hit(&mut self, mut read: Box<ReadJob>) {
         if self.has_queued(MAX_QUEUED) {
             return self.shed(&read);
         }

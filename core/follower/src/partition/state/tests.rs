@@ -137,7 +137,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         queued_at: None,
         waits: Default::default(),
     };
-    follower.submit(PartitionJob(JobKind::Read(read)), view, now);
+    follower.submit(PartitionJob(JobKind::Read(Box::new(read))), view, now);
 
     let (watermark, applied) = at(200);
     follower.handle(event(StreamEvent::Fill { key, depth: 0, state: Default::default() }), view, now);

@@ -13,10 +13,13 @@ use std::ops::AddAssign;
 use liana_follower::PartitionJob;
 use liana_model::Millis;
 
-use super::timeouts::COALESCING_INTERVAL;
+use super::interrupt_moderation::Load;
+use super::timeouts::{COALESCING_INTERVAL, LONG_COALESCING_INTERVAL};
 
 /// A follower that serves at least this many hits a millisecond counts as busy.
 const BUSY_HITS_PER_MS: u64 = 100;
+/// An interval is not prolonged beyond this many jobs. More would save little, and would only queue for the leader's disk.
+const MANY_JOBS: usize = 384;
 
 /// How many jobs the partitions took, and how many of those had no ticket.
 #[derive(Clone, Copy, Default)]
@@ -49,6 +52,7 @@ impl AddAssign for JobCounts {
 
 #[derive(Default)]
 pub struct Coalescer {
+    pub load: Load,
     /// When the current interval began, and how many hits had been served by then.
     began: Millis,
     hits: u64,
@@ -62,13 +66,15 @@ impl Coalescer {
     /// from the node's start, and `jobs` are this iteration's.
     pub fn hold_until(&mut self, hits: u64, jobs: JobCounts, now: Millis) -> Millis {
         self.jobs += jobs;
-        if now >= self.began + COALESCING_INTERVAL {
+        let is_long = self.load == Load::VeryHeavy && self.jobs.all < MANY_JOBS;
+        let end = self.began + if is_long { LONG_COALESCING_INTERVAL } else { COALESCING_INTERVAL };
+        if now >= end {
             let is_busy = hits - self.hits >= BUSY_HITS_PER_MS * (now - self.began);
             let is_holding = is_busy && self.jobs.mostly_have_tickets();
-            *self = Coalescer { began: now, hits, jobs: JobCounts::default(), is_holding };
+            *self = Coalescer { began: now, hits, jobs: JobCounts::default(), is_holding, ..*self };
             return now;
         }
-        if self.is_holding { self.began + COALESCING_INTERVAL } else { now }
+        if self.is_holding { end } else { now }
     }
 }
 
@@ -95,6 +101,16 @@ mod tests {
     #[test]
     fn a_busy_follower_whose_clients_mostly_block_holds_nothing() {
         assert_eq!(sent(|now| 500 * now, 5), Vec::from_iter(5..18));
+    }
+
+    #[test]
+    fn a_very_heavy_load_prolongs_the_holding_unless_there_are_many_jobs() {
+        for (all, expected) in [(10, &[9, 18][..]), (100, &[5, 10, 15])] {
+            let mut coalescer = Coalescer { load: Load::VeryHeavy, is_holding: true, ..Coalescer::default() };
+            let is_sent =
+                |&now: &Millis| coalescer.hold_until(500 * now, JobCounts { blocking: 0, all }, now) <= now;
+            assert_eq!(Vec::from_iter((1..20).filter(is_sent)), expected);
+        }
     }
 
     #[test]

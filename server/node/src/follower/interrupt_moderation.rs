@@ -1,4 +1,4 @@
-//! Keeps the iterations of a heavily loaded follower a millisecond apart, as a network card moderates its interrupts.
+//! Keeps the wake-ups of a heavily loaded follower 1 to 3 ms apart, as a network card moderates its interrupts.
 //!
 //! A thread that sleeps between packets wakes with cold CPU caches, so a wake-up costs as much as a dozen hits.
 //! Batches grow by themselves only when the thread is saturated: at half its capacity, a tenth of its CPU goes to
@@ -8,31 +8,48 @@
 //! the [coalescer](super::coalescer), and only above a high rate of hits. If moderation ever pushed the clients below
 //! that rate, it would turn itself off.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use liana_model::Millis;
 
 use super::coalescer::JobCounts;
-use super::timeouts::{LOAD_INTERVAL, MIN_ITERATION_PERIOD, SHORTEST_SLEEP};
+use super::timeouts::{LOAD_INTERVAL, LONG_WAKING_PERIOD, SHORTEST_SLEEP, WAKING_PERIOD};
 
 /// The load of each serving thread at which moderation starts. It is about a third of a thread's capacity in the feed
 /// benchmark.
 const HEAVY_HITS_PER_MS: u64 = 300;
+/// From this load on, the period is long.
+const VERY_HEAVY_HITS_PER_MS: u64 = 450;
 
-/// Whether moderation is on. The network worker decides for all threads.
+/// The load from clients that accept tickets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Load {
+    #[default]
+    Light,
+    Heavy,
+    VeryHeavy,
+}
+
+/// The period in microseconds, which is zero while moderation is off. The network worker decides for all threads.
 #[derive(Default)]
-pub struct InterruptModeration(AtomicBool);
+pub struct InterruptModeration(AtomicU64);
 
 impl InterruptModeration {
-    pub fn set(&self, is_on: bool) {
-        self.0.store(is_on, Relaxed);
+    pub fn set(&self, load: Load) {
+        let period = match load {
+            Load::Light => Duration::ZERO,
+            Load::Heavy => WAKING_PERIOD,
+            Load::VeryHeavy => LONG_WAKING_PERIOD,
+        };
+        self.0.store(period.as_micros() as u64, Relaxed);
     }
 
-    /// Sleeps out the rest of the period, if moderation is on. Call it after an iteration that has left no work.
-    pub fn sleep_after_iteration(&self, began: Instant) {
-        if self.0.load(Relaxed) {
-            let rest = MIN_ITERATION_PERIOD.saturating_sub(began.elapsed());
+    /// Sleeps out the rest of the period. Call it after an iteration that has left no work.
+    pub fn sleep_after_iteration(&self, woke_at: Instant) {
+        let period = Duration::from_micros(self.0.load(Relaxed));
+        if !period.is_zero() {
+            let rest = period.saturating_sub(woke_at.elapsed());
             if rest >= SHORTEST_SLEEP {
                 std::thread::sleep(rest);
             }
@@ -49,17 +66,21 @@ pub struct LoadMeter {
 }
 
 impl LoadMeter {
-    /// At the end of an interval, returns whether moderation should be on in the next. `hits_per_thread` counts from
+    /// At the end of an interval, returns its load. `hits_per_thread` counts from
     /// the node's start, and `jobs` are this iteration's.
-    pub fn record(&mut self, hits_per_thread: u64, jobs: JobCounts, now: Millis) -> Option<bool> {
+    pub fn record(&mut self, hits_per_thread: u64, jobs: JobCounts, now: Millis) -> Option<Load> {
         self.jobs += jobs;
         if now < self.began + LOAD_INTERVAL {
             return None;
         }
         let ended =
             std::mem::replace(self, LoadMeter { began: now, hits: hits_per_thread, ..Self::default() });
-        let is_heavy = hits_per_thread - ended.hits >= HEAVY_HITS_PER_MS * (now - ended.began);
-        Some(is_heavy && ended.jobs.mostly_have_tickets())
+        Some(match (hits_per_thread - ended.hits) / (now - ended.began) {
+            _ if !ended.jobs.mostly_have_tickets() => Load::Light,
+            VERY_HEAVY_HITS_PER_MS.. => Load::VeryHeavy,
+            HEAVY_HITS_PER_MS.. => Load::Heavy,
+            _ => Load::Light,
+        })
     }
 }
 
@@ -67,7 +88,7 @@ impl LoadMeter {
 mod tests {
     use super::*;
 
-    fn is_moderated(hits_per_ms: u64, jobs: JobCounts) -> bool {
+    fn load(hits_per_ms: u64, jobs: JobCounts) -> Load {
         LoadMeter::default()
             .record(hits_per_ms * LOAD_INTERVAL, jobs, LOAD_INTERVAL)
             .expect("the interval has ended")
@@ -76,9 +97,10 @@ mod tests {
     #[test]
     fn only_a_heavy_load_from_clients_with_tickets_is_moderated() {
         let (ticketed, blocking) = (JobCounts { blocking: 1, all: 10 }, JobCounts { blocking: 9, all: 10 });
-        assert!(is_moderated(500, ticketed));
-        assert!(!is_moderated(200, ticketed));
-        assert!(!is_moderated(500, blocking));
-        assert!(!is_moderated(3000, JobCounts::default()), "hits alone may come from a closed loop");
+        assert_eq!(load(500, ticketed), Load::VeryHeavy);
+        assert_eq!(load(350, ticketed), Load::Heavy);
+        assert_eq!(load(200, ticketed), Load::Light);
+        assert_eq!(load(500, blocking), Load::Light);
+        assert_eq!(load(3000, JobCounts::default()), Load::Light, "hits alone may come from a closed loop");
     }
 }

@@ -66,6 +66,7 @@ impl<'a> Scheduler<'a> {
         let mut events = Events::with_capacity(EVENTS_PER_POLL);
         let mailbox = &self.node.mailboxes[number];
         let mut timeout = Duration::ZERO;
+        let mut woke_at = None;
         while !self.node.context.is_stopping() {
             let sleeps = !timeout.is_zero() && mailbox.fall_asleep();
             let polled = poll.poll(&mut events, Some(if sleeps { timeout } else { Duration::ZERO }));
@@ -79,10 +80,10 @@ impl<'a> Scheduler<'a> {
                 }
                 other => other?,
             }
-            let began = Instant::now();
+            woke_at.get_or_insert_with(Instant::now);
             timeout = self.run_own_iteration(number, &events, poll.registry(), sleeps);
-            if !timeout.is_zero() {
-                self.node.interrupt_moderation.sleep_after_iteration(began);
+            if let Some(woke_at) = woke_at.take_if(|_| !timeout.is_zero()) {
+                self.node.interrupt_moderation.sleep_after_iteration(woke_at);
             }
         }
         Ok(())

@@ -23,12 +23,18 @@ pub const MIN_STALL: Millis = 10;
 /// again.
 pub const FULL_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The longest time for which the [coalescer](super::coalescer) holds a packet. It measures the load over the same
-/// interval.
+/// The time for which the [coalescer](super::coalescer) holds a packet. It measures the load over the same interval.
 pub const COALESCING_INTERVAL: Millis = 5;
 
-/// With [interrupt moderation](super::interrupt_moderation), a thread's iterations start at least this far apart.
-pub const MIN_ITERATION_PERIOD: Duration = Duration::from_millis(1);
+/// Under a very heavy load, that interval may be this long. A miss must still be answered well before it is due for a
+/// hedge, and before its wait looks like an overload.
+pub const LONG_COALESCING_INTERVAL: Millis = 9;
+
+/// With [interrupt moderation](super::interrupt_moderation), a thread wakes at most this often.
+pub const WAKING_PERIOD: Duration = Duration::from_millis(1);
+
+/// The same under a very heavy load.
+pub const LONG_WAKING_PERIOD: Duration = Duration::from_millis(3);
 
 /// Interrupt moderation skips a sleep shorter than this, which would cost more than it saves.
 pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);

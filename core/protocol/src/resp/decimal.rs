@@ -3,9 +3,22 @@
 //! A render's replies hold about a hundred numbers. A general formatter returns each as a string of unknown length,
 //! and copying those strings was the largest cost of a cache hit after the waits for memory.
 
-const FOUR_DIGITS: u64 = 10_000;
-const EIGHT_DIGITS: u64 = FOUR_DIGITS * FOUR_DIGITS;
+const EIGHT_DIGITS: u64 = 100_000_000;
 const ZEROS: u64 = u64::from_le_bytes(*b"00000000");
+
+/// The three digits of each number below 1,000. Any ten bits index it, so no bounds are checked. A table of four digits
+/// would save steps, but the cache's entries keep pushing so large a table out of the processor's caches.
+static THREE_DIGITS: [u32; 1024] = {
+    let mut table = [0; 1024];
+    let mut number = 0;
+    while number < 1000 {
+        let digits = [number / 100, number / 10 % 10, number % 10];
+        table[number] =
+            u32::from_le_bytes([b'0' + digits[0] as u8, b'0' + digits[1] as u8, b'0' + digits[2] as u8, 0]);
+        number += 1;
+    }
+    table
+};
 
 /// Writes a few short lines in place at the end of a reply. Space is reserved first, so it can store eight bytes and
 /// keep only some, which is one instruction. Copying just the bytes needed would be a call.
@@ -54,58 +67,42 @@ impl LineWriter<'_> {
     /// Like [`LineWriter::number`], and quicker for one that is usually small.
     #[inline(always)]
     pub fn count(&mut self, number: u64) -> &mut Self {
-        let Some(text) = SMALL_NUMBERS.get(number as usize) else { return self.number(number) };
-        self.text(text).length -= usize::from(text[3]);
-        self
+        if number >= 1000 {
+            return self.number(number);
+        }
+        self.without_leading_zeros(THREE_DIGITS[number as usize].into(), 3)
     }
 
     /// Writes exactly eight digits.
     #[inline(always)]
     fn eight(&mut self, number: u64) -> &mut Self {
-        self.text(&(eight_digits(number) | ZEROS).to_le_bytes())
+        self.text(&eight_digits(number).to_le_bytes())
     }
 
-    /// Writes up to eight digits, without leading zeros.
+    /// Writes up to eight digits.
     #[inline(always)]
     fn leading_eight(&mut self, number: u64) -> &mut Self {
-        let (text, zeros) = without_leading_zeros(number);
-        self.text(&text).length -= zeros;
+        self.without_leading_zeros(eight_digits(number), 8)
+    }
+
+    #[inline(always)]
+    fn without_leading_zeros(&mut self, digits: u64, length: usize) -> &mut Self {
+        // The last digit stays, even if it is a zero.
+        let zeros = (digits ^ ZEROS | 1 << (8 * length - 1)).trailing_zeros() as usize / 8;
+        self.text(&(digits >> (8 * zeros)).to_le_bytes()).length -= 8 - length + zeros;
         self
     }
 }
 
-/// The digits of each number below 1,000. The last byte says how many of the four are not digits.
-static SMALL_NUMBERS: [[u8; 4]; 1000] = {
-    let mut table = [[0; 4]; 1000];
-    let mut number = 0;
-    while number < table.len() {
-        let (text, zeros) = without_leading_zeros(number as u64);
-        table[number] = [text[0], text[1], text[2], zeros as u8 - 4];
-        number += 1;
-    }
-    table
-};
-
-/// The text of a number of up to eight digits, and how many bytes of padding follow it.
+/// The text of a number below 10^8, with leading zeros.
 #[inline(always)]
-const fn without_leading_zeros(number: u64) -> ([u8; 8], usize) {
-    let digits = eight_digits(number);
-    // The last digit stays, even if it is a zero.
-    let zeros = (digits | 1 << 56).trailing_zeros() / 8;
-    ((digits >> (8 * zeros) | ZEROS).to_le_bytes(), zeros as usize)
-}
-
-/// Puts a digit in each byte, by halving the groups of digits three times within one word. A table of four digits
-/// takes fewer steps, but the cache's entries keep pushing its 40 KB out of the processor's caches.
-#[inline(always)]
-const fn eight_digits(number: u64) -> u64 {
-    let high = (number as u32 / FOUR_DIGITS as u32) as u64;
-    let fours = (number << 32) - high * ((FOUR_DIGITS << 32) - 1);
-    // Each product and shift divides every group by 100, and then by 10.
-    let high = (fours * 10_486) >> 20 & 0x0000_007f_0000_007f;
-    let twos = (fours << 16) - high * ((100 << 16) - 1);
-    let high = (twos * 103) >> 10 & 0x000f_000f_000f_000f;
-    (twos << 8) - high * ((10 << 8) - 1)
+fn eight_digits(number: u64) -> u64 {
+    const FRACTION_BITS: u32 = 54;
+    // This is the number divided by 10^5, in fixed point. Multiplying its fraction by 1,000 brings up three more digits.
+    let first = number * ((1 << FRACTION_BITS) / 100_000 + 1);
+    let next = |fixed: u64| fixed % (1 << FRACTION_BITS) * 1000;
+    let digits = |fixed: u64| u64::from(THREE_DIGITS[(fixed >> FRACTION_BITS) as usize]);
+    digits(first) | digits(next(first)) << 24 | digits(next(next(first))) << 48
 }
 
 /// Parses 1 to 19 digits, which cannot overflow.

@@ -13,15 +13,9 @@ pub const HUGE_PAGE: usize = 2 << 20;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Frame(usize);
 
-struct Page {
-    /// Only Linux 6.7 and later align a mapping, so this is twice as large. The rest is never touched.
-    mapping: MmapMut,
-    start: usize,
-}
-
 pub struct Frames {
     size: usize,
-    pages: Vec<Page>,
+    pages: Vec<MmapMut>,
     free: BTreeSet<Frame>,
 }
 
@@ -35,7 +29,7 @@ impl Frames {
         if self.free.is_empty() {
             debug_assert!(HUGE_PAGE.is_multiple_of(self.size), "frames fill their pages");
             let first = self.bytes();
-            self.pages.push(Page::map()?);
+            self.pages.push(map_page()?);
             self.free.extend((first..first + HUGE_PAGE).step_by(self.size).map(Frame));
         }
         self.free.pop_first()
@@ -70,22 +64,19 @@ impl Frames {
 
     #[inline]
     pub fn get(&self, Frame(offset): Frame) -> &[u8] {
-        let Page { mapping, start } = &self.pages[offset / HUGE_PAGE];
-        &mapping[start + offset % HUGE_PAGE..][..self.size]
+        &self.pages[offset / HUGE_PAGE][offset % HUGE_PAGE..][..self.size]
     }
 
     pub fn get_mut(&mut self, Frame(offset): Frame) -> &mut [u8] {
-        let Page { mapping, start } = &mut self.pages[offset / HUGE_PAGE];
-        &mut mapping[*start + offset % HUGE_PAGE..][..self.size]
+        &mut self.pages[offset / HUGE_PAGE][offset % HUGE_PAGE..][..self.size]
     }
 }
 
-impl Page {
-    fn map() -> Option<Page> {
-        let mapping = MmapMut::map_anon(2 * HUGE_PAGE).ok()?;
-        // A kernel without huge pages refuses, and small pages serve as well.
-        #[cfg(target_os = "linux")]
-        let _ = mapping.advise(memmap2::Advice::HugePage);
-        Some(Page { start: mapping.as_ptr().addr().wrapping_neg() % HUGE_PAGE, mapping })
-    }
+/// Linux 6.7 and later align such a mapping. Earlier kernels merge neighbouring ones, and collapse their pages later.
+fn map_page() -> Option<MmapMut> {
+    let page = MmapMut::map_anon(HUGE_PAGE).ok()?;
+    // A kernel without huge pages refuses, and small pages serve as well.
+    #[cfg(target_os = "linux")]
+    let _ = page.advise(memmap2::Advice::HugePage);
+    Some(page)
 }

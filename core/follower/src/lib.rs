@@ -54,6 +54,8 @@
 //! | `monitoring` | Counters, status, the slow log and the list of clients. |
 //! | `timeouts` | The timeouts, with the reason for the length of each. |
 
+#![allow(clippy::vec_box, reason = "a read keeps its box as it moves from queue to queue")]
+
 mod admission;
 mod auditor;
 mod charges;

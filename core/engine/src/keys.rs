@@ -411,6 +411,12 @@ pub fn parse_once_key(key: &[u8]) -> Option<(u64, &Digest)> {
     Some((u64::from_be_bytes(*period), digest.try_into().ok()?))
 }
 
+/// The source, if this key of the graph space is that of an outbox cursor.
+pub fn parse_cursor_key(key: &[u8]) -> Option<ShardId> {
+    let source = key.get(CopyPrefix::LENGTH..)?.strip_prefix(&[Table::OutboxCursor as u8])?;
+    Some(ShardId::from_be_bytes(source.try_into().ok()?))
+}
+
 /// An inverse write's destination and sequence number.
 pub fn parse_outbox_key(key: &[u8]) -> (ShardId, u64) {
     let [high, low, sequence @ ..] = key.last_chunk::<10>().copied().unwrap_or_default();

@@ -12,12 +12,14 @@
 //! 2. Every later write of the state machine also goes to the cache, if the row is there.
 //! 3. The result of a read fills only a row that no such write has reached.
 //!
-//! Nearly every `ONCE` key is new, and the [`OnceFilter`] saves the reads for those.
+//! Nearly every `ONCE` key is new, and the [`OnceFilter`] saves the reads for those. [`KnownCursors`] saves those for
+//! outbox cursors.
 //!
 //! A prefetch never changes what an entry does. A row that is not in the cache is read on the spot. That happens
 //! when a read set was mispredicted, when memory is short, and when the read met damage, which the replica then
 //! meets and handles itself. The cache belongs to the [`StateMachine`], so it goes when a snapshot replaces the state.
 
+mod cursors;
 mod once_filter;
 mod queue;
 mod read_set;
@@ -29,6 +31,7 @@ use liana_model::cluster::{LogPosition, Topology};
 use liana_model::command::Digest;
 use liana_model::list::List;
 
+use self::cursors::KnownCursors;
 use self::once_filter::OnceFilter;
 pub use self::queue::{FetchedRows, PrefetchQueue, PrefetchRead, PrefetchResults};
 use self::queue::{PageRequest, PrefetchMemory, Request, ReservedRow, WantedRows};
@@ -43,6 +46,7 @@ use crate::large_entries;
 pub struct Lookahead {
     pub rows: RowCache,
     once_filter: OnceFilter,
+    cursors: KnownCursors,
     /// The prepared entries, which are consecutive, and start with the next to be applied.
     entries: VecDeque<PreparedEntry>,
     entry_bytes: usize,
@@ -139,6 +143,7 @@ impl Lookahead {
             (ReservedRow { key, handle }, is_new)
         };
         match lookup {
+            Lookup::Row(key) if self.cursors.get(&key).is_some() => None,
             Lookup::Row(key) | Lookup::Once(key) => {
                 let (row, is_new) = reserve(key);
                 if is_new { Some(WantedRows::Row(row)) } else { None }

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use slab::Slab;
 
 use super::Lookahead;
+use super::cursors::KnownCursors;
 use super::once_filter::OnceFilter;
 
 /// A cache that has grown past this many rows is freed when it empties.
@@ -133,16 +134,21 @@ pub struct Rows<'a> {
     batch: &'a mut WriteBatch,
     cache: &'a mut RowCache,
     once_filter: &'a mut OnceFilter,
+    cursors: &'a mut KnownCursors,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(batch: &'a mut WriteBatch, lookahead: &'a mut Lookahead) -> Rows<'a> {
-        Rows { batch, cache: &mut lookahead.rows, once_filter: &mut lookahead.once_filter }
+        let Lookahead { rows: cache, once_filter, cursors, .. } = lookahead;
+        Rows { batch, cache, once_filter, cursors }
     }
 
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
         if self.once_filter.excludes(&key) {
             return Ok(None);
+        }
+        if let Some(row) = self.cursors.get(&key) {
+            return Ok(Some(row.clone()));
         }
         match self.cache.get(&key) {
             Some(value) => Ok(value.clone()),
@@ -163,6 +169,7 @@ impl<'a> Rows<'a> {
         let value = value.into();
         self.cache.note_put(&key, &value);
         self.once_filter.note_put(&key);
+        self.cursors.note_put(&key, &value);
         self.batch.put(Space::Graph, key, value);
     }
 
@@ -190,16 +197,14 @@ impl<'a> Rows<'a> {
 
     pub fn delete(&mut self, key: RawKey) {
         self.cache.update(&key, || None);
+        self.cursors.note_delete(&key);
         self.batch.delete(Space::Graph, key);
     }
 
     /// Deletes the `ONCE` keys of these periods. Those of all earlier periods must be gone already.
     pub fn clear_once_keys(&mut self, prefix: CopyPrefix, periods: Range<u64>) {
         self.once_filter.forget_before(periods.end);
-        self.clear(prefix.once_in(periods));
-    }
-
-    pub fn clear(&mut self, range: Range<RawKey>) {
+        let range = prefix.once_in(periods);
         let rows = self.cache.rows.iter().filter(|(_, row)| range.contains(&row.key));
         let cleared: Vec<_> = rows.map(|(at, _)| RowHandle(at as u32)).collect();
         for handle in cleared {

@@ -15,6 +15,7 @@ void liana_index_free(LianaIndex* index);
 void liana_index_insert(const LianaIndex* index, const char* entry);
 size_t liana_index_bytes(const LianaIndex* index);
 const char* liana_index_next(const LianaIndex* index, const char* entry, bool inclusive);
+size_t liana_index_following(const LianaIndex* index, const char* entry, const char** found, size_t most);
 const char* liana_index_previous(const LianaIndex* index, const char* entry, bool inclusive);
 }
 
@@ -28,22 +29,38 @@ class BTreesIterator : public MemTableRep::Iterator {
 
   bool Valid() const override { return entry_ != nullptr; }
   const char* key() const override { return entry_; }
-  void Next() override { entry_ = liana_index_next(index_, entry_, false); }
-  void Prev() override { entry_ = liana_index_previous(index_, entry_, false); }
-  void SeekToFirst() override { entry_ = liana_index_next(index_, nullptr, false); }
-  void SeekToLast() override { entry_ = liana_index_previous(index_, nullptr, false); }
+  void Prev() override { JumpTo(liana_index_previous(index_, entry_, false)); }
+  void SeekToFirst() override { JumpTo(liana_index_next(index_, nullptr, false)); }
+  void SeekToLast() override { JumpTo(liana_index_previous(index_, nullptr, false)); }
+
+  // This skips what is inserted among the entries that it has read ahead. Any such write is newer than the iterator.
+  void Next() override {
+    if (taken_ == count_) {
+      count_ = liana_index_following(index_, entry_, ahead_, std::min(2 * count_ + 2, std::size(ahead_)));
+      taken_ = 0;
+      for (size_t at = 0; at < count_; at++) __builtin_prefetch(ahead_[at]);
+    }
+    entry_ = taken_ < count_ ? ahead_[taken_++] : nullptr;
+  }
 
   void Seek(const Slice& key, const char* encoded) override {
-    entry_ = liana_index_next(index_, encoded ? encoded : EncodeKey(&target_, key), true);
+    JumpTo(liana_index_next(index_, encoded ? encoded : EncodeKey(&target_, key), true));
   }
 
   void SeekForPrev(const Slice& key, const char* encoded) override {
-    entry_ = liana_index_previous(index_, encoded ? encoded : EncodeKey(&target_, key), true);
+    JumpTo(liana_index_previous(index_, encoded ? encoded : EncodeKey(&target_, key), true));
   }
 
  private:
+  void JumpTo(const char* entry) {
+    entry_ = entry;
+    taken_ = count_ = 0;
+  }
+
   const LianaIndex* index_;
   const char* entry_ = nullptr;
+  const char* ahead_[32];
+  size_t taken_ = 0, count_ = 0;
   std::string target_;
 };
 

@@ -47,6 +47,23 @@ unsafe extern "C" fn liana_index_next(index: &Index, entry: *const u8, inclusive
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn liana_index_following(
+    index: &Index,
+    entry: *const u8,
+    found: *mut *const u8,
+    most: usize,
+) -> usize {
+    let mut count = 0;
+    // SAFETY: the entry outlives the call.
+    index.visit_following(unsafe { Entry::new(entry) }, most, |next| {
+        // SAFETY: `found` has room for `most` entries, which is at least one.
+        unsafe { found.add(count).write(next.start) };
+        count += 1;
+    });
+    count
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn liana_index_previous(index: &Index, entry: *const u8, inclusive: bool) -> *const u8 {
     // SAFETY: the entry outlives the call.
     index.last_until(unsafe { bound(entry, inclusive) }).map_or(std::ptr::null(), |found| found.start)

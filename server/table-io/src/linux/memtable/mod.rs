@@ -73,6 +73,15 @@ impl Index {
         self.tree(prefix).read().first().copied()
     }
 
+    /// Visits some of the entries that directly follow this one, and none only if it is the last.
+    fn visit_following(&self, entry: Entry, most: usize, mut visit: impl FnMut(&Entry)) {
+        let tree = self.tree(entry.prefix());
+        if tree.read().range((Excluded(entry), Unbounded)).take(most).inspect(|next| visit(next)).count() == 0
+        {
+            self.first_from(Excluded(entry)).iter().for_each(visit);
+        }
+    }
+
     fn last_until(&self, end: Bound<Entry>) -> Option<Entry> {
         if let Included(entry) | Excluded(entry) = end
             && let Some(found) = self.tree(entry.prefix()).read().range((Unbounded, end)).next_back()

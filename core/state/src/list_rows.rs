@@ -58,6 +58,11 @@ impl<'a> Head<'a> {
         self.list.links.zip(self.versions.iter().map(|bytes| Version::from_le_bytes(*bytes)))
     }
 
+    /// The most room that [`Head::encode_successor`] needs behind the state.
+    pub fn next_trailer_bytes(&self) -> usize {
+        (self.versions.len() + 2) * VERSION_BYTES + INVERSE_BYTES
+    }
+
     /// Returns the row that replaces this one, without a tail. `state` is this head's state after the link at `removed` has gone, and
     /// the link at `added` has come.
     pub fn encode_successor(

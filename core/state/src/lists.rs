@@ -139,7 +139,8 @@ impl Applier<'_> {
         (version, link_version): (Version, Version),
     ) -> Vec<u8> {
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
-        let state = old.list.patched(version, removed, link, HEAD_CAPACITY);
+        let state =
+            old.list.patched_with_room(version, removed, link, HEAD_CAPACITY, old.next_trailer_bytes());
         self.update_rows(
             key,
             old,

@@ -10,6 +10,8 @@ pub use link::{Link, LinkPosition, Links};
 use crate::graph::varint;
 use crate::{MAX_NUMBER, Version};
 
+/// The most bytes that a state takes before its links.
+const MAX_HEADER: usize = 28;
 /// The most bytes that an encoded link takes besides its data.
 const MAX_LINK_HEADER: usize = 20;
 
@@ -75,11 +77,15 @@ impl<'a> List<'a> {
     /// Returns the state's bytes.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(16 + self.links.0.len());
-        out.extend_from_slice(&self.version.to_le_bytes());
-        varint::put(&mut out, self.count);
-        varint::put(&mut out, self.held);
+        self.encode_header(&mut out);
         out.extend_from_slice(self.links.0);
         out
+    }
+
+    fn encode_header(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.version.to_le_bytes());
+        varint::put(out, self.count);
+        varint::put(out, self.held);
     }
 
     /// Whether the state holds every link of the list.
@@ -108,29 +114,52 @@ impl<'a> List<'a> {
         version: Version,
         removed: Option<LinkPosition>,
         added: Option<Link>,
+        capacity: Capacity,
+    ) -> Vec<u8> {
+        self.patched_with_room(version, removed, added, capacity, 0)
+    }
+
+    /// As [`List::patched`], but `spare` bytes can be appended to the result without moving it.
+    pub fn patched_with_room(
+        self,
+        version: Version,
+        removed: Option<LinkPosition>,
+        added: Option<Link>,
         mut capacity: Capacity,
+        spare: usize,
     ) -> Vec<u8> {
         if !self.is_whole() {
             capacity.links = capacity.links.min(self.held.max(FIRST_PAGE));
         }
         let List { mut count, mut held, .. } = self;
         let mut bytes = Vec::with_capacity(
-            self.links.0.len() + added.map_or(0, |link| link.data.len() + MAX_LINK_HEADER),
+            MAX_HEADER
+                + self.links.0.len()
+                + added.map_or(0, |link| link.data.len() + MAX_LINK_HEADER)
+                + spare,
         );
+        self.encode_header(&mut bytes);
+        let start = bytes.len();
         bytes.extend_from_slice(self.links.0);
         if let Some(position) = removed {
             count = count_after_removal(count, added.is_some(), capacity);
-            if remove(&mut bytes, position) {
+            if remove(&mut bytes, start, position) {
                 held = held.saturating_sub(1);
             }
         }
         if let Some(link) = added {
-            if insert(&mut bytes, link, held >= count) {
+            if insert(&mut bytes, start, link, held >= count) {
                 held = held.saturating_add(1);
             }
             count = count.saturating_add(1);
         }
-        List { version, count, held, links: Links(&bytes) }.trimmed(capacity).encode()
+        let list = List { version, count, held, links: Links(&bytes[start..]) }.trimmed(capacity);
+        let (end, mut header) = (start + list.links.0.len(), Vec::with_capacity(MAX_HEADER));
+        list.encode_header(&mut header);
+        bytes.truncate(end);
+        // The header seldom changes its length, so the links stay where they are.
+        bytes.splice(..start, header);
+        bytes
     }
 }
 
@@ -144,13 +173,14 @@ fn count_after_removal(count: u64, _is_replaced: bool, _capacity: Capacity) -> u
     count.saturating_sub(1)
 }
 
-fn offset_of(bytes: &[u8], position: LinkPosition) -> usize {
-    Links(bytes).split_while(|_, link| link.position < position).1.len()
+/// The state's links begin at the offset `first`.
+fn offset_of(bytes: &[u8], first: usize, position: LinkPosition) -> usize {
+    first + Links(&bytes[first..]).split_while(|_, link| link.position < position).1.len()
 }
 
 /// Returns whether the link was among those held.
-fn remove(bytes: &mut Vec<u8>, position: LinkPosition) -> bool {
-    let start = offset_of(bytes, position);
+fn remove(bytes: &mut Vec<u8>, first: usize, position: LinkPosition) -> bool {
+    let start = offset_of(bytes, first, position);
     let (found, link) = Links(&bytes[start..]).split_while(|_, link| link.position == position);
     let end = start + link.len();
     bytes.drain(start..end);
@@ -159,8 +189,8 @@ fn remove(bytes: &mut Vec<u8>, position: LinkPosition) -> bool {
 
 /// Returns whether the link is now held. A link that sorts after all the held ones is left out unless the list is
 /// whole, because links that are not held may lie before it.
-fn insert(bytes: &mut Vec<u8>, link: Link, whole: bool) -> bool {
-    let at = offset_of(bytes, link.position);
+fn insert(bytes: &mut Vec<u8>, first: usize, link: Link, whole: bool) -> bool {
+    let at = offset_of(bytes, first, link.position);
     let length = bytes.len();
     if at == length && !whole {
         return false;

@@ -4,10 +4,11 @@
 //! batches reach the disk atomically and in order. Reads keep the first guarantee by looking in the waiting batches
 //! before they ask the engine.
 //!
-//! If the queue is empty and the engine is not stalled, a small batch is written directly, which costs less than
-//! waking a thread. When the engine stalls, the queue [backs up](WriteQueue::is_backed_up). The worker then stops
+//! If the queue is empty and the engine is not stalled, [most batches](direct_writes) are written directly, which
+//! costs less than waking a thread. When the engine stalls, the queue [backs up](WriteQueue::is_backed_up). The worker then stops
 //! making batches, but goes on answering cache misses.
 
+mod direct_writes;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use bytes::Bytes;
 use liana_model::format::Format;
@@ -23,10 +25,9 @@ use liana_store::engine::{
     Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit,
 };
 
+use self::direct_writes::DirectWrites;
 use self::snapshots::{DeferredSnapshot, OverlaySnapshot, find_in_batches, table_covers};
 
-/// A larger batch always goes to the write thread.
-const MAX_KEYS_IN_DIRECT_WRITE: usize = 128;
 /// With this many tasks or bytes waiting, the worker is told to stop making batches.
 const BACKED_UP_TASKS: usize = 8;
 const BACKED_UP_BYTES: usize = 16 << 20;
@@ -54,6 +55,7 @@ struct State {
     /// The first error. Nothing is written after it, because a batch must never be saved without all earlier batches.
     failure: Option<DiskError>,
     is_closed: bool,
+    direct_writes: DirectWrites,
 }
 
 #[derive(Clone)]
@@ -176,7 +178,7 @@ impl Engine for WriteQueue {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
         let mut state = self.shared.wait_for_state(|state| state.tasks.len() < MAX_TASKS);
         state.check()?;
-        if state.tasks.is_empty() && batch.values.len() <= MAX_KEYS_IN_DIRECT_WRITE {
+        if state.tasks.is_empty() && state.direct_writes.admit(&batch, Instant::now) {
             drop(state);
             if self.shared.engine.try_write(&batch)? {
                 return Ok(());

@@ -95,10 +95,6 @@ impl Lookahead {
         self.entries.front().is_some_and(|next| next.position == position && next.unfinished_reads == 0)
     }
 
-    pub fn next_awaits_reads(&self) -> bool {
-        self.entries.front().is_some_and(|next| next.unfinished_reads > 0)
-    }
-
     /// Whether the next entry is [large](crate::large_entries).
     pub fn next_is_large(&self) -> bool {
         self.entries.front().is_some_and(|next| next.is_large)

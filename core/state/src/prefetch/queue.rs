@@ -15,8 +15,6 @@ use super::rows::RowHandle;
 
 /// One reader thread takes this many lookups at a time.
 const LOOKUPS_PER_READ: usize = 64;
-/// Lookups that no committed entry needs yet wait until they are this many, since waking a reader costs as much as ten.
-const LOOKUPS_PER_WAKE: usize = 3 * LOOKUPS_PER_READ;
 /// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
 /// An object may have a megabyte, and its size is not known before it has been read. So its lookup counts as this many.
@@ -94,8 +92,6 @@ pub struct PrefetchMemory {
 /// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
     waiting: RequestQueues,
-    /// How many more lookups must come before the waiting ones are started.
-    until_start: usize,
     /// A replica asks for one page at a time. Each batch of lookups takes one along.
     pages: VecDeque<PageRequest>,
     /// The weight of the lookups that have been started and not finished.
@@ -118,7 +114,6 @@ impl PrefetchQueue {
         PrefetchQueue {
             waiting: RequestQueues::default(),
             pages: VecDeque::new(),
-            until_start: LOOKUPS_PER_WAKE,
             in_flight: 0,
             unfinished: VecDeque::new(),
             reads_numbered: 0,
@@ -164,12 +159,6 @@ impl PrefetchQueue {
 
     pub(super) fn push(&mut self, request: Request) {
         self.waiting.push(request);
-        self.until_start = self.until_start.saturating_sub(1);
-    }
-
-    /// Lets the waiting lookups start, however few they are.
-    pub fn hurry(&mut self) {
-        self.until_start = 0;
     }
 
     pub(super) fn push_page(&mut self, request: PageRequest) {
@@ -182,7 +171,7 @@ impl PrefetchQueue {
         let mut snapshot = None;
         // The comparison includes equality, so that a queue which holds no values is not slowed by a limit of 0.
         let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
-        while self.until_start == 0 && !self.waiting.is_empty() && self.in_flight < max_in_flight {
+        while !self.waiting.is_empty() && self.in_flight < max_in_flight {
             let (requests, weight) = self.waiting.next_batch(self.max_in_flight - self.in_flight);
             self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
@@ -190,9 +179,6 @@ impl PrefetchQueue {
             reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, page, weight });
             self.unfinished.push_back(self.reads_numbered);
             self.reads_numbered += 1;
-        }
-        if self.waiting.is_empty() {
-            self.until_start = LOOKUPS_PER_WAKE;
         }
         reads
     }

@@ -282,7 +282,6 @@ impl Store {
     /// Tells the store that the sync with this number is done. Acknowledgments and votes that waited for it are sent.
     pub fn synced(&mut self, sync: u64, connections: &mut Connections) {
         self.synced = sync;
-        self.prefetches.hurry();
         self.needs_flush.extend(&self.awaiting_sync);
         self.awaiting_sync.retain(|shard| {
             self.replicas

@@ -1,6 +1,6 @@
 //! Keeps the state machine's lookahead in step with the log. [`liana_state::prefetch`] explains the method.
 
-use liana_model::cluster::{LogPosition, Survive};
+use liana_model::cluster::LogPosition;
 use liana_state::{FetchedRows, PrefetchQueue};
 
 use crate::replica::Replica;
@@ -25,12 +25,6 @@ impl Replica {
             state.prepare(position, &entry.data, &self.node.topology, queue);
         }
         queue.note_memory(self.shard, state.lookahead.memory());
-        // A read is short beside a commit that crosses regions, so there it may wait for company until the next sync ends.
-        let is_needed = self.consensus.raft().commit_index() > self.applied().index
-            && self.state.lookahead.next_awaits_reads();
-        if is_needed || self.node.topology.spec().survive != Survive::Region {
-            queue.hurry();
-        }
     }
 
     /// Takes the result of one read. Returns whether a committed entry can be applied now.

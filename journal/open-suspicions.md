@@ -2,10 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../docs/known-issues.md) or a fix.
 
-## Lost data and wrong answers
-
-- A recovery from an intact copy that is behind [neither outlives the lost writes' `ONCE` keys nor skips their deliveries](damaged-logs.md#what-is-left). A retry could then repeat a block's part on a healthy shard.
-
 ## Refusals and delays
 
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.

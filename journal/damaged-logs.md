@@ -60,6 +60,16 @@ unreadable, and end the log with the removal. The copy removed its own side. It 
 
 Now neither side is removed, and the removal is listed (`a_removal_behind_a_lost_outbox_does_not_leave_the_inverse_alone`). A link can still be left with one side if the other had already reached a healthy shard. That write is listed too.
 
+## A purge's deletes
+
+We thought that each skipped row was either applied before or never acknowledged. A purge is acknowledged before its deletes are sent. One on a healthy shard left 775 of 3,000 links' other sides, and `liana check --repair` then brought those links back.
+
+| Option | Result |
+|---|---|
+| Skip no inverse write | A link that was added and deleted would be added again for a moment, and be in the feed twice. |
+| Apply only the removals | One that an applied add had followed would delete an acknowledged link. |
+| **Ask the source to send each removal again** | Chosen. The order names those links, and the new history begins with a purge's delete for each in its outbox. The source spares a link that it has, so the link keeps its one order. It needs no new row or message, and so works in format 10. |
+
 ## What is left
 
 - Format 10 stores the outbox's padding and the checksum of its backlogs, although no recovery reads them any longer.

@@ -9,9 +9,11 @@
 //! every cursor in the cluster.
 
 use liana_engine::{Result, Space, WriteBatch};
+use liana_model::catalog::LinkType;
 use liana_model::cluster::{Members, Topology};
-use liana_model::command::OutboxWrite;
+use liana_model::command::{OutboxPayload, OutboxWrite};
 use liana_model::history::HistoryId;
+use liana_model::purge::PurgeDelete;
 use liana_model::recovery::BacklogEnd;
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
@@ -80,7 +82,8 @@ impl StateMachine {
     /// Moves the cursors past these backlogs, whose rows a copy with older cursors would apply again.
     pub fn skip_backlogs(&mut self, ends: &[BacklogEnd], batch: &mut WriteBatch) -> Result<()> {
         fail::fail_point!("doubtful-cursor-trusted", |_| Ok(()));
-        for end in ends.iter().filter(|end| end.to == self.prefix.shard) {
+        let shard = self.prefix.shard;
+        for end in ends.iter().filter(|end| end.to == shard) {
             let key = self.prefix.outbox_cursor(end.from);
             let mut cursor = OutboxCursor::decode(batch.get(key.clone())?)?;
             // A cursor from an earlier history of the source says nothing of the present numbers.
@@ -91,9 +94,28 @@ impl StateMachine {
                 let skipped = OutboxCursor { received: end.sequence, follows_first_numbers: false, ..cursor };
                 batch.put(Space::Graph, key, skipped.encode());
                 self.applied.highest_cursor = self.applied.highest_cursor.max(end.sequence);
+                self.request_removals(end, batch);
             }
         }
+        self.backlog_checksum = outbox_backlog::checksum(&self.backlogs);
+        self.save_applied_state(batch);
         Ok(())
+    }
+
+    /// The source takes each request as a purge's delete that is older than any write. So it spares a link that it has, and
+    /// otherwise sends the removal again, in its order among that link's writes.
+    fn request_removals(&mut self, end: &BacklogEnd, batch: &mut WriteBatch) {
+        fail::fail_point!("skipped-removals-forgotten", |_| ());
+        for &(id1, id, inverse, id2) in &end.removals.0 {
+            let delete =
+                PurgeDelete { id1, kind: LinkType { id, inverse: Some(inverse) }, id2, newest_version: 0 };
+            let backlog =
+                self.backlogs.entry(end.from).or_insert(OutboxBacklog::empty_at(self.applied.outbox_start));
+            backlog.issued += 1;
+            self.applied.last_sequence = self.applied.last_sequence.max(backlog.issued);
+            let key = self.prefix.outbox_write(end.from, backlog.issued);
+            batch.save(Space::Graph, key, &OutboxWrite::new(OutboxPayload::PurgeDelete(delete)));
+        }
     }
 
     /// A destination would take a reused sequence number for a duplicate, and drop the inverse write. Each waiting

@@ -1,5 +1,8 @@
 //! The reports and orders that an operator and a leader node exchange about a lost shard.
 
+use std::collections::BTreeSet;
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogPosition;
@@ -102,7 +105,7 @@ pub struct Remedies {
 }
 
 /// The last row that a copy of one shard holds in its outbox for another shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BacklogEnd {
     /// The source shard.
     pub from: ShardId,
@@ -112,6 +115,20 @@ pub struct BacklogEnd {
     pub history: HistoryId,
     /// The row's sequence number.
     pub sequence: u64,
+    /// What the backlog would remove from the destination's lists.
+    pub removals: Removals,
+}
+
+/// The sides of links that their ordering shard has deleted, as `(id1, type, inverse type, id2)`. A purge is acknowledged before
+/// its deletes arrive, so a shard that skips them asks for them again.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removals(pub BTreeSet<(Id, TypeId, TypeId, Id)>);
+
+/// A node logs its orders, and there can be thousands of these.
+impl fmt::Debug for Removals {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{} links", self.0.len())
+    }
 }
 
 /// What a recovery lists for the operator, and does not make.

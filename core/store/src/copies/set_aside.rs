@@ -6,14 +6,14 @@
 //!
 //! The copy may also have forgotten what it has done. Its `ONCE` keys are then outlived, by keeping the shard stopped until no
 //! retry can come. Its cursors are [moved past](liana_state::StateMachine::skip_backlogs) all that other shards hold for
-//! it, and those rows are listed too.
+//! it, and those rows are listed too. It asks again for the removals of links among them.
 
 use liana_engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, decode, keys};
 use liana_log as log;
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
-use liana_model::command::Command;
-use liana_model::recovery::{BacklogEnd, Doubt, UnappliedWrite};
+use liana_model::command::{Command, OutboxPayload, OutboxWrite};
+use liana_model::recovery::{BacklogEnd, Doubt, Removals, UnappliedWrite};
 use liana_state::EntryPayload;
 
 use super::{can_replay_whole_log, read_position};
@@ -96,15 +96,31 @@ pub fn list_outbox(
         rows.scan(Space::Graph, keys::borrow(&range), &mut |key, row| {
             let (to, sequence) = keys::parse_outbox_key(key);
             if destinations.contains(&to) {
-                result = decode(row).map(|write| list(UnappliedWrite::Skipped { from, to, sequence, write }));
-                ends.pop_if(|end| end.to == to);
-                ends.push(BacklogEnd { from, to, history, sequence });
+                let mut removals =
+                    ends.pop_if(|end| end.to == to).map(|end| end.removals).unwrap_or_default();
+                result = decode(row).map(|write| {
+                    note_removals(&write, &mut removals);
+                    list(UnappliedWrite::Skipped { from, to, sequence, write })
+                });
+                ends.push(BacklogEnd { from, to, history, sequence, removals });
             }
             result.is_ok()
         })?;
         result
     })?;
     Ok(ends)
+}
+
+fn note_removals(write: &OutboxWrite, removals: &mut Removals) {
+    let OutboxPayload::Inverse(inverse) = &write.payload else { return };
+    for assignment in &inverse.assignments {
+        let Some(inverse_kind) = assignment.inverse else { continue };
+        let link = (assignment.list.id, assignment.list.kind, inverse_kind, assignment.id2);
+        match assignment.value {
+            None => removals.0.insert(link),
+            Some(_) => removals.0.remove(&link),
+        };
+    }
 }
 
 fn visit_entries(

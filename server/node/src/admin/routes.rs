@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -11,11 +11,18 @@ use liana_health::admin::{INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome
 
 use super::channel::{AdminChannel, Unanswered};
 
+/// A recovery's order names each link whose removal it skips. This is room for over a million.
+const MAX_ORDER_BYTES: usize = 64 << 20;
+
 type Channel = State<Arc<AdminChannel>>;
 
 pub fn routes(channel: Arc<AdminChannel>, has_leader: bool) -> Router {
     let router = Router::new().route(INVENTORY_PATH, get(move |channel| inventories(channel, has_leader)));
-    let router = if has_leader { router.route(ORDERS_PATH, post(order)) } else { router };
+    let router = if has_leader {
+        router.route(ORDERS_PATH, post(order).layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)))
+    } else {
+        router
+    };
     router.with_state(channel)
 }
 

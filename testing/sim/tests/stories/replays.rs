@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use liana_model::Id;
+use liana_model::cluster::{ClusterSpec, Survive};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::purge::PurgeTarget;
 use liana_model::recovery::{CopyState, UnappliedWrite, Unreadable};
-use liana_sim::clients::LIKES;
-use liana_sim::world::BadBlock;
+use liana_model::{Id, Key};
+use liana_sim::clients::{LIKED_BY, LIKES, Read};
+use liana_sim::world::{BadBlock, Setup};
 use liana_sim::{Checked, Cluster, SECOND};
-use liana_store::engine::{Batch, CopyPrefix, Engine, RawKey, Read, Space};
+use liana_store::engine::{Batch, CopyPrefix, Engine, RawKey, Read as _, Space};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -220,4 +222,51 @@ fn a_salvaged_copy_without_its_cursors_skips_and_lists_what_other_shards_still_h
     let replica = cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD));
     assert_eq!(replica.expect("the leader has the shard").feed_info().length, 0, "a row was applied twice");
     Ok(())
+}
+
+/// One link is added again after the backlog has been listed, as it may be while a recovery outlives its keys.
+#[test]
+fn a_purge_whose_deletes_a_recovery_has_skipped_leaves_no_side_but_of_a_link_that_is_added_again() -> Checked
+{
+    in_each_format(|format| {
+        let spec = ClusterSpec { format, shards: 4, ..ClusterSpec::uniform(1, 2, 1, Survive::Nothing) };
+        let (mut cluster, person) = start_cluster(Setup { spec, ..single_server() })?;
+        let (config, follower) = (cluster.world.topology().clone(), 2);
+        let lost = (1..4).find(|&it| config.group(it).voters != config.group(SHARD).voters).unwrap();
+        let leader = config.group(lost).voters[0];
+        let is_ordered_here = |&fan: &Id| config.shards_for_link(person, LIKES, fan).0 == SHARD;
+        let fans = Vec::from_iter(cluster.ids_on(lost).filter(is_ordered_here).take(5));
+        let like = |id2, time| Operation::Link {
+            id1: person,
+            kind: LIKES,
+            id2,
+            edit: LinkEdit::Add { time: Some(time), data: format!("{id2} {time}").into() },
+        };
+        fans.iter().try_for_each(|&fan| save(&mut cluster, follower, like(fan, 1)))?;
+        cluster.run_for(5 * SECOND)?;
+
+        cluster.clients.allow_failures();
+        cluster.world.lose_manifest(leader, &[]);
+        save(&mut cluster, follower, Operation::Purge(PurgeTarget { id: person, kind: None }))?;
+        cluster.world.start(leader)?;
+        cluster.run_for(5 * SECOND)?;
+        let nodes = cluster.world.nodes();
+        // The recovered shard's requests arrive only after the new link has been saved on this side.
+        cluster.world.block_packets(&[leader], &config.group(SHARD).voters);
+        cluster.world.waive_outsiders();
+        for shard in cluster.lost_shards(&nodes) {
+            let copy = find_copy(&cluster, leader, shard, CopyState::Damaged).unwrap();
+            cluster.recover(shard, (leader, copy), &nodes)?;
+        }
+        cluster.run_for(3 * SECOND)?;
+        assert_eq!(cluster.write(follower, like(fans[0], 2))?.code(), Some("UNKNOWN"));
+        cluster.world.heal()?;
+        cluster.run_for(10 * SECOND)?;
+
+        for &fan in &fans {
+            let read = Read { options: get_fresh(fan).options, ..Read::whole(Key::list(fan, LIKED_BY.id)) };
+            assert_eq!(cluster.read(follower, read)?.parts()[2].parts().len(), usize::from(fan == fans[0]));
+        }
+        cluster.audit()
+    })
 }

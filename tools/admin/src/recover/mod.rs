@@ -158,7 +158,7 @@ async fn send_orders(
         for step in steps {
             let mut action = step.action.clone();
             if let Action::Recover(order) = &mut action {
-                order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()));
+                order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()).cloned());
             }
             nodes.order(node, action).await.with_context(|| format!("shard {}", step.shard()))?;
         }

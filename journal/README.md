@@ -93,6 +93,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, what they cost in five regions and in memory, and how a backup keeps them whole.
 - [Each write is described once](describing-writes.md): what routing, ordering, prefetch and limits know of a write, and a trial command that followed the compiler.
+- [Likes, blocking, counters, caps and expiry](everyday-writes.md): how `KEEP` finds the end of a list, and why no clock can hasten a `TTL`.
 - [Deleting a person with a million links](purges.md): why each link has a version, what a purge costs renders, and how deleted bytes leave the disks.
 - [The change feed](change-feed.md): where its rows go, why servers keep nothing for a consumer, and what it costs a bulk load.
 - [Batches and the change feed in the clients](client-batches-and-feed.md): one token for many concurrent writes, and why a cursor grows with the shards.

@@ -66,6 +66,11 @@ def renders(seconds: int) -> Iterator[None]:
     print(f"  meanwhile {row[1]} renders/s, {row[2]} on time, p99 {row[5]} ms")
 
 
+def idle() -> None:
+    with renders(15):
+        print("With no other load:")
+
+
 def like() -> None:
     def tap(pair: tuple[int, int], tag: str) -> bool:
         return (

@@ -20,6 +20,7 @@ The last needed one read option, `UPTO version`. Only a follower can sign a toke
 No answer is ever discarded, so there is no retry loop, and the table takes 384 KiB for a thread however many items are read.
 
 A read demands only what *other* links have shown, since a follower already keeps one link monotonic item by item. The price is precision: after a fallback, a follower refuses by slot and by link, and not by item and by client.
+In a run of the check of the promises with three such faults (`proxy --secure --seed 2`, with `pause_then_cut`, `cut_in_steps` and `restart_follower_in_cut`), that refused 32 of 11,363 reads in cut-off regions.
 
 ## Own writes
 
@@ -33,6 +34,7 @@ Adding a `ONCE` key is not enough. If two pipelined writes to one object are on 
 
 The first design retried a write only if no later write to its item had been *sent*, and retried a refusal only if nothing else was unanswered. It kept the order, but the check of the promises showed that a follower
 which is cut off went on failing every pipeline that began with one of its ids, 8.6 s into the fault. Now failed writes are parked until their link has drained, and move together. Only a later write that *may have taken effect* stops a retry.
+That went too far at first: the same check saw a refused write retried after the `XREAD $` behind it had been answered. So any later command that has been passed on and answered stops a retry too.
 
 ## Sharing connections
 

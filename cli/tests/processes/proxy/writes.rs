@@ -80,4 +80,12 @@ fn a_pipeline_that_a_cut_off_follower_refuses_moves_to_another_in_its_order() {
     let written: Vec<Written> =
         proxy.client().pipeline((0..20).map(|step| format!("OBJ.PUT {id} post {step}")));
     assert!(written.is_sorted_by(|earlier, later| earlier.1 < later.1), "{written:?}");
+
+    // A write stays refused once a later command has run that could have been a read of the feed.
+    for _ in 0..20 {
+        let lines =
+            lines_until_closed(proxy.send(&format!("INFO\nOBJ.PUT {id} post x\nLOCATE {id}\nQUIT\n")));
+        let has = |start| lines.iter().any(|line| line.starts_with(start));
+        assert_eq!(has("node:a-follower-2"), has("-UNAVAILABLE"), "{lines:?}");
+    }
 }

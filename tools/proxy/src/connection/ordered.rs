@@ -81,10 +81,10 @@ pub struct Order {
     /// The errors of the parked commands, by their numbers, and when the first of them was parked.
     parked: BTreeMap<u64, Vec<u8>>,
     parked_at: Millis,
-    /// Among the commands that may have taken effect, the number of the latest with each subject, of the latest purge, and of
-    /// the latest of all.
+    /// Among the commands that may have taken effect, the number of the latest with each subject, of the latest that overlaps
+    /// all subjects, and of the latest that is not a query.
     latest_of: Map<Subject, u64>,
-    latest_purge: u64,
+    latest_overlapping: u64,
     latest_change: u64,
 }
 
@@ -131,8 +131,9 @@ impl Draft {
 }
 
 impl Ordered {
-    fn is_purge(&self) -> bool {
-        self.subjects.iter().any(|subject| matches!(subject, Subject::Lists(_)))
+    /// A purge overlaps subjects that it does not name. A read of the feed must follow earlier writes, and precede later ones.
+    fn overlaps_all(&self) -> bool {
+        self.kind != Kind::Write || self.subjects.iter().any(|subject| matches!(subject, Subject::Lists(_)))
     }
 
     fn named_ids(&self) -> impl Iterator<Item = Id> {
@@ -158,17 +159,17 @@ impl Order {
         if command.kind != Kind::Query {
             raise(&mut self.latest_change);
         }
-        if command.is_purge() {
-            raise(&mut self.latest_purge);
+        if command.overlaps_all() {
+            raise(&mut self.latest_overlapping);
         }
     }
 
     fn is_overtaken(&self, number: u64, command: &Ordered) -> bool {
-        // A purge overlaps subjects that it does not name, and a read of the feed from `$` would skip a later write.
-        if command.kind != Kind::Write || command.is_purge() {
+        if command.overlaps_all() {
             return self.latest_change > number;
         }
-        self.latest_purge > number || command.subjects.iter().any(|it| self.latest_of.get(it) > Some(&number))
+        self.latest_overlapping > number
+            || command.subjects.iter().any(|it| self.latest_of.get(it) > Some(&number))
     }
 }
 
@@ -295,8 +296,10 @@ impl Connection {
 
     fn note_unknown_outcome(&mut self, number: u64) {
         let command = ordered(&mut self.queue, number);
-        command.may_have_taken_effect |= command.kind != Kind::Query;
-        self.order.note_effect(number, command);
+        if command.kind != Kind::Query {
+            command.may_have_taken_effect = true;
+            self.order.note_effect(number, command);
+        }
     }
 
     /// If no command is on a link any more, sends each parked one again, or gives it its error.

@@ -48,3 +48,12 @@ Links are shared only among connections with the same user and password. The pro
 Wrapping the Rust client's `Client` would have decoded each reply into values and encoded it again, and could not keep a pipeline's writes in order. So the proxy has its own event loop, and takes from the client
 its discovery, its choice of a follower, its rule for gathering, its hedging monitor and budget, and its timeouts. It parses commands with the followers' grammar, which for a proxy accepts any link type, region and token.
 So a new write command needs no change in the proxy. Only a follower can find an undefined type, which is why a block's bad command may first get `QUEUED`.
+
+## What it costs
+
+[The benchmarks](../docs/benchmarks.md#stock-clients-through-the-proxy) have the figures at one rate. The aim is that blocking clients cost the servers within 25% of what ours does, each at its highest rate. **That is not shown.**
+The only machine had four cores for servers, proxy and load generators together, and other work on them. There the searches ended at 19,000, 39,000 and 22,000 renders a second for our client, and at 5,500, 5,200 and 10,400 through the proxy.
+The servers then took 41, 24 and 41 µs a render against 119, 97 and 27, and only the first pair of runs was on time. A saturated proxy sent 0.02 to 0.06 batches a render, so it does batch; it needs cores of its own.
+
+**The floor** is one `recv` and one `send` for each of a render's three requests, which a blocking client forces. In a profile at 15,000 renders a second, `send` took 46% of the proxy's time, `recv` 9% and `epoll_wait` 2%.
+So the proxy costs about 1.7 times that floor. Its own part is flat: no function has over 3.5%. Only a cheaper socket, such as a Unix one, could lower the floor, and we have not tried one.

@@ -21,6 +21,7 @@ No answer is ever discarded, so there is no retry loop, and the table takes 384 
 
 A read demands only what *other* links have shown, since a follower already keeps one link monotonic item by item. The price is precision: after a fallback, a follower refuses by slot and by link, and not by item and by client.
 In a run of the check of the promises with three such faults (`proxy --secure --seed 2`, with `pause_then_cut`, `cut_in_steps` and `restart_follower_in_cut`), that refused 32 of 11,363 reads in cut-off regions.
+In two other runs, 7 and at least 10 such reads instead ran into the proxy's deadline. We have not traced those.
 
 ## Own writes
 
@@ -51,9 +52,11 @@ So a new write command needs no change in the proxy. Only a follower can find an
 
 ## What it costs
 
-[The benchmarks](../docs/benchmarks.md#stock-clients-through-the-proxy) have the figures at one rate. The aim is that blocking clients cost the servers within 25% of what ours does, each at its highest rate. **That is not shown.**
-The only machine had four cores for servers, proxy and load generators together, and other work on them. There the searches ended at 19,000, 39,000 and 22,000 renders a second for our client, and at 5,500, 5,200 and 10,400 through the proxy.
-The servers then took 41, 24 and 41 µs a render against 119, 97 and 27, and only the first pair of runs was on time. A saturated proxy sent 0.02 to 0.06 batches a render, so it does batch; it needs cores of its own.
+[The benchmarks](../docs/benchmarks.md#stock-clients-through-the-proxy) have the figures. The aim was that blocking clients cost the servers within 25% of what ours does, each at its highest rate. **They cost twice as much.**
+At the proxied rate the servers were only half busy, and the proxy's threads 70%, so something else ended the search; we have not found what. The proxy still sent 1.0 to 1.8 batches a render, because each of its eight threads
+gathers only once it has 64 readers of its own. Counting the readers of all threads is the next thing to try.
+
+At one rate the two cost the servers alike. On four busy cores at 10,000 renders a second, ours took 78, 88 and 89 µs, and the proxied clients 70, 76 and 54. In that last run the proxy was saturated and late, and sent 0.06 batches a render.
 
 **The floor** is one `recv` and one `send` for each of a render's three requests, which a blocking client forces. In a profile at 15,000 renders a second, `send` took 46% of the proxy's time, `recv` 9% and `epoll_wait` 2%.
-So the proxy costs about 1.7 times that floor. Its own part is flat: no function has over 3.5%. Only a cheaper socket, such as a Unix one, could lower the floor, and we have not tried one.
+So the proxy costs 1.5 to 1.7 times that floor. Its own part is flat: no function has over 3.5%. Only a cheaper socket, such as a Unix one, could lower the floor, and we have not tried one.

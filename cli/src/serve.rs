@@ -26,6 +26,10 @@ pub struct Args {
     /// [default: the cluster file's folder]
     #[arg(long, value_name = "DIR", requires = "cluster", env = "LIANA_RECORD")]
     record: Option<PathBuf>,
+    /// A tmpfs in which a leader keeps the proof that its disk is current, so that it votes at once after a restart
+    /// without a reboot
+    #[arg(long, value_name = "DIR|none", default_value = "/dev/shm", env = "LIANA_PROOF")]
+    proof: PathBuf,
     /// The port for clients
     #[arg(long, default_value_t = 7379, conflicts_with = "cluster")]
     port: u16,
@@ -254,6 +258,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         announce: args.announce,
+        proof: Some(args.proof).filter(|folder| folder.as_os_str() != "none"),
         trust_disk: args.trust_disk,
         migrate: args.migrate,
         keys: args.keys.map(KeyFolder),

@@ -6,6 +6,11 @@ use crate::harness::{DevCluster, Process, RecordedWrites, TestEnv, eventually};
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 
+/// Each start of a leader is then like one after a reboot.
+fn start_without_proofs(env: &TestEnv) -> DevCluster<'_> {
+    DevCluster::start_with(env, &REGIONS, 20, "--shards 3 --followers 1", &[("LIANA_PROOF", "none")])
+}
+
 /// `c-leader-1` dies and the others restart, so that all of them are recovering.
 fn lose_the_majority(dev: &DevCluster, writes: &mut RecordedWrites) {
     writes.write_objects(&mut dev.client("a"), 40);
@@ -50,7 +55,7 @@ fn assert_recovered(env: &TestEnv, dev: &DevCluster, writes: &RecordedWrites) {
 fn voters_whose_disks_are_trusted_take_writes_again_and_the_dead_one_can_be_replaced() {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
-    let dev = DevCluster::start(&env, &REGIONS, 20, "--shards 3 --followers 1");
+    let dev = start_without_proofs(&env);
     lose_the_majority(&dev, &mut writes);
     let first = restart_trusted(&env, &dev, "a-leader-1");
     assert_no_writes(&dev, &mut writes);
@@ -67,7 +72,7 @@ fn voters_whose_disks_are_trusted_take_writes_again_and_the_dead_one_can_be_repl
 fn a_cluster_that_restarts_with_a_region_down_answers_nothing_and_says_what_ends_the_wait() {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
-    let dev = DevCluster::start(&env, &REGIONS, 20, "--shards 3 --followers 1");
+    let dev = start_without_proofs(&env);
     writes.write_objects(&mut dev.client("a"), 40);
     for region in REGIONS {
         dev.fault(&format!("kill {region}"));
@@ -97,7 +102,7 @@ fn a_cluster_that_restarts_with_a_region_down_answers_nothing_and_says_what_ends
 fn an_empty_disk_is_never_trusted_but_counts_towards_a_unanimous_vote() {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
-    let dev = DevCluster::start(&env, &REGIONS, 20, "--shards 3 --followers 1");
+    let dev = start_without_proofs(&env);
     lose_the_majority(&dev, &mut writes);
     dev.fault("kill b-leader-1");
     fs::remove_dir_all(dev.data_folder("c-leader-1")).unwrap();

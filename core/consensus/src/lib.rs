@@ -131,12 +131,13 @@ impl Consensus {
         is_trusted: bool,
     ) -> Result<Consensus> {
         let Checkpoint { prefix, applied, members } = state;
+        let raft = RaftNode::open(node.id, engine, prefix, members, applied, node.settings.append_bytes)?;
         let mut consensus = Consensus {
             shard: prefix.shard,
-            raft: RaftNode::open(node.id, engine, prefix, members, applied, node.settings.append_bytes)?,
             node,
             boot_nonce,
-            syncs: Syncs::default(),
+            syncs: Syncs::new(raft.term_and_vote()),
+            raft,
             standing,
             applied,
             members: members.clone(),

@@ -65,6 +65,7 @@ impl Consensus {
         primary.rounds.is_idle = false;
         primary.first_entry_at.get_or_insert(now.steady);
         primary.last_entry_at = Some(now.steady);
+        primary.replicated_at_last_entry = self.replicated;
         primary.is_entry_due = false;
         Some(position)
     }

@@ -84,6 +84,7 @@ impl Consensus {
         for _ in 0..count {
             let synced = self.syncs.unsynced.pop_front().expect("the caller has counted these");
             self.syncs.synced_term = synced.term;
+            self.syncs.synced_vote = (synced.term, synced.vote);
             self.raft.ready_synced(synced.ready_number);
             self.send_synced(synced.messages, connections);
         }
@@ -163,12 +164,14 @@ impl Consensus {
         let needs_sync = ready.must_sync();
         let ready_number = ready.number();
         self.raft.ready_written(ready);
+        let (term, vote) = self.raft.term_and_vote();
         match self.sync_to_wait_for(needs_sync, sync) {
             Some(sync) => self.syncs.unsynced.push_back(UnsyncedReady {
                 sync,
                 written_at: now.steady,
                 ready_number,
-                term: self.raft.term(),
+                term,
+                vote,
                 has_data,
                 messages: after_sync,
             }),

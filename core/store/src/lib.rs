@@ -50,6 +50,7 @@ mod replica;
 mod settings;
 mod store;
 
+pub use liana_consensus::recovery::resume::SyncedState;
 pub use liana_consensus::timeouts::{PREDECESSOR_ANSWERS_FOR, TICK};
 pub use liana_engine as engine;
 pub use liana_model::cluster::Members;

@@ -46,6 +46,8 @@ pub struct Options {
     pub bind: Option<IpAddr>,
     /// The host that clients on other machines are told in place of loopback. The default is the address that each has reached.
     pub announce: Option<String>,
+    /// The tmpfs in which a leader keeps the proof that its disk is current.
+    pub proof: Option<PathBuf>,
     /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
     /// Whether a data folder of a retired format may be migrated.
@@ -118,6 +120,7 @@ impl NodeContext {
             feed: FeedRetention::default(),
             bind: None,
             announce: None,
+            proof: None,
             trust_disk: false,
             migrate: false,
             insecure: false,

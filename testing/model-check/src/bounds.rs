@@ -28,6 +28,8 @@ pub struct Bounds {
     pub total_faults: Option<u8>,
     /// Whether the operator may recover the shard, once, at any moment and from any copy.
     pub recovery: bool,
+    /// Whether a process may find the proof that its predecessor has left in the machine's memory.
+    pub proofs: bool,
 }
 
 /// The initial state of a scenario.
@@ -48,6 +50,8 @@ pub enum Start {
 pub enum Fault {
     /// The node restarts with an earlier copy of its whole disk, and cannot detect that.
     OldDisk,
+    /// The same, on a machine that has stayed up, and so still has the last process's proof.
+    OldDiskInSameBoot,
     /// The node restarts with an earlier state of its disk, and notices that synced writes are missing.
     Rollback,
     /// The node restarts with an empty disk.
@@ -61,6 +65,6 @@ pub enum Fault {
 
 impl Fault {
     pub(crate) fn needs_old_disk(self) -> bool {
-        matches!(self, Fault::OldDisk | Fault::Rollback)
+        matches!(self, Fault::OldDisk | Fault::OldDiskInSameBoot | Fault::Rollback)
     }
 }

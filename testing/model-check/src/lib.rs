@@ -6,6 +6,7 @@
 //!   vote or acknowledgment counts only if all voters agree. It stops recovering when it wins an election, or
 //!   when it applies an entry that carries its *boot nonce*: a random number that it drew at its start, which
 //!   proves that the entry is newer than the start.
+//! - It need not recover if its disk has all that the *proof* of its predecessor lists. It then *resumes*.
 //! - A replica that knows that it has lost data is also *rebuilding*, and records that on its disk. Even a
 //!   unanimous decision counts only if the voters that are not rebuilding are a majority.
 //! - Only an operator starts a *history*, either by bootstrapping a new cluster or by recovering from one

@@ -84,7 +84,9 @@ impl Weights {
             Action::Deliver { .. } | Action::Lose { .. } | Action::LearnHistory(..) => self.delay,
             Action::TimeOut(_) | Action::AskAllForPreVotes(_) => self.time_out,
             Action::Propose(_) | Action::RestoreVoters(_) => self.propose,
-            Action::ChangePlaces(_) | Action::Restart(_) | Action::PowerCut(_) => self.restart,
+            Action::ChangePlaces(_) | Action::Restart(_) | Action::Resume(_) | Action::PowerCut(_) => {
+                self.restart
+            }
             Action::CopyDisk(_) | Action::Fail(..) => self.fault,
             Action::RequestBootstrap | Action::Bootstrap(_) | Action::Recover(_) => self.operator,
         }

@@ -33,6 +33,14 @@ pub enum Rule {
     RecoveryEndsAtRestart,
     /// A peer that has heard of a node's later process still talks to the earlier one.
     Fence,
+    /// A replica that is still recovering leaves a proof too.
+    ProofOnlyWhenCaughtUp,
+    /// A disk satisfies a proof although it lacks the last term or vote.
+    ProofOfVote,
+    /// A disk satisfies a proof although it lacks the last entry.
+    ProofOfLog,
+    /// A process that resumes has a new incarnation, which no peer has fenced.
+    ResumeKeepsIncarnation,
 }
 
 /// The whole protocol, or all of it but one rule.

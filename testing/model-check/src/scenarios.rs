@@ -4,7 +4,7 @@
 //! scenario is large in every dimension, and each scenario is designed to answer one question.
 
 use crate::Rule;
-use crate::bounds::Fault::{self, Damage, OldDisk, Replacement, Rollback, Wipe};
+use crate::bounds::Fault::{self, Damage, OldDisk, OldDiskInSameBoot, Replacement, Rollback, Wipe};
 use crate::bounds::{Bounds, Start};
 use crate::properties::Invariant;
 
@@ -24,6 +24,7 @@ pub const ONE_FAULT: Bounds = Bounds {
     faulty_at_once: 1,
     total_faults: Some(1),
     recovery: false,
+    proofs: false,
 };
 
 /// One fault, and any number of restarts.
@@ -51,12 +52,29 @@ pub const RECOVERY: Bounds = Bounds { name: "recovery", start: Start::Recovered,
 /// One node runs as two processes.
 pub const REPLACEMENT: Bounds = Bounds { name: "replacement", faults: &[Replacement], ..ONE_FAULT };
 
+/// Processes resume any number of times, and one finds an old disk.
+pub const PROOFS: Bounds =
+    Bounds { name: "proofs", faults: &[OldDisk, OldDiskInSameBoot], proofs: true, ..ONE_FAULT };
+
+/// Either of a node's two processes may resume too.
+pub const REPLACEMENT_WITH_PROOFS: Bounds =
+    Bounds { name: "replacement-with-proofs", proofs: true, ..REPLACEMENT };
+
 const RECOVERY_IN_TWO_TERMS: Bounds =
     Bounds { name: "recovery-in-two-terms", terms: 2, faults: &[OldDisk], ..RECOVERY };
 
 /// The scenarios that `cargo test` explores.
-pub const SMALL: [Bounds; 7] =
-    [ONE_FAULT, RESTARTS, DELAYS, DETECTED_LOSSES, BOOTSTRAP, RECOVERY, REPLACEMENT];
+pub const SMALL: [Bounds; 9] = [
+    ONE_FAULT,
+    RESTARTS,
+    DELAYS,
+    DETECTED_LOSSES,
+    BOOTSTRAP,
+    RECOVERY,
+    REPLACEMENT,
+    PROOFS,
+    REPLACEMENT_WITH_PROOFS,
+];
 
 /// The scenarios that `make model-check` explores as well.
 pub const LARGE: [Bounds; 12] = [
@@ -85,10 +103,14 @@ pub const LARGE: [Bounds; 12] = [
 const WIDE: Bounds =
     Bounds { terms: 5, entries: 4, delayed: 2, restarts: None, total_faults: None, ..ONE_FAULT };
 const WIDE_REPLACEMENT: Bounds = Bounds { terms: 5, entries: 4, restarts: None, ..REPLACEMENT };
+const WIDE_PROOFS: Bounds =
+    Bounds { faults: &[OldDisk, OldDiskInSameBoot, Rollback, Wipe, Damage], proofs: true, ..WIDE };
 const WIDE_LOSSES: Bounds = Bounds { start: Start::Empty, faults: DETECTED_FAULTS, recovery: true, ..WIDE };
 
 /// The scenarios that have too many states to visit, and are sampled by random walks.
-pub const SAMPLED: [Bounds; 7] = [
+pub const SAMPLED: [Bounds; 9] = [
+    Bounds { name: "sampled-proofs-among-five", voters: 5, faulty_at_once: 2, ..WIDE_PROOFS },
+    Bounds { name: "sampled-proofs-and-recovery", recovery: true, ..WIDE_PROOFS },
     Bounds { name: "sampled-replacement-among-three", ..WIDE_REPLACEMENT },
     Bounds { name: "sampled-replacement-among-five", voters: 5, ..WIDE_REPLACEMENT },
     Bounds { name: "sampled-minority-of-three", ..WIDE },
@@ -116,6 +138,9 @@ impl Rule {
                 (Bounds { faults: &[Wipe], ..BOOTSTRAP }, Invariant::NoSilentLoss)
             }
             Rule::Fence => (REPLACEMENT, Invariant::NoSilentLoss),
+            Rule::ProofOnlyWhenCaughtUp | Rule::ProofOfLog => (PROOFS, Invariant::NoSilentLoss),
+            Rule::ProofOfVote => (PROOFS, Invariant::OnePrimaryPerTerm),
+            Rule::ResumeKeepsIncarnation => (REPLACEMENT_WITH_PROOFS, Invariant::NoSilentLoss),
             Rule::ExplicitBootstrap => (BOOTSTRAP, Invariant::NoSecondHistory),
             Rule::RecoveryEndsAtRestart => (RECOVERY_IN_TWO_TERMS, Invariant::NoContradiction),
         }

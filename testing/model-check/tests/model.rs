@@ -51,6 +51,12 @@ mod every_invariant_holds {
     }
 
     #[test]
+    fn when_processes_resume_with_their_proofs() {
+        explore(scenarios::PROOFS);
+        explore(scenarios::REPLACEMENT_WITH_PROOFS);
+    }
+
+    #[test]
     fn along_random_walks_through_wider_bounds() {
         for bounds in scenarios::SAMPLED {
             let outcome = walk(Rules::default(), bounds, 0..1000);
@@ -143,6 +149,13 @@ mod the_checker_finds_a_counterexample_without {
     #[test]
     fn the_fence_around_a_replaced_process() {
         switch_off(Rule::Fence);
+    }
+
+    #[test]
+    fn any_part_of_the_proof_of_a_current_disk() {
+        [Rule::ProofOnlyWhenCaughtUp, Rule::ProofOfVote, Rule::ProofOfLog, Rule::ResumeKeepsIncarnation]
+            .into_iter()
+            .for_each(switch_off);
     }
 
     #[test]

@@ -73,7 +73,9 @@ impl Consensus {
     /// themselves sooner than a leader in another region can tell them of the move, so they give it the time to.
     fn must_listen_first(&self) -> bool {
         fail::fail_point!("former-voters-do-not-listen", |_| false);
-        let has_restarted = self.is_recovering() && self.applied().index > 0 && !self.members().awaits_voters;
+        let has_restarted = (self.is_recovering() || self.is_behind_since_resuming())
+            && self.applied().index > 0
+            && !self.members().awaits_voters;
         if !has_restarted || self.primary().is_some() || self.election.ticks > MAX_LISTEN_TICKS {
             return false;
         }

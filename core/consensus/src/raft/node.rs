@@ -73,6 +73,10 @@ impl RaftNode {
         self.raw.raft.term
     }
 
+    pub fn term_and_vote(&self) -> (u64, Option<NodeId>) {
+        (self.term(), node_id(self.raw.raft.vote))
+    }
+
     pub fn role(&self) -> Role {
         match self.raw.raft.state {
             StateRole::Follower => Role::Secondary,
@@ -258,6 +262,13 @@ impl RaftNode {
     /// The log is durable up to this index.
     pub fn synced_index(&self) -> u64 {
         self.raw.raft.raft_log.persisted
+    }
+
+    /// The entry at that index. Returns `None` if the log is empty, or a snapshot that is not yet durable has replaced it.
+    pub fn synced_position(&self) -> Option<LogPosition> {
+        let index = self.synced_index();
+        let term = self.raw.raft.raft_log.term(index).ok().filter(|&term| term > 0)?;
+        Some(LogPosition { term, index })
     }
 
     /// Raises the commit index to `entry`, if the log has an entry of that index and term. Returns whether it rose.

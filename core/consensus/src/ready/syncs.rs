@@ -16,6 +16,7 @@ pub(super) struct UnsyncedReady {
     pub(super) ready_number: u64,
     /// Raft's term at the time of the writes.
     pub(super) term: u64,
+    pub(super) vote: Option<NodeId>,
     /// The writes include entries or a snapshot, and not just a term and a vote.
     pub(super) has_data: bool,
     pub(super) messages: Messages,
@@ -28,11 +29,17 @@ pub struct Syncs {
     pub(super) unsynced: VecDeque<UnsyncedReady>,
     /// The highest term that a sync has covered since the member was opened.
     pub(super) synced_term: u64,
+    /// The term and the vote that the disk is known to have.
+    pub(crate) synced_vote: (u64, Option<NodeId>),
     /// The sync that has saved the term or the vote, until its second step is done.
     pub(super) unconfirmed_vote: Option<u64>,
 }
 
 impl Syncs {
+    pub fn new(synced_vote: (u64, Option<NodeId>)) -> Syncs {
+        Syncs { synced_vote, ..Syncs::default() }
+    }
+
     pub fn assert_invariants(&self, term: u64) {
         assert!(self.synced_term <= term, "the term never falls");
         debug_assert!(

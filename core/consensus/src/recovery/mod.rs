@@ -6,6 +6,7 @@
 //! - [`inquiry`]: why restarted voters hear every leader's cursors before they go on.
 //! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
 //! - [`restart`]: when a member stops recovering. [`continuity`] notices that others have restarted.
+//! - [`resume`]: when a restarted member need not recover.
 //! - [`intact`]: when too few voters are intact for the group to go on.
 
 pub mod acknowledgments;
@@ -20,5 +21,6 @@ pub mod own_start;
 pub mod peer_losses;
 pub mod quorum;
 pub mod restart;
+pub mod resume;
 pub mod unheard;
 pub mod voter_starts;

@@ -12,6 +12,11 @@ impl Consensus {
     /// Whether the replica has applied all that was committed before it started.
     pub fn has_caught_up(&self) -> bool {
         fail::fail_point!("new-primary-answers-early", |_| !self.restart.recovering);
+        self.has_current_disk() && !self.is_behind_since_resuming()
+    }
+
+    /// Whether the member's disk is known to hold all that the member has ever acknowledged.
+    pub(crate) fn has_current_disk(&self) -> bool {
         !self.restart.recovering && self.applied().term >= self.restart.term_won_while_recovering
     }
 

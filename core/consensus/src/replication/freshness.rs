@@ -51,6 +51,11 @@ impl Freshness {
         }
     }
 
+    /// The last time at which the replica is known to have lacked no committed entry.
+    pub fn current_as_of(&self) -> Option<Millis> {
+        self.current_as_of
+    }
+
     pub fn is_current(&self, now: Now) -> bool {
         self.current_as_of.is_some_and(|at| now.since(at) < STALE_AFTER)
     }

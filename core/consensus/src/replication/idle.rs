@@ -36,6 +36,9 @@ use crate::Consensus;
 use crate::raft::{PeerProgress, Role};
 use crate::timeouts::{MAX_TIME_WITHOUT_ENTRY, MEMBER_SILENT_AFTER};
 
+/// When a member has caught up by this many entries, the primary proposes one, so that the others can truncate their logs.
+const MAX_UNANNOUNCED_TRUNCATION: u64 = 100;
+
 /// The primary's part.
 impl Consensus {
     /// Whether this replica is the primary, and a heartbeat round can take the place of the next empty entry.
@@ -49,6 +52,7 @@ impl Consensus {
             && !primary.is_entry_due
             && primary.handover.is_none()
             && primary.recovering_peers.is_empty()
+            && self.replicated <= primary.replicated_at_last_entry + MAX_UNANNOUNCED_TRUNCATION
             && !primary.quorum_check.has_failed()
             && primary.last_entry_at.is_some_and(|at| now.since(at) < MAX_TIME_WITHOUT_ENTRY)
             && self.peers().filter(|&peer| connections.is_up(peer)).all(is_responsive)
@@ -179,9 +183,12 @@ impl Consensus {
         self.raft.role() == Role::Secondary && self.raft.primary() == Some(primary)
     }
 
-    /// Only an entry lets a replica stop recovering, or shows that the group can do without a peer that is rebuilding.
+    /// Only an entry lets a restarted replica catch up, or shows that the group can do without a peer that is rebuilding.
     fn needs_entry(&self) -> bool {
-        self.is_recovering() || self.standing.diverged || self.peer_losses.is_any_rebuilding()
+        self.is_recovering()
+            || self.is_behind_since_resuming()
+            || self.standing.diverged
+            || self.peer_losses.is_any_rebuilding()
     }
 }
 

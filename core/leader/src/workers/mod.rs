@@ -24,5 +24,5 @@ mod peer_epochs;
 mod queues;
 
 pub use self::dispatcher::Dispatcher;
-pub use self::fence::{Fence, Fenced};
+pub use self::fence::{Fence, Fenced, ProofUpdate};
 pub use self::queues::{Input, Output};

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
+use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
+use liana_store::SyncedState;
 
 /// What the dispatcher passes to a worker: a [`ConnectionInput`], or a message from another worker.
 #[derive(Debug)]
@@ -37,6 +38,8 @@ pub struct Output {
     pub(crate) config: Option<Arc<Topology>>,
     /// Whether the leaders may have [lost the cluster config](crate::lost_config), if that has changed.
     pub(crate) config_may_be_lost: Option<bool>,
+    /// What replicas have synced, which must be in the proof before the messages leave.
+    pub(crate) synced_states: Vec<(ShardId, Option<SyncedState>)>,
     /// The encoded messages for other nodes.
     pub(crate) outgoing: Vec<Outgoing>,
     /// The peers to which the worker needs a connection.
@@ -79,6 +82,7 @@ impl Output {
     pub fn is_empty(&self) -> bool {
         self.config.is_none()
             && self.config_may_be_lost.is_none()
+            && self.synced_states.is_empty()
             && self.outgoing.is_empty()
             && self.wanted.is_empty()
             && self.local.is_empty()

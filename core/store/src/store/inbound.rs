@@ -131,7 +131,11 @@ impl Store {
     }
 
     /// Tells the store that the connection to a peer has come up or gone down. Either way, messages may have been lost.
-    pub fn connection_changed(&mut self, peer: NodeId, is_up: bool, connections: &mut Connections) {
+    pub fn connection_changed(&mut self, peer: NodeId, is_up: bool, connections: &mut Connections, now: Now) {
+        match is_up {
+            true => self.connected_since.insert(peer, now.steady),
+            false => self.connected_since.remove(&peer),
+        };
         if self.node.topology.node(peer).role == Role::Leader {
             self.set_leader_not_ahead(peer, false);
             self.reset_peers_disk_space(peer, is_up, connections);

@@ -9,6 +9,7 @@
 //! - [`incarnations`]: saves which processes are fenced.
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
+//! - [`synced_states`]: what lets the next process vote at once.
 //! - [`outsiders`]: dials the leaders that must confirm the cluster config after a restart.
 //! - [`inquiries`]: asks the leaders what their cursors have seen of a shard whose voters have restarted.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
@@ -37,6 +38,7 @@ pub(crate) mod recover;
 mod reminders;
 mod replicas;
 pub(crate) mod snapshots;
+mod synced_states;
 mod tick;
 pub(crate) mod unsaved_evidence;
 
@@ -46,12 +48,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use liana_consensus::LocalNode;
 use liana_consensus::election::disk_waits::Wait;
+use liana_consensus::recovery::resume::SyncedState;
 use liana_engine::{DiskError, Engine, Result, WriteBatch};
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, LinkAssignment, Operation, OutboxWrite, Refusal};
 use liana_model::format::Format;
-use liana_model::{Key, NodeId, Now, ShardId};
+use liana_model::{Key, Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 use liana_state::PrefetchQueue;
 use liana_state::large_entries::{LargeEntryQueue, LargeEntryTurn};
@@ -104,6 +107,11 @@ pub struct Store {
     /// The shard that the next flush starts with, so that none is put off for ever.
     resume_at: ShardId,
     awaiting_sync: BTreeSet<ShardId>,
+    /// The replicas whose [`SyncedState`] may differ from the one that was last reported.
+    may_have_synced: BTreeSet<ShardId>,
+    reported_states: BTreeMap<ShardId, Option<SyncedState>>,
+    /// When each present connection came up.
+    connected_since: BTreeMap<NodeId, Millis>,
     sending_snapshots: BTreeSet<ShardId>,
     receiving_snapshots: BTreeSet<ShardId>,
     /// The number of the latest sync that the store has asked for.
@@ -164,6 +172,9 @@ impl Store {
             needs_flush: BTreeSet::new(),
             resume_at: 0,
             awaiting_sync: BTreeSet::new(),
+            may_have_synced: BTreeSet::new(),
+            reported_states: BTreeMap::new(),
+            connected_since: BTreeMap::new(),
             sending_snapshots: BTreeSet::new(),
             receiving_snapshots: BTreeSet::new(),
             sync: 0,
@@ -275,6 +286,7 @@ impl Store {
                 .is_some_and(|replica| replica.consensus_mut().logged(sync, connections))
             {
                 self.needs_flush.insert(*shard);
+                self.may_have_synced.insert(*shard);
             }
         }
     }
@@ -283,6 +295,7 @@ impl Store {
     pub fn synced(&mut self, sync: u64, connections: &mut Connections) {
         self.synced = sync;
         self.needs_flush.extend(&self.awaiting_sync);
+        self.may_have_synced.extend(&self.awaiting_sync);
         self.awaiting_sync.retain(|shard| {
             self.replicas
                 .get_mut(shard)
@@ -311,7 +324,8 @@ impl Store {
         self.needs_flush
             .difference(&self.large_entry_turn.waiting)
             .filter_map(|shard| self.replicas.get(shard))
-            .any(|replica| !replica.consensus().is_recovering())
+            .map(Replica::consensus)
+            .any(|member| !member.is_recovering() && !member.is_behind_since_resuming())
     }
 
     /// While the engine is behind with its writes, a flush leaves the replicas' work for later, and so gives the engine
@@ -361,6 +375,7 @@ impl Store {
         let replica = self.replicas.get_mut(&shard).expect("only an open replica needs a flush");
         let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         self.large_entry_turn.waiting.remove(&shard);
+        self.may_have_synced.insert(shard);
         if replica.flush(sync, &mut self.prefetches, &mut self.large_entry_turn, context)? {
             self.sync = self.sync.max(sync);
         }

@@ -235,6 +235,7 @@ impl Store {
         ] {
             shards.remove(&shard);
         }
+        self.may_have_synced.insert(shard);
         self.prefetches.note_memory(shard, Default::default());
         self.replicas.remove(&shard).expect("only a replica that is open is removed")
     }

@@ -30,12 +30,16 @@ impl Store {
         for &peer in &self.peers {
             connections.want(peer);
         }
+        let oldest_connection = self.connected_since.values().min().copied();
         let sync_wait = self.sync_wait.tick(self.synced, self.sync);
         let read_wait = self.count_read_wait(is_heartbeat);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
             replica.consensus_mut().count_disk_waits(sync_wait, read_wait);
             replica.tick(is_heartbeat, &mut context);
+            if replica.consensus_mut().note_oldest_connection(oldest_connection) {
+                self.may_have_synced.insert(shard);
+            }
             // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
             if (is_heartbeat && !replica.consensus().is_idle())
                 || replica.is_busy()

@@ -79,7 +79,7 @@ use liana_store::engine::DiskError;
 
 use self::shared::Failure;
 use crate::context::NodeContext;
-use crate::disk::{DataFolder, spare_copies};
+use crate::disk::{DataFolder, ProofFile, spare_copies};
 
 /// How often a disk is tested while its store can be opened neither for writing nor for reading.
 const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -93,9 +93,14 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listeners: &[TcpListener]
     let lifecycle = context.lifecycle.clone();
     spare_copies::ask_peers_of(context.me, context.keys.clone(), move || lifecycle.config());
     let mut above_incarnation = 0;
+    let mut proof = locate_proof(context, folder);
     while !context.is_stopping() {
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
-        let outcome = startup::run(context, folder, listeners, start, above_incarnation);
+        let kept_proof = proof.as_mut().filter(|_| start != StartMode::ReadOnly);
+        let outcome = startup::run(context, folder, listeners, start, above_incarnation, kept_proof);
+        if let (Err(Failure::Disk(_) | Failure::Fenced(_)), Some(proof)) = (&outcome, &mut proof) {
+            proof.delete()?;
+        }
         context.metrics.tier(Role::Leader).ready.set(0);
         context.metrics.reports.note_store_closed();
         start = match outcome {
@@ -145,4 +150,17 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listeners: &[TcpListener]
         };
     }
     Ok(())
+}
+
+/// A lone leader waits for nobody when it restarts, so it needs no proof.
+fn locate_proof(context: &NodeContext, folder: &DataFolder) -> Option<ProofFile> {
+    let tmpfs =
+        context.options.proof.as_ref().filter(|_| context.topology.staying_leaders() != [context.me])?;
+    let warn = |error: &std::io::Error| {
+        tracing::warn!(
+            "cannot keep a proof in {}, so a restart will have to catch up before it votes; see --proof: {error}",
+            tmpfs.display()
+        )
+    };
+    ProofFile::locate(tmpfs, folder.path()).inspect_err(warn).ok()
 }

@@ -18,6 +18,7 @@ use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
 use super::shared::{Failure, LeaderNode};
 use super::worker_set::WorkerSet;
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
+use crate::disk::ProofFile;
 use crate::mutex::lock;
 use crate::net::Mesh;
 
@@ -26,6 +27,7 @@ pub struct Network<'a> {
     node: &'a LeaderNode<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
+    proof: Option<&'a mut ProofFile>,
     keys: Option<KeyWatch>,
     /// The last forbidden message that was logged. A follower that repeats it does not fill the log.
     last_forbidden: Option<(NodeId, Forbidden)>,
@@ -35,11 +37,25 @@ pub struct Network<'a> {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(node: &'a LeaderNode, mut dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
+    pub fn new(
+        node: &'a LeaderNode,
+        mut dispatcher: Dispatcher,
+        mut mesh: Mesh,
+        proof: Option<&'a mut ProofFile>,
+    ) -> Self {
         mesh.adopt_config(dispatcher.mux.topology());
         let keys = node.context.keys.as_deref().map(Keyring::watch);
         dispatcher.users = keys.as_ref().map(|keys| keys.identity().users.clone());
-        Network { node, dispatcher, mesh, keys, last_forbidden: None, ticker: Ticker::new(TICK), wakes_at: 0 }
+        Network {
+            node,
+            dispatcher,
+            mesh,
+            proof,
+            keys,
+            last_forbidden: None,
+            ticker: Ticker::new(TICK),
+            wakes_at: 0,
+        }
     }
 
     /// Sends the workers' outputs from another thread. Returns false if the network thread must be woken, because
@@ -129,6 +145,11 @@ impl<'a> Network<'a> {
 
     fn send(&mut self, workers: &WorkerSet, now: Now) {
         workers.take_outputs().for_each(|output| self.dispatcher.collect(output));
+        if let Some(proof) = &mut self.proof {
+            // To go on would leave a proof that an old disk could satisfy.
+            self.dispatcher
+                .update_proof(|update| proof.update(update).expect("a tmpfs lets its owner delete a file"));
+        }
         self.mesh.adopt_config(self.dispatcher.mux.topology());
         self.mesh.send(self.dispatcher.mux.connections(), now);
         self.dispatcher.mux.note_sent();

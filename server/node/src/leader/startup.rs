@@ -18,7 +18,9 @@ use super::worker::Worker;
 use super::worker_set::WorkerSet;
 use crate::clock;
 use crate::context::NodeContext;
-use crate::disk::{DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count};
+use crate::disk::{
+    DataFolder, DiskUsage, EvidenceFile, ProofFile, RocksEngine, Scrub, TokenKeyFiles, reader_count,
+};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
@@ -30,6 +32,7 @@ pub fn run(
     listeners: &[TcpListener],
     start: StartMode,
     above_incarnation: u64,
+    proof: Option<&mut ProofFile>,
 ) -> Result<(), Failure> {
     let mut budget = LeaderBudget::new(context.options.memory, memory::available());
     DiskUsage::of(folder.path())?.fit(&mut budget.store);
@@ -64,9 +67,18 @@ pub fn run(
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys)
         .map_err(|error| DiskError::Failed(error.to_string()))?;
     let saved = node.leaders[0].lock().saved_incarnations()?;
-    let fence = Fence::new(context.me, saved, rand::random(), above_incarnation, clock::now());
+    let mut fence = Fence::new(context.me, saved, rand::random(), above_incarnation, clock::now());
+    match proof.as_ref().and_then(|file| file.read()) {
+        Some(proof) if node.with_all_workers(|workers| fence.resume(&proof, workers)) => {
+            tracing::info!("the disk has all that the last process had synced, so this leader votes at once")
+        }
+        Some(_) => tracing::info!(
+            "the last process's proof does not cover this disk, so this leader catches up before it votes"
+        ),
+        None => {}
+    }
     let dispatcher = Dispatcher::new(context.me, node.topology(), assignment, node.token_keys.clone(), fence);
-    let network = Network::new(&node, dispatcher, mesh);
+    let network = Network::new(&node, dispatcher, mesh, proof);
     run_threads(&node, folder, (key_files, evidence), inboxes, network, poll, read_only);
     node.outcome.into_inner().expect("the supervisor has ended")
 }

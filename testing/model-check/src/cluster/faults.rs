@@ -9,6 +9,9 @@ use crate::replica::{Body, Disk, History, Index, Log, Membership, Nonce, Replica
 impl ShardModel {
     pub(super) fn fault_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {
         let Replica { disk, role, .. } = cluster.replica(node);
+        if self.bounds.proofs && self.leaves_proof(cluster.replica(node)) {
+            actions.push(Action::Resume(node));
+        }
         if cluster.is_earlier_process(node) {
             return;
         }
@@ -48,6 +51,10 @@ impl ShardModel {
                     cluster.replicas[node.index()].disk.rebuilding = true;
                 }
             }
+            Fault::OldDiskInSameBoot => {
+                let (_, disk) = cluster.old_disk.take().expect("the disk was copied");
+                self.restart_with_proof(cluster, node, disk);
+            }
             Fault::Wipe if self.rules.has(Rule::ExplicitBootstrap) => {
                 self.restart(cluster, node, Disk::empty(History::None))
             }
@@ -79,6 +86,32 @@ impl ShardModel {
             cluster.restarts_so_far += 1;
         }
         self.restart(cluster, node, disk);
+    }
+
+    fn leaves_proof(&self, replica: &Replica) -> bool {
+        let has_caught_up = !replica.recovering || !self.rules.has(Rule::ProofOnlyWhenCaughtUp);
+        has_caught_up && replica.disk.membership == Membership::Voter
+    }
+
+    /// The proof is a copy of what the last process had synced. If the disk has all of that, the replica does not recover.
+    pub(super) fn restart_with_proof(&self, cluster: &mut Cluster, node: Node, disk: Disk) {
+        let proof = cluster.replica(node).disk;
+        let has_vote = disk.term > proof.term
+            || (disk.term == proof.term && proof.vote.is_none_or(|it| disk.vote == Some(it)));
+        let has_log = disk.last_index() >= proof.last_index()
+            && Disk { log: disk.prefix(proof.last_index()), ..disk }.last() == proof.last();
+        let resumes = self.leaves_proof(cluster.replica(node))
+            && (disk.history, disk.membership, disk.rebuilding) == (proof.history, proof.membership, false)
+            && (has_vote || !self.rules.has(Rule::ProofOfVote))
+            && (has_log || !self.rules.has(Rule::ProofOfLog));
+        if !resumes {
+            return self.restart(cluster, node, disk);
+        }
+        cluster.replicas[node.index()] = Replica { recovering: false, ..Replica::start(disk) };
+        cluster.break_connections(node);
+        if cluster.is_earlier_process(node) && !self.rules.has(Rule::ResumeKeepsIncarnation) {
+            cluster.replacement.iter_mut().for_each(|it| it.fenced_by = NodeSet::default());
+        }
     }
 
     fn restart(&self, cluster: &mut Cluster, node: Node, mut disk: Disk) {

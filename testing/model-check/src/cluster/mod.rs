@@ -63,6 +63,8 @@ pub enum Action {
     LearnHistory(Node, History),
     /// The node restarts with its disk intact.
     Restart(Node),
+    /// The same, and it finds its predecessor's proof.
+    Resume(Node),
     /// A primary restarts without its last entry, which it had sent but not yet synced.
     PowerCut(Node),
     /// The node's disk is copied, so that a later fault can restore the copy.
@@ -187,6 +189,7 @@ impl ShardModel {
             Action::Lose { from, to } => cluster.lose_delayed(from, to),
             Action::LearnHistory(node, history) => self.follow_history(cluster, node, history),
             Action::Restart(node) => self.restart_without_fault(cluster, node, 0),
+            Action::Resume(node) => self.restart_with_proof(cluster, node, cluster.replica(node).disk),
             Action::PowerCut(node) => self.restart_without_fault(cluster, node, 1),
             Action::CopyDisk(node) => cluster.old_disk = Some((node, cluster.replica(node).disk)),
             Action::Fail(node, fault) => self.fail(cluster, node, fault),

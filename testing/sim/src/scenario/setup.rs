@@ -7,7 +7,7 @@ use liana_model::format::Formats;
 
 use crate::random::Random;
 use crate::time::MS;
-use crate::world::{Latencies, Setup};
+use crate::world::{Latencies, Proofs, Setup};
 
 pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup {
     let mut setup = Setup { spec: spec(random), ..Setup::standard(1, Survive::Nothing) };
@@ -52,6 +52,7 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
         setup.spec.format = Formats::PREVIOUS.newest;
         setup.leader.store.formats = Formats::PREVIOUS;
     }
+    setup.proofs = random.clone().fork().pick(&[Proofs::None, Proofs::UntilPowerCut, Proofs::Always]);
     setup
 }
 

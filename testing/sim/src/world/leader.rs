@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use liana_leader::{Dispatcher, Fence, Input, Leader, Output, ReadResults, Settings};
+use liana_leader::{Dispatcher, Fence, Input, Leader, Output, ProofUpdate, ReadResults, Settings};
 use liana_model::cluster::Topology;
 use liana_model::seal::SealKey;
 use liana_model::token_keys::TokenKey;
@@ -33,6 +33,8 @@ enum Finished {
 
 pub struct LeaderProcess {
     pub dispatcher: Dispatcher,
+    /// Whether the process has proved that its disk is current.
+    pub has_resumed: bool,
     workers: Vec<Worker>,
     /// Whether a sync of the disk is in progress.
     syncing: bool,
@@ -69,6 +71,7 @@ impl LeaderProcess {
         nonce: u64,
         mut settings: Settings,
         (above_incarnation, now): (u64, Now),
+        proof: &[u8],
     ) -> Result<LeaderProcess> {
         settings.store.seal_key = SealKey(u128::from(nonce).to_le_bytes());
         let mut random = Random::new(nonce);
@@ -91,11 +94,15 @@ impl LeaderProcess {
         for (number, worker) in workers.iter_mut().enumerate() {
             worker.leader.share_read_waits(read_waits.clone(), number);
         }
-        let fence = Fence::new(me, workers[0].leader.saved_incarnations()?, nonce, above_incarnation, now);
+        let mut fence =
+            Fence::new(me, workers[0].leader.saved_incarnations()?, nonce, above_incarnation, now);
+        let has_resumed =
+            fence.resume(proof, &mut Vec::from_iter(workers.iter_mut().map(|it| &mut it.leader)));
         let dispatcher =
             Dispatcher::new(me, workers[0].leader.topology().clone(), assignment, token_keys, fence);
         Ok(LeaderProcess {
             dispatcher,
+            has_resumed,
             workers,
             syncing: false,
             confirming: false,
@@ -129,7 +136,7 @@ impl LeaderProcess {
         is_tick: bool,
         (now, uncorrected): (Now, Now),
         transport: &mut Transport,
-        disk: &MemoryEngine,
+        (disk, proof): (&MemoryEngine, Option<&mut Vec<u8>>),
         environment: &mut Environment,
     ) -> Result<Vec<DiskWork>> {
         let lost = || {
@@ -157,6 +164,12 @@ impl LeaderProcess {
         let mut work = self.run_workers(is_tick, now)?;
         work.extend(self.begin_sync(disk));
         work.extend(self.begin_confirmation());
+        if let Some(proof) = proof {
+            self.dispatcher.update_proof(|update| match update {
+                ProofUpdate::Append(bytes) => proof.extend(bytes),
+                ProofUpdate::Replace(bytes) => *proof = bytes.to_vec(),
+            });
+        }
         transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         Ok(work)

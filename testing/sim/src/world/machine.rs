@@ -12,7 +12,7 @@ use liana_store::engine::{DiskError, MemoryEngine};
 use super::environment::{DiskWork, Environment, Event, Packet, Payload};
 use super::follower::FollowerProcess;
 use super::leader::LeaderProcess;
-use super::setup::{Latencies, Setup};
+use super::setup::{Latencies, Proofs, Setup};
 use super::transport::Transport;
 use crate::time::{EPOCH, MS, Micros};
 use crate::violation::{Checked, Promise, violated};
@@ -41,6 +41,9 @@ pub struct Machine {
     /// The formats that the installed program knows.
     pub release: Formats,
     pub disk: Arc<MemoryEngine>,
+    /// What the leader's process has left in the machine's memory.
+    pub proof: Vec<u8>,
+    proofs: Proofs,
     pub latencies: Latencies,
     /// How many microseconds the wall clock is ahead of the true time.
     pub skew: i64,
@@ -80,6 +83,8 @@ impl Machine {
             config_file,
             is_destroyed: false,
             disk: Arc::default(),
+            proof: Vec::new(),
+            proofs: setup.proofs,
             release: setup.leader.store.formats,
             latencies: setup.latencies,
             skew: 0,
@@ -143,6 +148,9 @@ impl Machine {
         self.powered = true;
         self.paused = false;
         self.read_only = mode == StartMode::ReadOnly;
+        if self.read_only {
+            self.proof.clear();
+        }
         self.transport = Transport::new(self.me).knowing(self.release);
         environment.reports.record_start(self.me);
         self.process = Some(match topology.node(self.me).role {
@@ -162,6 +170,7 @@ impl Machine {
                     nonce,
                     settings,
                     start,
+                    &self.proof,
                 ) {
                     Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
@@ -189,6 +198,9 @@ impl Machine {
         self.disk = Arc::new(self.disk.after_power_cut());
         self.end_process();
         self.powered = false;
+        if self.proofs != Proofs::Always {
+            self.proof.clear();
+        }
     }
 
     fn end_process(&mut self) {
@@ -248,7 +260,14 @@ impl Machine {
                 (liana_follower::TICK, process.iterate(is_tick, (now, own), &mut self.transport, environment))
             }
             Process::Leader(process) => {
-                match process.iterate(is_tick, (now, own), &mut self.transport, &self.disk, environment) {
+                let proof = Some(&mut self.proof).filter(|_| self.proofs != Proofs::None && !self.read_only);
+                match process.iterate(
+                    is_tick,
+                    (now, own),
+                    &mut self.transport,
+                    (&self.disk, proof),
+                    environment,
+                ) {
                     Ok(work) => {
                         if let Some(fenced) = process.dispatcher.fenced() {
                             self.obey_fence(fenced, setup, environment)?;
@@ -295,6 +314,7 @@ impl Machine {
     fn obey_fence(&mut self, fenced: Fenced, setup: &Setup, environment: &mut Environment) -> Checked {
         environment.trace(self.me, format_args!("is fenced: {fenced:?}"));
         self.kill(environment);
+        self.proof.clear();
         match fenced {
             Fenced::Replaced => self.is_replaced = true,
             Fenced::Outnumbered(number) => self.above_incarnation = number,

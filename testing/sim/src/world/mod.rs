@@ -34,6 +34,6 @@ mod unproven_replicas;
 pub use clock_errors::ClockExcuse;
 pub use damage::BadBlock;
 pub use environment::NetworkConditions;
-pub use setup::{Latencies, Setup};
+pub use setup::{Latencies, Proofs, Setup};
 pub use spare_machines::HungMachine;
 pub use state::World;

@@ -26,6 +26,31 @@ pub struct Setup {
     pub unsubscribe_policy: UnsubscribePolicy,
     /// The latencies of a machine with no fault.
     pub latencies: Latencies,
+    /// How long a leader's proof of a current disk lasts.
+    pub proofs: Proofs,
+}
+
+/// What becomes of the proof that a leader leaves in its machine's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proofs {
+    /// None is kept, so every start is like one after a reboot.
+    None,
+    /// It outlasts a kill.
+    UntilPowerCut,
+    /// It outlasts every fault. A power cut then stands for a kill that loses queued writes, and a disk is swapped or damaged
+    /// while its machine stays up.
+    Always,
+}
+
+impl Proofs {
+    /// `LIANA_PROOF` may be `none` or `always`, so that the same stories run in each way.
+    fn from_environment() -> Proofs {
+        match std::env::var("LIANA_PROOF").as_deref() {
+            Ok("none") => Proofs::None,
+            Ok("always") => Proofs::Always,
+            _ => Proofs::UntilPowerCut,
+        }
+    }
 }
 
 /// Upper bounds on a machine's delays. Each actual delay is drawn at random.
@@ -62,6 +87,7 @@ impl Setup {
             stream_policy: StreamPolicy::AllShards,
             unsubscribe_policy: UnsubscribePolicy::default(),
             latencies: Latencies { iteration: 0, sync: 2 * MS, confirm: 0, read: MS },
+            proofs: Proofs::from_environment(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use liana_model::NodeId;
 
 use super::environment::Event;
-use super::machine::Machine;
+use super::machine::{Machine, Process};
 use super::state::World;
 
 /// A machine that hangs with its process and its disk, while it has no place in the network.
@@ -29,6 +29,11 @@ impl World {
         present.transport.close_all(environment);
         machine.transport.close_all(environment);
         HungMachine(std::mem::replace(present, machine))
+    }
+
+    /// Whether the node's running leader has proved at its start that its disk is current.
+    pub fn has_resumed(&self, node: NodeId) -> bool {
+        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.has_resumed)
     }
 
     /// Whether the node's leader has stopped because another process has taken its place.

@@ -35,6 +35,7 @@ mod outdated_configs;
 mod pipelines;
 mod placements;
 mod prefetch;
+mod proofs;
 mod purges;
 mod reconfiguration;
 mod recovery;

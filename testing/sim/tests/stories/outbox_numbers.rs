@@ -13,7 +13,7 @@ use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::{Health, Message};
 use liana_sim::clients::{FRIEND, NEW};
-use liana_sim::world::{Latencies, Setup};
+use liana_sim::world::{Latencies, Proofs, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
 
 use crate::damage_fixtures::*;
@@ -290,7 +290,8 @@ struct Groups {
 impl Groups {
     fn new(format: Format) -> Checked<Groups> {
         let spec = ClusterSpec { format, shards: 12, ..ClusterSpec::uniform(1, 9, 1, Survive::Node) };
-        let cluster = Cluster::ready(Setup { spec, ..single_server() })?;
+        // These stories are about voters that may have old disks.
+        let cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
         let topology = cluster.world.topology();
         let catalog = topology.catalog_shard();
         let are_apart = |one, other| topology.group(one).replicas().all(|it| !topology.group(other).has(it));

@@ -15,6 +15,7 @@ use liana_protocol::peer::raft::{GroupMessage, RaftMessageKind};
 use liana_protocol::peer::{Message, Multiplexer, Outgoing};
 
 use super::Fence;
+use super::proof::Record;
 use crate::workers::queues::Input;
 
 impl Fence {
@@ -39,12 +40,20 @@ impl Fence {
         fail::fail_point!("messages-not-marked", |_| ());
         let peer = self.peers.get_mut(&to).filter(|peer| peer.is_introduced && self.neighbours.contains(&to));
         if let Some(mark) = peer.and_then(|peer| peer.trail.extend(self.digest as u32)) {
+            self.proof.add(Record::MarkSent(to, mark.digest));
             mux.connections().send(to, &Message::Mark(mark));
         }
     }
 
     pub(in crate::workers) fn receive_mark(&mut self, from: NodeId, mark: Mark) {
-        self.peers.entry(from).or_default().note_mark(mark, self.me, self.known.of(from));
+        let peer = self.peers.entry(from).or_default();
+        let sighted = peer.record().own_sighting.map(|seen| seen.incarnation);
+        if peer.note_mark(mark, self.me, self.known.of(from)) {
+            self.proof.add(match sighted == self.known.of(from) {
+                true => Record::MarkReceived(from, mark),
+                false => Record::Peer(from, peer.record()),
+            });
+        }
     }
 
     /// Must be called before the message is passed to the worker.

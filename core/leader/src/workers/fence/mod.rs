@@ -18,20 +18,27 @@
 //! A machine that is resumed from a snapshot of its memory has its old incarnation, and has forgotten as much as an old
 //! disk has. A peer that has heard from it since the snapshot [notices](marks), and makes it start again. So that this
 //! holds for as many peers as can be, each saves its *sightings*, and passes them to the neighbours that hear nothing.
+//!
+//! A process that can prove that its disk is current [keeps its predecessor's incarnation](resume).
 
 mod marks;
 mod peer;
+mod proof;
+mod resume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting, Trail};
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Introduction, Message, Multiplexer, Objection};
+use liana_store::SyncedState;
 
 use self::peer::Peer;
+pub use self::proof::ProofUpdate;
+use self::proof::{ProofLog, Record};
 use super::queues::Input;
 use crate::timeouts::TICKS_PER_INTRODUCTION;
 
@@ -63,6 +70,11 @@ pub struct Fence {
     digest: u64,
     ticks: u64,
     fenced: Option<Fenced>,
+    /// What the replicas that may resume have synced.
+    synced_states: BTreeMap<ShardId, SyncedState>,
+    proof: ProofLog,
+    /// If the process has resumed, the leaders that have since greeted it without an objection.
+    accepted_since_resuming: Option<BTreeSet<NodeId>>,
 }
 
 impl Fence {
@@ -89,6 +101,9 @@ impl Fence {
             digest: 0,
             ticks: 0,
             fenced: None,
+            synced_states: BTreeMap::new(),
+            proof: ProofLog::default(),
+            accepted_since_resuming: None,
         }
     }
 
@@ -155,11 +170,13 @@ impl Fence {
         let peer = self.peers.entry(from).or_default();
         if let Some(heard) = introduction.heard.filter(|heard| heard.incarnation == self.own) {
             peer.trail.acknowledge(heard.mark);
+            self.proof.add(Record::MarkAcknowledged(from, heard.mark));
         }
         if peer.note_introduction(introduction, self.me, self.known.of(from), self.ticks) {
             self.introduce(from, true, mux);
         }
         self.receive_sightings(from, introduction, mux);
+        self.proof.add(Record::Peer(from, self.peers[&from].record()));
         let mut has_changed = self.admit_if_due(from, mux.topology());
         for &(node, incarnation) in &introduction.known {
             if node == self.me && incarnation > self.own {
@@ -169,9 +186,9 @@ impl Fence {
             }
         }
         match introduction.objection.filter(|&(refused, _)| refused == self.own) {
-            Some((_, Objection::NameInUse)) => self.fenced = Some(Fenced::Replaced),
+            Some((_, Objection::NameInUse)) => self.fenced = Some(self.yield_name(from)),
             Some((_, Objection::Reverted)) => _ = self.fenced.get_or_insert(Fenced::Reverted),
-            None => {}
+            None => self.accepted_since_resuming.iter_mut().for_each(|accepted| _ = accepted.insert(from)),
         }
         if has_changed {
             self.announce(from, mux);
@@ -184,6 +201,7 @@ impl Fence {
         for &(node, sighting, age) in &introduction.sightings {
             if self.neighbours.contains(&node) && self.known.of(node) == Some(sighting.incarnation) {
                 self.peers.entry(node).or_default().note_relayed(sighting, age, self.ticks);
+                self.proof.add(Record::Peer(node, self.peers[&node].record()));
             }
         }
         let to_confirm = introduction.to_confirm.filter(|sighting| sighting.incarnation == self.own);

@@ -92,11 +92,10 @@ impl Peer {
         self.progress.filter(|_| self.saved_by.insert(worker))
     }
 
-    /// `me` is this node.
-    pub fn note_mark(&mut self, mark: Mark, me: NodeId, incumbent: Option<Incarnation>) {
-        if let Some(incarnation) = incumbent.filter(|&incumbent| self.is_connected(incumbent)) {
-            self.advance(Sighting { incarnation, by: me, mark });
-        }
+    /// Returns whether the mark is the incumbent's. `me` is this node.
+    pub fn note_mark(&mut self, mark: Mark, me: NodeId, incumbent: Option<Incarnation>) -> bool {
+        let sender = incumbent.filter(|&incumbent| self.is_connected(incumbent));
+        sender.map(|incarnation| self.advance(Sighting { incarnation, by: me, mark })).is_some()
     }
 
     fn advance(&mut self, sighting: Sighting) {

@@ -1,0 +1,135 @@
+//! Keeps the [proof](liana_leader::Fence::resume) that a leader's disk is current.
+//!
+//! The file must go back in time with no disk, so it lies in a tmpfs, and begins with the kernel's boot id. A missing proof is
+//! always safe, and an outdated one never is. So after any error the file is deleted, before the leader sends anything more.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use liana_leader::ProofUpdate;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+/// A running leader writes its proof every second, so one of this age belongs to a leader that is gone.
+const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+
+pub struct ProofFile {
+    path: PathBuf,
+    boot_id: Vec<u8>,
+    /// It is `None` until the first whole proof has been written, and after an error until the next.
+    file: Option<File>,
+}
+
+impl ProofFile {
+    /// Finds the proof's place under `tmpfs`. Its name comes from the data folder, whose lock therefore covers it too.
+    pub fn locate(tmpfs: &Path, data: &Path) -> io::Result<ProofFile> {
+        if rustix::fs::statfs(tmpfs)?.f_type != TMPFS_MAGIC {
+            return Err(io::Error::other("it is not a tmpfs"));
+        }
+        let folder = private_folder(tmpfs)?;
+        delete_abandoned(&folder)?;
+        let name = xxh3_64_with_seed(data.canonicalize()?.as_os_str().as_bytes(), data.metadata()?.ino());
+        Ok(ProofFile { path: folder.join(format!("{name:016x}")), boot_id: fs::read(BOOT_ID)?, file: None })
+    }
+
+    /// The proof that an earlier process has left since the machine booted.
+    pub fn read(&self) -> Option<Vec<u8>> {
+        fs::read(&self.path).ok()?.strip_prefix(&self.boot_id[..]).map(<[u8]>::to_vec)
+    }
+
+    /// Fails only if the file can be neither written nor deleted.
+    pub fn update(&mut self, update: ProofUpdate) -> io::Result<()> {
+        let was_written = self.file.is_some();
+        let Err(error) = self.write(update) else { return Ok(()) };
+        if was_written {
+            tracing::warn!(
+                "cannot write {}, so a restart will have to catch up before it votes: {error}",
+                self.path.display()
+            );
+        }
+        self.delete()
+    }
+
+    fn write(&mut self, update: ProofUpdate) -> io::Result<()> {
+        match update {
+            ProofUpdate::Append(bytes) => self.file.iter_mut().try_for_each(|file| file.write_all(bytes)),
+            ProofUpdate::Replace(bytes) => {
+                let new = self.path.with_extension("new");
+                self.file.insert(File::create(&new)?).write_all(&[&self.boot_id, bytes].concat())?;
+                fs::rename(new, &self.path)
+            }
+        }
+    }
+
+    pub fn delete(&mut self) -> io::Result<()> {
+        self.file = None;
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(io::Error::other(format!("cannot delete {}: {error}", self.path.display())))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Every user can write to `/dev/shm`, and none may plant or withhold a part of another's proof.
+fn private_folder(tmpfs: &Path) -> io::Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let folder = tmpfs.join(format!("liana-{user}"));
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    let found = folder.symlink_metadata()?;
+    if !found.is_dir() || found.uid() != user || found.mode() & 0o002 != 0 {
+        return Err(io::Error::other(format!("another user can change {}", folder.display())));
+    }
+    Ok(folder)
+}
+
+fn delete_abandoned(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)?.flatten() {
+        let age = entry.metadata().and_then(|found| found.modified()).ok().and_then(|at| at.elapsed().ok());
+        if age > Some(ABANDONED_AFTER) {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_proof_is_read_only_for_its_own_folder_and_boot_and_not_after_a_failed_write() {
+        let tmpfs = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [data, other_data] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let locate = |data: &tempfile::TempDir| ProofFile::locate(tmpfs.path(), data.path()).unwrap();
+        let mut proof = locate(&data);
+        proof.update(ProofUpdate::Replace(b"ab")).unwrap();
+        proof.update(ProofUpdate::Append(b"c")).unwrap();
+        assert_eq!(locate(&data).read().unwrap(), b"abc");
+        assert_eq!(locate(&other_data).read(), None);
+        assert_eq!(ProofFile { boot_id: b"another".into(), ..locate(&data) }.read(), None);
+
+        proof.file = Some(File::open(&proof.path).unwrap());
+        [b"d", b"e"].into_iter().for_each(|bytes| proof.update(ProofUpdate::Append(bytes)).unwrap());
+        assert_eq!(proof.read(), None);
+        proof.update(ProofUpdate::Replace(b"f")).unwrap();
+        assert_eq!(proof.read().unwrap(), b"f");
+    }
+
+    #[test]
+    fn no_proof_is_kept_outside_a_tmpfs_or_where_others_could_change_it() {
+        let tmpfs = tempfile::tempdir_in("/dev/shm").unwrap();
+        assert!(ProofFile::locate(Path::new("/proc"), tmpfs.path()).is_err());
+        fs::set_permissions(private_folder(tmpfs.path()).unwrap(), fs::Permissions::from_mode(0o777))
+            .unwrap();
+        assert!(ProofFile::locate(tmpfs.path(), tmpfs.path()).is_err());
+    }
+}

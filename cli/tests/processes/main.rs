@@ -3,6 +3,7 @@
 //! They cover what the simulator cannot reach: the command line, the network code, threads, RocksDB and memory limits.
 //! Each module tests one command or one kind of fault. [`harness`] explains how a test is put together.
 
+mod absent_leaders;
 mod backup;
 mod backup_cut;
 mod backup_random;

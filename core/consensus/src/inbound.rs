@@ -135,7 +135,8 @@ impl Consensus {
             primary.is_entry_due = true;
             // The others may have had a later term, and forgotten it, while this primary was paused.
             let members = &self.members;
-            let is_restarted = |voter| primary.recovering_peers.contains(voter);
+            let is_restarted =
+                |voter| primary.recovering_peers.contains(voter) || self.node.excused.contains(&voter);
             if let Some(boot_nonce) = response.recovery_nonce.filter(|_| members.is_voter(from)) {
                 self.continuity.note_start(from, boot_nonce);
                 if !members.is_quorum(|voter| !is_restarted(voter)) {

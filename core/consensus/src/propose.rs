@@ -40,6 +40,7 @@ impl Consensus {
         now: Now,
         encode: impl FnOnce(EntryHeader) -> Vec<u8>,
     ) -> Option<LogPosition> {
+        let recovery_nonces = self.recovery_nonces();
         let primary = self.as_primary.as_mut().filter(|primary| primary.term == term)?;
         let changes_members = primary.next_members.is_some();
         let header = EntryHeader {
@@ -49,7 +50,7 @@ impl Consensus {
             previous_nonce: primary.previous_nonce,
             wall_us: now.wall_us,
             elapsed: primary.last_entry_at.map_or(0, |at| now.since(at)),
-            recovery_nonces: primary.recovering_peers.nonces(),
+            recovery_nonces,
         };
         if !self.raft.propose(encode(header)) {
             return None;

@@ -1,8 +1,8 @@
 //! What `liana bootstrap` and `liana recover` ask of a node over HTTP, and the orders that they give it.
 
-use liana_model::ShardId;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery};
+use liana_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// A GET returns one [`Inventory`] for each node that the process holds.
@@ -31,6 +31,9 @@ pub struct Inventory {
     /// The path of the folder in which a leader has saved writes that a recovery did not apply, if it has one.
     #[serde(default)]
     pub unapplied_writes: Option<String>,
+    /// The nodes to which this one is connected, by their numbers in the cluster config.
+    #[serde(default)]
+    pub connected: Vec<NodeId>,
 }
 
 /// The furthest point of a shard's history that a follower has been shown.
@@ -79,6 +82,8 @@ pub enum Action {
     },
     /// Makes this shard, or else every shard, refuse until it is recovered, because it has gone back to old disks.
     DeclareRestored(Option<ShardId>),
+    /// Says that the leader with this number in the cluster config is gone for good.
+    Excuse(NodeId),
 }
 
 /// A leader's reply to an [`Order`].

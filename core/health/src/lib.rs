@@ -18,6 +18,7 @@ mod lag;
 mod latencies;
 mod problems;
 mod report;
+mod restarts;
 mod shards;
 mod status;
 mod traffic;
@@ -31,8 +32,10 @@ pub use lag::LagMeter;
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};
 pub use report::{
-    Condition, ConfigRecordReport, DamageReport, FollowerReport, Member, PurgeReport, ReplicaReport, Report,
+    Condition, ConfigRecordReport, DamageReport, ElectionReport, FollowerReport, Member, PurgeReport,
+    ReplicaReport, Report,
 };
+pub use restarts::reasons_not_to_stop;
 pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};

@@ -86,19 +86,6 @@ pub fn missing_connections(reports: &[(&Member, &Report)]) -> Option<String> {
     line("these leaders cannot connect to each other; see their logs", "pair", &Vec::from_iter(pairs))
 }
 
-/// Restarted voters wait for every leader, even for one that does not hold their shards and looks healthy itself.
-pub fn awaited_leaders(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Option<String> {
-    let lacks_primary = |report: &Report| {
-        let mut held = report.replicas.iter().filter_map(|replica| shards.get(usize::from(replica.shard)));
-        held.any(|shard| shard.state == ShardState::NoPrimary)
-    };
-    let waiting = reports.iter().filter(|(_, report)| lacks_primary(report));
-    let awaited: BTreeSet<_> = waiting.flat_map(|(_, report)| report.missing_peers.iter().cloned()).collect();
-    let problem = "out of reach of leaders that lack a primary; voters that have restarted wait for every leader, \
-        so see \"When most voters are down or have restarted\" in docs/operate/runbook.md";
-    line(problem, "node", &Vec::from_iter(awaited))
-}
-
 /// No node moves shards by itself, so a change that was interrupted, or recorded with `--no-wait`, waits for an operator.
 pub fn unfinished_change(reports: &[(&Member, &Report)]) -> Option<String> {
     let warning = "a change of the cluster is unfinished; unless `liana reconfigure` is running, \

@@ -1,6 +1,6 @@
 //! What one node reports about itself. A report's size does not grow with the number of other nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::Role;
 use liana_model::format::{Format, Formats};
@@ -77,6 +77,9 @@ pub struct Report {
     /// Some of the leaders that a leader needs, and has long failed to connect to.
     #[serde(default)]
     pub missing_peers: Vec<String>,
+    /// The leaders that hold up a leader's elections, or have been excused from them.
+    #[serde(default)]
+    pub elections: ElectionReport,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
     /// The damage that a leader has found on its disk.
@@ -86,6 +89,17 @@ pub struct Report {
     pub may_lack_rows: bool,
     /// Present if the node has keys.
     pub keys: Option<KeysReport>,
+}
+
+/// The other leaders that matter to one leader's elections, by name. In a healthy cluster there are none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ElectionReport {
+    /// Those that its restarted voters must hear, and are not connected to.
+    pub awaited: BTreeSet<String>,
+    /// Those that are connected, and have long left a question about their cursors unanswered.
+    pub slow_witnesses: BTreeSet<String>,
+    /// Those that an operator has excused, and that are still in the cluster.
+    pub excused: BTreeSet<String>,
 }
 
 /// Whether a leader would still know where the shards have moved if it came back on an old or an empty disk.
@@ -142,6 +156,9 @@ pub struct ReplicaReport {
     pub may_answer: bool,
     /// The replica's term, if it is the primary.
     pub primary_term: Option<u64>,
+    /// If it is the primary, the names of the voters. While they change there are two sets, and each needs a majority.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voters: Vec<Vec<String>>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
     /// The replica is none of those that the shard should have, and is kept only until they have its data.

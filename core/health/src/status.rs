@@ -11,6 +11,7 @@ use crate::key_warnings;
 use crate::keys::KeysReport;
 use crate::problems;
 use crate::report::{DamageReport, Member, Report};
+use crate::restarts;
 use crate::shards::{self, ShardState, ShardStatus};
 use crate::upgrade::UpgradeStatus;
 
@@ -101,7 +102,9 @@ impl Status {
             problems::of_cluster(&shards, names_and_problems([unreachable, answering].concat()))
         };
         problems.extend(problems::missing_connections(&reports));
-        problems.extend(problems::awaited_leaders(&shards, &reports).filter(|_| !awaits_bootstrap));
+        if !awaits_bootstrap {
+            problems.extend(restarts::problems(&shards, &reports));
+        }
         problems.splice(..0, upgrade.problem());
         let keys: Vec<_> =
             nodes.iter().filter_map(|node| Some((&*node.member.name, node.keys.as_ref()?))).collect();

@@ -19,6 +19,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             format: Default::default(),
             may_answer: true,
             primary_term,
+            voters: vec![["east", "west", "south"].map(|region| format!("{region}-leader")).into()],
             awaits_voters: false,
             is_leaving: false,
             lag_ms: 90,
@@ -275,4 +276,50 @@ fn two_leaders_that_answer_and_cannot_connect_to_each_other_are_a_problem() {
     );
     cluster[2].1 = Err("no answer".into());
     assert!(!Status::new(&cluster).problems.concat().contains("connect"));
+}
+
+#[test]
+fn a_node_may_stop_only_if_a_majority_of_current_voters_that_reach_each_other_is_left() {
+    let reasons = |stopping: &[&str], change: fn(&mut [(Member, Result<Report, String>)])| {
+        let mut cluster = cluster();
+        let follower = Member { name: "follower".into(), role: Role::Follower, ..cluster[0].0.clone() };
+        cluster.push((follower, Ok(Report::default())));
+        change(&mut cluster);
+        reasons_not_to_stop(&cluster, &Vec::from_iter(stopping.iter().map(|&name| name.to_owned())))
+            .join("; ")
+    };
+    let no_majority = "shard 0: no majority of current voters would be left";
+    assert_eq!(reasons(&["east-leader"], |_| ()), "");
+    assert_eq!(reasons(&["east-leader", "west-leader"], |_| ()), no_majority);
+    assert_eq!(reasons(&["south-leader"], |it| it[2].1 = Err("no answer".into())), "");
+    assert_eq!(reasons(&["west-leader"], |it| it[2].1 = Err("no answer".into())), no_majority);
+    assert_eq!(
+        reasons(&["west-leader"], |it| report(&mut it[2]).replicas[0].condition = Condition::CatchingUp),
+        no_majority
+    );
+    assert_eq!(
+        reasons(&["east-leader"], |it| report(&mut it[2]).missing_peers = vec!["west-leader".into()]),
+        no_majority
+    );
+    assert_eq!(
+        reasons(&["east-leader"], |it| it[0].1 = Err("no answer".into())),
+        "shard 0: no writes even now"
+    );
+    assert!(
+        reasons(&["west-leader"], |it| report(&mut it[0]).replicas[0].voters.clear()).contains("release")
+    );
+    assert_eq!(reasons(&["follower"], |_| ()), "no follower that serves would be left");
+}
+
+#[test]
+fn the_leaders_that_hold_up_an_election_are_named_with_their_remedies() {
+    let mut cluster = cluster();
+    report(&mut cluster[1]).format = liana_model::format::Format::FLEET;
+    report(&mut cluster[1]).elections.awaited = ["east-leader".into(), "south-leader".into()].into();
+    report(&mut cluster[1]).elections.slow_witnesses = ["south-leader".into()].into();
+    assert_eq!(Status::new(&cluster).problems, [""; 0]);
+    cluster[0].1 = Err("no answer".into());
+    let problems = Status::new(&cluster).problems.join("\n");
+    assert!(problems.contains("run `liana reconfigure excuse east-leader`"), "{problems}");
+    assert!(problems.contains("node south-leader: holds up an election"), "{problems}");
 }

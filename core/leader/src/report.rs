@@ -123,11 +123,21 @@ pub fn of_replica(
         format: replica.format(),
         may_answer: replica.may_answer(now),
         primary_term,
+        voters: if replica.is_primary() { voters_of(replica, topology) } else { Vec::new() },
         awaits_voters: replica.members().awaits_voters,
         is_leaving: !topology.group(shard).has(me),
         lag_ms: lag_meter.lag(&replica.watermark(), now),
         purges: if replica.is_primary() { purges_of(replica) } else { None },
     }
+}
+
+/// A voter that this node's config does not have yet is given no name.
+fn voters_of(replica: &Replica, topology: &Topology) -> Vec<Vec<String>> {
+    let name = |&voter: &NodeId| {
+        topology.nodes().get(usize::from(voter)).map_or(String::new(), |node| node.name.clone())
+    };
+    let sets = [&replica.members().voters, &replica.members().outgoing];
+    sets.into_iter().filter(|set| !set.is_empty()).map(|set| set.iter().map(name).collect()).collect()
 }
 
 fn purges_of(replica: &Replica) -> Option<PurgeReport> {

@@ -22,6 +22,7 @@
 //!   samples larger scenarios.
 //! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters. [`moves`] follows such
 //!   a change through its logs and terms, and then restores whole machines.
+//! - [`confirmation`] is a model of how the catalog speaks for an absent leader that may know of a move.
 //! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
 //! - [`siblings`] is a model of recoveries that know nothing of each other.
 //!
@@ -30,6 +31,7 @@
 pub mod bounds;
 pub mod check;
 pub mod cluster;
+pub mod confirmation;
 pub mod marks;
 pub mod moves;
 pub mod node_set;

@@ -39,6 +39,7 @@ const ROUND_TRIPS_TO_LEARN_CONFIG: u64 = 4;
 impl Consensus {
     /// Advances Raft's timers, which starts a campaign when this voter's timeout has passed.
     pub(crate) fn tick_raft(&mut self) {
+        self.step_down_if_excused();
         self.election.tick(self.primary().is_some(), self.is_syncing_vote());
         if self.must_listen_first() {
             return;
@@ -98,13 +99,13 @@ impl Consensus {
     /// Raft counts a candidate's own vote without asking, so a sole voter that has lost data must not campaign.
     /// An incoming voter may, since it then needs every vote, and may have the only log that can get them.
     fn could_win(&self) -> bool {
-        let is_intact = |voter| voter != self.node.id || !self.is_rebuilding();
+        let is_intact = |voter| (voter != self.node.id || !self.is_rebuilding()) && !self.is_excused(voter);
         let voters = if self.is_recovering() {
             self.voters_for_unanimity()
         } else {
             self.voters_that_must_be_intact()
         };
-        self.history() != HistoryId::NONE && voters.is_quorum(is_intact)
+        self.history() != HistoryId::NONE && !self.is_excused(self.node.id) && voters.is_quorum(is_intact)
     }
 
     pub(crate) fn is_sole_voter(&self) -> bool {
@@ -194,10 +195,10 @@ impl Consensus {
             return;
         }
         let candidate = Candidate { recovering: self.is_recovering(), rebuilding: self.is_rebuilding() };
-        let must_be_intact = self.voters_for_unanimity();
+        let (members, must_be_intact) = (self.members_that_must_agree(), self.voters_for_unanimity());
         let tally = if is_pre_vote { &mut self.election.pre_votes } else { &mut self.election.votes };
         tally.add(from, response);
-        let grants = tally.grants_that_count(candidate, &self.members, &must_be_intact);
+        let grants = tally.grants_that_count(candidate, &members, &must_be_intact);
         if !is_pre_vote {
             self.resume_candidacy_if_won(&grants);
         }

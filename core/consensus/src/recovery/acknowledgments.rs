@@ -31,7 +31,7 @@ impl Consensus {
         };
         let mut acknowledgments = primary.recovering_peers.acknowledgments_that_count(
             self.raft.commit_index(),
-            self.members(),
+            &self.members_that_must_agree(),
             &must_be_intact,
             |node| self.raft.matched(node),
         );

@@ -54,11 +54,16 @@ impl Consensus {
     }
 
     fn lacks_intact_majority(&self) -> bool {
-        if !self.is_rebuilding() && self.peer_losses.rebuilding_peers.is_empty() {
+        if !self.is_rebuilding()
+            && self.peer_losses.rebuilding_peers.is_empty()
+            && self.node.excused.is_empty()
+        {
             return false;
         }
         let is_intact = |voter| {
-            if voter == self.node.id {
+            if self.is_excused(voter) {
+                false
+            } else if voter == self.node.id {
                 !self.is_rebuilding()
             } else {
                 !self.peer_losses.rebuilding_peers.contains(&voter)

@@ -7,12 +7,14 @@
 //! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
 //! - [`restart`]: when a member stops recovering. [`continuity`] notices that others have restarted.
 //! - [`resume`]: when a restarted member need not recover.
+//! - [`excused`]: how the group goes on without a leader that an operator has given up.
 //! - [`intact`]: when too few voters are intact for the group to go on.
 
 pub mod acknowledgments;
 pub mod borrowed;
 pub mod continuity;
 pub mod doubt;
+pub mod excused;
 pub mod inquiry;
 pub mod intact;
 pub mod outsiders;

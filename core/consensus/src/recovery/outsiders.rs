@@ -7,22 +7,32 @@
 //! this node's. That includes one that has no shard yet, or has never run, since the disks may be from just before it
 //! started. Those that do not vote are the shard's *outsiders*.
 //!
-//! No promise of availability is given up for this. A group needs unanimity only if most of its voters are down or have
-//! restarted, which is more than it is promised to survive.
+//! In a large cluster some leader is always down. So from [`Format::FLEET`] on, the catalog can speak for the outsiders that do
+//! not hold the shard. It commits an entry after it has been asked, and then names its epoch. That *confirms* the config for
+//! the voters that had restarted by then. They first give every leader the time to connect, so that all evidence in reach is
+//! [heard](super::inquiry). Nothing can confirm the config to the catalog's own voters.
 //!
 //! The leaders that have joined since cannot be waited for. The voters only
 //! [listen for a moment](crate::election::campaign), in case the cluster has grown.
 
-use liana_model::NodeId;
-use liana_model::cluster::Members;
+use std::collections::BTreeSet;
 
+use liana_model::NodeId;
+use liana_model::cluster::{LogPosition, Members};
+use liana_model::format::Format;
+use liana_protocol::peer::ConfigQuestion;
+
+use crate::timeouts::{TICKS_PER_CONFIG_QUESTION, TICKS_TO_REACH_OUTSIDERS};
 use crate::{Consensus, LocalNode};
 
 impl LocalNode {
     /// The leaders that may know of a move which this node does not.
     pub fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
-        let others = self.topology.staying_leaders().iter().copied().filter(|&leader| leader != self.id);
-        others.filter(|leader| !self.leaders_not_ahead.contains(leader))
+        self.topology.staying_leaders().iter().copied().filter(|&leader| self.is_unheard(leader))
+    }
+
+    fn is_unheard(&self, leader: NodeId) -> bool {
+        leader != self.id && !self.leaders_not_ahead.contains(&leader) && !self.excused.contains(&leader)
     }
 }
 
@@ -34,17 +44,90 @@ impl Consensus {
 
     /// Whether the group may need unanimity to go on, and cannot have it until more leaders are connected.
     pub fn awaits_outsider(&self) -> bool {
+        self.may_need_unanimity() && self.lacks_outsider()
+    }
+
+    /// The voters and outsiders without which the group's restarted voters cannot go on, and which are not connected.
+    pub fn awaited_leaders(&self) -> BTreeSet<NodeId> {
+        if !self.may_need_unanimity() || self.standing.diverged {
+            return BTreeSet::new();
+        }
+        self.members()
+            .all_voters()
+            .filter(|&voter| self.node.is_unheard(voter))
+            .chain(self.missing_outsiders())
+            .collect()
+    }
+
+    fn may_need_unanimity(&self) -> bool {
         let members = self.members();
-        let may_need_unanimity = match &self.as_primary {
-            Some(primary) => !members.is_quorum(|voter| !primary.recovering_peers.contains(voter)),
-            None => members.is_voter(self.node.id) && self.election_may_need_unanimity(),
-        };
-        may_need_unanimity && self.lacks_outsider()
+        match &self.as_primary {
+            Some(primary) => !members
+                .is_quorum(|voter| !primary.recovering_peers.contains(voter) && !self.is_excused(voter)),
+            None => {
+                members.is_voter(self.node.id)
+                    && !self.is_excused(self.node.id)
+                    && self.election_may_need_unanimity()
+            }
+        }
     }
 
     fn lacks_outsider(&self) -> bool {
         fail::fail_point!("unanimity-without-outsider", |_| false);
         // An operator has just chosen the sole voter of a new history.
-        !self.members().awaits_voters && self.node.unheard_leaders().next().is_some()
+        !self.members().awaits_voters && self.missing_outsiders().next().is_some()
+    }
+
+    fn missing_outsiders(&self) -> impl Iterator<Item = NodeId> {
+        let is_holder =
+            |leader| self.node.topology.placement(self.shard).holders().any(|node| node == leader);
+        self.node.unheard_leaders().filter(move |&leader| !self.is_config_confirmed() || is_holder(leader))
+    }
+
+    fn is_config_confirmed(&self) -> bool {
+        fail::fail_point!("any-epoch-confirms-config", |_| self.continuity.confirmed_epoch.is_some());
+        self.continuity.confirmed_epoch.is_some_and(|epoch| epoch <= self.node.topology.epoch())
+    }
+
+    /// The question that must now be sent to the catalog, if any. It must be called on each tick.
+    pub fn take_config_question(&mut self) -> Option<ConfigQuestion> {
+        let topology = &self.node.topology;
+        // A member counts its voters' restarts only from its first entry on.
+        let may_ask = topology.format() >= Format::FLEET
+            && self.shard != topology.catalog_shard()
+            && self.applied().index > 0;
+        if !may_ask || !self.may_need_unanimity() {
+            self.continuity.ticks_without_outsider = 0;
+            return None;
+        }
+        if !self.lacks_outsider() || self.is_config_confirmed() {
+            return None;
+        }
+        let (question, continuity) = (self.config_question(), &mut self.continuity);
+        continuity.ticks_without_outsider += 1;
+        let waited = continuity.ticks_without_outsider.checked_sub(TICKS_TO_REACH_OUTSIDERS)?;
+        let is_new = continuity.last_config_question.replace(question) != Some(question);
+        (is_new || waited.is_multiple_of(TICKS_PER_CONFIG_QUESTION)).then_some(question)
+    }
+
+    fn config_question(&self) -> ConfigQuestion {
+        ConfigQuestion { shard: self.shard, round: self.cursor_question().round }
+    }
+
+    /// Takes the epoch that the catalog had after it was asked.
+    pub fn note_config_answer(&mut self, question: ConfigQuestion, epoch: u64) {
+        if question == self.config_question() && !self.is_config_confirmed() && !self.standing.diverged {
+            self.continuity.confirmed_epoch = Some(epoch);
+            self.voter_became_reachable();
+            self.count_recovering_acknowledgments();
+        }
+    }
+
+    /// On a primary, asks for another entry, and returns the position that it will have.
+    pub fn request_entry(&mut self) -> Option<LogPosition> {
+        let primary = self.as_primary.as_mut().filter(|_| !self.members.awaits_voters)?;
+        // While entries wait for their commit, heartbeats add the next, and they keep the log from growing without a majority.
+        primary.is_entry_due |= self.raft.commit_index() == self.raft.last_index();
+        Some(LogPosition { term: primary.term, index: self.raft.last_index() + 1 })
     }
 }

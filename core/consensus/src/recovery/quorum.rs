@@ -24,7 +24,7 @@
 //!    its recovering peers into each entry. Such an entry was proposed after the replica started, and was committed
 //!    without relying on it, so the replica now holds all that it ever acknowledged.
 //!
-//! During joint consensus, "every voter" means those of both sets.
+//! During joint consensus, "every voter" means those of both sets. It leaves out an [excused](super::excused) voter.
 //!
 //! raft-rs knows nothing of these rules. A [`VoteTally`] stands between a candidate and its votes, and
 //! [`RecoveringPeers`] stands between a primary and its acknowledgments. Each passes on only what counts.
@@ -76,8 +76,10 @@ impl VoteTally {
     ) -> Vec<(NodeId, RaftMessage)> {
         let is_unanimous = self.grants.len() + 1 == members.all_voters().count();
         // In a unanimous vote, the only voter without a grant is the candidate.
-        let is_intact =
-            |voter| !self.grants.get(&voter).map_or(candidate.rebuilding, |grant| grant.rebuilding);
+        let is_intact = |voter| {
+            members.is_voter(voter)
+                && !self.grants.get(&voter).map_or(candidate.rebuilding, |grant| grant.rebuilding)
+        };
         let all_count = is_unanimous && unanimity_counts(must_be_intact, is_intact);
         let counted =
             self.grants.iter().filter(|(_, grant)| all_count || counts_towards_majority(candidate, grant));
@@ -160,7 +162,8 @@ impl RecoveringPeers {
     ) -> Vec<(NodeId, u64)> {
         let acknowledged_by =
             |voter| self.peers.get(&voter).map_or(0, |peer| peer.acknowledged).max(matched(voter));
-        let is_intact = |voter| self.peers.get(&voter).is_none_or(|peer| !peer.rebuilding);
+        let is_intact =
+            |voter| members.is_voter(voter) && self.peers.get(&voter).is_none_or(|peer| !peer.rebuilding);
         let mut ceiling = commit_index;
         if unanimity_counts(must_be_intact, is_intact) {
             let on_every_voter = members.all_voters().map(acknowledged_by).min().unwrap_or(0);

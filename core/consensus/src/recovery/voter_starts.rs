@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::NodeId;
+use liana_protocol::peer::ConfigQuestion;
 
 use super::unheard::Inquiry;
 
@@ -17,6 +18,10 @@ pub struct Continuity {
     pub(super) has_uncounted_start: bool,
     /// It is `None` until the leaders are first asked after such a restart.
     pub(super) inquiry: Option<Inquiry>,
+    /// The epoch that the catalog has [named](super::outsiders) since the last such restart.
+    pub(super) confirmed_epoch: Option<u64>,
+    pub(super) last_config_question: Option<ConfigQuestion>,
+    pub(super) ticks_without_outsider: u64,
     /// In format 10, which has no inquiries: no such restart is known since every shard has answered a probe.
     pub(super) is_probed: bool,
     /// An operator began the history from this replica, and there has been no such restart since, nor a change of voters.
@@ -34,5 +39,7 @@ impl Continuity {
         self.restarts += 1;
         self.inquiry = None;
         self.is_probed = false;
+        fail::fail_point!("confirmation-outlasts-restart", |_| ());
+        self.confirmed_epoch = None;
     }
 }

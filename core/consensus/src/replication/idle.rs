@@ -81,7 +81,8 @@ impl Consensus {
         timestamp: Millis,
         now: Now,
     ) -> bool {
-        let Some(primary) = &mut self.as_primary else { return false };
+        let may_talk = self.may_talk_to(from);
+        let Some(primary) = self.as_primary.as_mut().filter(|_| may_talk) else { return false };
         if primary.term != term || round.began > now.steady || !self.raft.mark_active(from) {
             return false;
         }
@@ -180,7 +181,9 @@ impl Consensus {
     }
 
     fn is_secondary_of(&self, primary: NodeId) -> bool {
-        self.raft.role() == Role::Secondary && self.raft.primary() == Some(primary)
+        self.raft.role() == Role::Secondary
+            && self.raft.primary() == Some(primary)
+            && self.may_talk_to(primary)
     }
 
     /// Only an entry lets a restarted replica catch up, or shows that the group can do without a peer that is rebuilding.

@@ -5,7 +5,7 @@
 
 use liana_model::history::HistoryId;
 use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery, UnappliedWrite};
-use liana_model::{Now, ShardId};
+use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::Result;
 use liana_store::{OperatorResult, PendingRecovery};
 
@@ -96,6 +96,13 @@ pub fn declare_restored(workers: &mut [&mut Leader], only: Option<ShardId>) -> O
         }
     }
     Ok(Ok(()))
+}
+
+/// Excuses a leader. The first worker saves that, and the dispatcher tells the others and the node's peers. See
+/// [`liana_store::Store::excuse`].
+pub fn excuse(workers: &mut [&mut Leader], leader: NodeId) -> OperatorResult {
+    let Leader { router, newly_excused, .. } = &mut *workers[0];
+    Ok(router.store.excuse(leader, &router.connections)?.map(|()| newly_excused.push(leader)))
 }
 
 fn worker_of<'a>(workers: &'a mut [&mut Leader], shard: ShardId) -> &'a mut Leader {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use liana_health::ReplicaReport;
-use liana_model::Now;
+use liana_health::{ElectionReport, ReplicaReport};
 use liana_model::cluster::Topology;
+use liana_model::{NodeId, Now};
 use liana_store::{Replica, Store};
 
 use super::Leader;
@@ -67,6 +67,17 @@ impl Leader {
         Some(feeds.fold(0u64, |sum, feed| {
             sum.wrapping_add(feed.entries_added).wrapping_add(feed.trimmed_through.version)
         }))
+    }
+
+    /// Adds the leaders that matter to this worker's elections.
+    pub fn report_elections(&self, report: &mut ElectionReport, now: Now) {
+        let name = |leader: NodeId| {
+            let node = self.topology.nodes().get(usize::from(leader))?;
+            (!self.topology.is_removed(leader)).then(|| node.name.clone())
+        };
+        report.awaited.extend(self.store().awaited_leaders().into_iter().filter_map(name));
+        report.slow_witnesses.extend(self.store().slow_witnesses(now).into_iter().filter_map(name));
+        report.excused.extend(self.store().excused().filter_map(name));
     }
 
     /// The condition of each of the worker's replicas, for `liana status` and the console.

@@ -145,7 +145,7 @@ impl Findings {
 
 impl Router {
     /// A leader that has lost its connection asks again on the next, so it is not dialled.
-    fn send_to_leader(&mut self, leader: NodeId, message: Message) {
+    pub fn send_to_leader(&mut self, leader: NodeId, message: Message) {
         if leader == self.me {
             self.local.push(message);
         } else if self.connections.is_up(leader) {

@@ -38,6 +38,8 @@ pub struct Output {
     pub(crate) config: Option<Arc<Topology>>,
     /// Whether the leaders may have [lost the cluster config](crate::lost_config), if that has changed.
     pub(crate) config_may_be_lost: Option<bool>,
+    /// The leaders that an operator has just excused.
+    pub(crate) excused: Vec<NodeId>,
     /// What replicas have synced, which must be in the proof before the messages leave.
     pub(crate) synced_states: Vec<(ShardId, Option<SyncedState>)>,
     /// The encoded messages for other nodes.
@@ -82,6 +84,7 @@ impl Output {
     pub fn is_empty(&self) -> bool {
         self.config.is_none()
             && self.config_may_be_lost.is_none()
+            && self.excused.is_empty()
             && self.synced_states.is_empty()
             && self.outgoing.is_empty()
             && self.wanted.is_empty()

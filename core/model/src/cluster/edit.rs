@@ -92,6 +92,16 @@ impl Topology {
     /// removed only in a step of their own, when no shard is left to move. So they can record the last arrival first, and
     /// no move waits for that. Once nothing is left to move, the joining regions have all their copies, and become active.
     pub fn next_step(&self, arrivals: &BTreeMap<ShardId, Arrival>, at_once: usize) -> Option<Topology> {
+        self.next_step_without(&BTreeSet::new(), arrivals, at_once)
+    }
+
+    /// Like [`Topology::next_step`], but the `stalled` shards begin no move, and take no other shard's turn.
+    pub fn next_step_without(
+        &self,
+        stalled: &BTreeSet<ShardId>,
+        arrivals: &BTreeMap<ShardId, Arrival>,
+        at_once: usize,
+    ) -> Option<Topology> {
         let mut draft = Draft::of(self);
         let wanted_moves = self.wanted_moves();
         if self.moving().next().is_none() && wanted_moves.is_empty() {
@@ -101,19 +111,24 @@ impl Topology {
         for (&shard, &arrival) in arrivals {
             changes.shards[usize::from(shard)].finish_move(arrival, self.shards().count());
         }
-        let mut moving = changes.shards.iter().filter(|shard| shard.is_moving()).count();
+        let mut moving = (0..)
+            .zip(&changes.shards)
+            .filter(|(shard, it)| it.is_moving() && !stalled.contains(shard))
+            .count();
+        let leaves_any_behind =
+            self.moving().chain(wanted_moves.iter().map(|it| it.0)).any(|it| stalled.contains(&it));
         for (shard, target) in wanted_moves {
             let placement = &mut changes.shards[usize::from(shard)];
             // A shard that is already moving is always redirected, because its present target may include a dead node.
             if !placement.is_moving() {
-                if moving >= at_once {
+                if moving >= at_once || stalled.contains(&shard) {
                     continue;
                 }
                 moving += 1;
             }
             placement.begin_move(target);
         }
-        if moving == 0 {
+        if moving == 0 && !leaves_any_behind {
             changes.joining.clear();
         }
         self.successor(draft).expect("a step keeps a config valid")

@@ -15,6 +15,11 @@ pub struct Incarnation {
     pub nonce: u64,
 }
 
+impl Incarnation {
+    /// Stands for an operator's word that the leader is gone for good. No process has it, and none can supersede it.
+    pub const EXCUSED: Incarnation = Incarnation { number: u64::MAX, nonce: u64::MAX };
+}
+
 /// How far a leader's process is known to have come. A process that has not come that far has gone back in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Sighting {
@@ -107,6 +112,11 @@ impl Incarnations {
             self.0.insert(node, incarnation);
         }
         is_higher
+    }
+
+    /// The leaders that have been [excused](Incarnation::EXCUSED).
+    pub fn excused(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.iter().filter(|&(_, incarnation)| incarnation == Incarnation::EXCUSED).map(|(node, _)| node)
     }
 
     /// Each node with its incarnation, in the order of the nodes.

@@ -62,7 +62,9 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
             Err(Forbidden::LeadersOnly)
         }
         HedgeAnswer(_) | Scanned { .. } | Introduction(_) | Mark(_) => Err(Forbidden::LeadersOnly),
-        CursorInquiry(_) | CursorAnswer(_) => Err(Forbidden::LeadersOnly),
+        CursorInquiry(_) | CursorAnswer(_) | ConfigQuestion(_) | ConfigAnswer { .. } => {
+            Err(Forbidden::LeadersOnly)
+        }
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }
 }

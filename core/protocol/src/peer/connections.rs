@@ -112,6 +112,11 @@ impl Connections {
         self.connections.get(usize::from(peer)).is_some_and(|connection| connection.up)
     }
 
+    /// The peers whose connections are up.
+    pub fn connected(&self) -> Vec<NodeId> {
+        (0..self.connections.len() as NodeId).filter(|&peer| self.is_up(peer)).collect()
+    }
+
     /// Asks the driver to dial the peer, if there is no connection. Returns whether there is one already.
     pub fn want(&mut self, peer: NodeId) -> bool {
         if !self.is_up(peer) && usize::from(peer) < self.connections.len() {

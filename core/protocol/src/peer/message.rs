@@ -13,7 +13,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -298,6 +298,15 @@ pub enum Message {
     CursorInquiry(CursorInquiry),
     /// One worker's reply to one question of a `CursorInquiry`.
     CursorAnswer(CursorAnswer),
+    /// A restarted voter asks the catalog's primary for the latest epoch, from [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    ConfigQuestion(ConfigQuestion),
+    /// The reply, once the catalog has committed an entry that it proposed after the question.
+    ConfigAnswer {
+        /// The question that this answers.
+        question: ConfigQuestion,
+        /// The epoch of the catalog's cluster config.
+        epoch: u64,
+    },
 }
 
 impl Message {
@@ -305,6 +314,15 @@ impl Message {
     pub fn is_periodic(&self) -> bool {
         matches!(self, Message::Ping | Message::ClockRequest { .. } | Message::ClockReading { .. })
     }
+}
+
+/// Says which voter wants the cluster config confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ConfigQuestion {
+    /// The voter's shard.
+    pub shard: ShardId,
+    /// It changes whenever the asker finds that voters have restarted, since an earlier answer says nothing of their disks.
+    pub round: u64,
 }
 
 /// A second request for an item that the follower's source has been slow to supply.

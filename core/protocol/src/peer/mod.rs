@@ -32,7 +32,9 @@ pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use cursors::{CursorAnswer, CursorInquiry, CursorQuestion, SeenCursor};
 pub use hello::Hello;
 pub use introduction::{Introduction, Objection};
-pub use message::{AdminProposal, CertificateProof, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};
+pub use message::{
+    AdminProposal, CertificateProof, ConfigQuestion, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal,
+};
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
 pub use validation::is_ahead_of_format;

@@ -5,9 +5,14 @@ use std::ops::Range;
 
 use liana_engine::{DiskError, RawKey, Result, Space, decode, keys};
 use liana_model::NodeId;
-use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
+use liana_model::cluster::Role;
+use liana_model::format::Format;
+use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting};
+use liana_model::recovery::Declined;
+use liana_protocol::peer::Connections;
 
 use super::Store;
+use super::operator::OperatorResult;
 
 impl Store {
     /// What all of the node's workers have saved. If that is damaged, the node's peers tell it again before it stops
@@ -24,12 +29,45 @@ impl Store {
 
     /// Writes are kept in order, so the record is durable before any entry that arrives later is acknowledged.
     pub fn save_incarnations(&mut self, incarnations: &Incarnations) -> Result<()> {
+        if incarnations.excused().any(|leader| !self.node.excused.contains(&leader)) {
+            let mut node = (*self.node).clone();
+            node.excused.extend(incarnations.excused());
+            self.set_node(node);
+        }
+        // The dispatcher hears of an operator's order only after the store has.
+        let mut incarnations = incarnations.clone();
+        self.excused().for_each(|leader| _ = incarnations.raise(leader, Incarnation::EXCUSED));
         fail::fail_point!("fence-forgotten-at-restart", |_| Ok(()));
         if self.is_writable() {
-            self.batch.save(Space::Log, keys::incarnations_of(self.shards.worker() as u16), incarnations);
+            self.batch.save(Space::Log, keys::incarnations_of(self.shards.worker() as u16), &incarnations);
             self.sync += 1;
         }
         Ok(())
+    }
+
+    /// Takes an operator's word that a leader is [gone for good](liana_consensus::recovery::excused).
+    pub fn excuse(&mut self, leader: NodeId, connections: &Connections) -> OperatorResult {
+        let topology = self.topology();
+        if topology.nodes().get(usize::from(leader)).is_none_or(|node| node.role != Role::Leader) {
+            return Ok(Err(Declined::NoSuchLeader));
+        } else if self.node.excused.contains(&leader) {
+            return Ok(Ok(()));
+        } else if leader == self.node.id || connections.is_up(leader) {
+            return Ok(Err(Declined::LeaderIsHeard));
+        } else if topology.format() < Format::FLEET {
+            return Ok(Err(Declined::OldFormat));
+        } else if !self.is_writable() {
+            return Ok(Err(Declined::ReadOnly));
+        }
+        let mut known = self.saved_incarnations()?;
+        known.raise(leader, Incarnation::EXCUSED);
+        self.save_incarnations(&known)?;
+        self.batch.write().map(Ok)
+    }
+
+    /// The leaders that are known to have been excused.
+    pub fn excused(&self) -> impl Iterator<Item = NodeId> {
+        self.node.excused.iter().copied()
     }
 
     /// What [`Store::save_peer_records`] and [`Store::save_sighting`] last saved, without what is damaged.

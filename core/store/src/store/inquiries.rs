@@ -28,8 +28,13 @@ impl Store {
         questions
     }
 
+    /// The connected leaders that have long left a replica's question unanswered.
+    pub fn slow_witnesses(&self, now: Now) -> BTreeSet<NodeId> {
+        self.replicas().flat_map(|replica| replica.consensus().slow_witnesses(now)).collect()
+    }
+
     fn warn_of_slow_witnesses(&self, now: Now) {
-        let slow = self.replicas().flat_map(|replica| replica.consensus().slow_witnesses(now));
+        let slow = self.slow_witnesses(now).into_iter();
         let names = BTreeSet::from_iter(slow.map(|leader| &*self.topology().node(leader).name));
         if !names.is_empty() {
             tracing::warn!(

@@ -10,13 +10,14 @@
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
 //! - [`synced_states`]: what lets the next process vote at once.
-//! - [`outsiders`]: dials the leaders that must confirm the cluster config after a restart.
+//! - [`outsiders`], [`config_questions`]: has the leaders, or else the catalog, confirm the cluster config after a restart.
 //! - [`inquiries`]: asks the leaders what their cursors have seen of a shard whose voters have restarted.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`probes`]: holds writes back until another shard's cursor has been checked.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
 
+mod config_questions;
 mod damage;
 mod damage_count;
 mod disk_space;
@@ -88,6 +89,7 @@ pub struct Store {
     /// The nodes that share a group with this node. Connections to them are kept open even when idle, since an election
     /// has no time to connect.
     peers: BTreeSet<NodeId>,
+    config_questions: config_questions::ConfigQuestions,
     /// The replicas that have been deleted since the store's caller last asked.
     deleted: Vec<ShardId>,
     damage: DamageCount,
@@ -154,12 +156,14 @@ impl Store {
                 settings: settings.of_log(),
                 is_stopping: false,
                 leaders_not_ahead: BTreeSet::new(),
+                excused: BTreeSet::new(),
             }),
             settings,
             nonce,
             shards,
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
+            config_questions: BTreeMap::new(),
             deleted: Vec::new(),
             damage: DamageCount::default(),
             disk_space: DiskSpace::default(),

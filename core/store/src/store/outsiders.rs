@@ -1,5 +1,7 @@
 //! Keeps track of the leaders that can serve as [outsiders](crate::replica::recovery), and dials them if need be.
 
+use std::collections::BTreeSet;
+
 use liana_consensus::timeouts::OUTSIDER_WARNING_TICKS;
 use liana_model::NodeId;
 use liana_protocol::peer::Connections;
@@ -20,6 +22,11 @@ impl Store {
         }
     }
 
+    /// The leaders that are not connected, and without which some restarted voters cannot go on.
+    pub fn awaited_leaders(&self) -> BTreeSet<NodeId> {
+        self.replicas().flat_map(|replica| replica.consensus().awaited_leaders()).collect()
+    }
+
     /// Leaders that share no shard may have no other reason to connect.
     pub(super) fn seek_outsiders(&self, connections: &mut Connections) {
         if self.node.unheard_leaders().next().is_none()
@@ -32,8 +39,8 @@ impl Store {
             let names = self.node.unheard_leaders().map(|leader| &*self.topology().node(leader).name);
             tracing::warn!(
                 unheard = Vec::from_iter(names).join(", "),
-                "restarted voters take no writes until every leader has confirmed that their shards have not moved; \
-                 if one will not return, start it with an empty data folder, or see --trust-disk"
+                "restarted voters take no writes until they have heard their shards' other holders, and the catalog or else every \
+                 leader; if one will not return, see `liana status`"
             );
         }
     }

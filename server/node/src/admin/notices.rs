@@ -118,6 +118,7 @@ mod tests {
             format: Default::default(),
             may_answer: false,
             primary_term: None,
+            voters: Vec::new(),
             awaits_voters: false,
             is_leaving: false,
             lag_ms: 0,

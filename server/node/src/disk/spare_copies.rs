@@ -135,6 +135,7 @@ mod tests {
             format: config.format(),
             may_answer: true,
             primary_term: None,
+            voters: Vec::new(),
             awaits_voters: false,
             is_leaving: false,
             lag_ms: 0,

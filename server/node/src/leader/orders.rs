@@ -66,6 +66,7 @@ impl<'a> OrderHandler<'a> {
             seen: Vec::new(),
             damaged_folders: self.folder.damaged_folders(),
             unapplied_writes: unapplied_writes.exists().then(|| unapplied_writes.display().to_string()),
+            connected: self.node.leaders[0].lock().connections().connected(),
         })
     }
 
@@ -82,6 +83,7 @@ impl<'a> OrderHandler<'a> {
             Action::DeclareRestored(only) => {
                 node.with_all_workers(|workers| operator::declare_restored(workers, only))
             }
+            Action::Excuse(leader) => node.with_all_workers(|workers| operator::excuse(workers, leader)),
             Action::SaveBacklogs { copies, destinations } => {
                 return self.save_backlogs(&copies, &destinations);
             }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use liana_health::{DamageReport, Report};
+use liana_health::{DamageReport, ElectionReport, Report};
 use liana_leader::Stats;
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
@@ -184,11 +184,13 @@ impl<'a> Supervisor<'a> {
         // history and needs a recovery, not a bootstrap.
         let mut has_history = context.is_standalone || stats.copies_quarantined > 0;
         let mut replicas = Vec::new();
+        let mut elections = ElectionReport::default();
         let mut newest = 0;
         for leader in &self.node.leaders {
             let leader = leader.lock();
             has_history |= leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
             replicas.extend(leader.report(clock::now()));
+            leader.report_elections(&mut elections, clock::now());
             newest =
                 leader.store().replicas().map(|replica| replica.watermark().version).fold(newest, u64::max);
         }
@@ -202,6 +204,7 @@ impl<'a> Supervisor<'a> {
         };
         let cache_bytes = stats.cache_bytes as u64;
         let report = Report {
+            elections,
             replicas,
             cache_bytes,
             has_history,

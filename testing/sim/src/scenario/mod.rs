@@ -15,8 +15,10 @@
 //! | `upgrade` | A trial in which nodes change their release, and the `upgrader` finalises a new format |
 //! | `growth` | A second run for some seeds, in which a small cluster goes through `stages` of growth |
 //! | `throttling` | A second run for some seeds, in which a fault strikes the pipeline of a throttled connection |
+//! | `absent_leader` | A second run for some seeds, in which leaders restart while another stays down |
 //! | `damage` | The trials of `liana-sim --damage` |
 
+mod absent_leader;
 mod commands;
 mod damage;
 mod disk_rollbacks;

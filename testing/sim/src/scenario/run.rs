@@ -9,7 +9,8 @@ use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{
-    failover, growth, partition_after_faults, random_faults, reconfiguration, setup, throttling, upgrade,
+    absent_leader, failover, growth, partition_after_faults, random_faults, reconfiguration, setup,
+    throttling, upgrade,
 };
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
@@ -25,6 +26,8 @@ const CONVERGE_WITHIN: Micros = 5 * SECOND;
 const GROWTH_ONE_IN: u64 = 10;
 /// One seed in this many goes on to a run of [`throttling`].
 const THROTTLING_ONE_IN: u64 = 20;
+/// One seed in this many goes on to a run of [`absent_leader`].
+const ABSENT_LEADER_ONE_IN: u64 = 10;
 
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
@@ -32,6 +35,12 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
     let mut totals = run_scenario(seed, trace, setup::spec, Scenario::run_trials)?;
     if seed % GROWTH_ONE_IN == GROWTH_ONE_IN - 1 {
         totals.add(Totals { runs: 0, ..run_scenario(seed, trace, growth::spec, growth::run)? });
+    }
+    if seed % ABSENT_LEADER_ONE_IN == 1 {
+        totals.add(Totals {
+            runs: 0,
+            ..run_with_setup(seed, trace, absent_leader::setup, absent_leader::run)?
+        });
     }
     if seed.is_multiple_of(THROTTLING_ONE_IN) {
         totals.add(Totals { runs: 0, ..run_with_setup(seed, trace, throttling::setup, throttling::run)? });

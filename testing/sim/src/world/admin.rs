@@ -2,6 +2,7 @@
 
 use liana_health::{Member, Report, Status};
 use liana_leader::{Leader, operator};
+use liana_model::cluster::Role;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery, UnappliedWrite};
 use liana_model::{NodeId, ShardId};
@@ -80,6 +81,20 @@ impl World {
         self.run_operator_command(node, &what, |workers| operator::discard(workers, shard, copy))
     }
 
+    /// Does what `liana reconfigure excuse` does. It stops at the first running leader that declines.
+    pub fn excuse(&mut self, leader: NodeId) -> Checked<Result<(), Declined>> {
+        for node in self.tier(Role::Leader) {
+            let what = format!("is told that {leader} is gone for good");
+            if self.is_running(node)
+                && let Err(declined) =
+                    self.run_operator_command(node, &what, |workers| operator::excuse(workers, leader))?
+            {
+                return Ok(Err(declined));
+            }
+        }
+        Ok(Ok(()))
+    }
+
     /// Gives `order` the workers of a running leader. `what` describes it for the trace.
     pub fn run_operator_command(
         &mut self,
@@ -105,7 +120,7 @@ impl World {
         let now = self.clocks(node);
         let shards = self.topology().shards().len();
         let format = self.config_at(node).map(|config| config.format()).unwrap_or_default();
-        let report = Report {
+        let mut report = Report {
             shards,
             format,
             known_formats: self.release(node),
@@ -113,10 +128,13 @@ impl World {
             ..Report::default()
         };
         match self.machine(node).process.as_ref().ok_or("does not answer")? {
-            Process::Leader(process) => Ok(Report {
-                replicas: process.leaders().flat_map(|worker| worker.report(now)).collect(),
-                ..report
-            }),
+            Process::Leader(process) => {
+                process.leaders().for_each(|worker| worker.report_elections(&mut report.elections, now));
+                Ok(Report {
+                    replicas: process.leaders().flat_map(|worker| worker.report(now)).collect(),
+                    ..report
+                })
+            }
             Process::Follower(it) => {
                 Ok(Report { follower: Some(it.status(now).report(it.dispatcher.mux.topology())), ..report })
             }

@@ -4,6 +4,7 @@
 //! every reply and every replica is checked against the true history throughout. A story whose last steps
 //! only let time pass relies on those checks.
 
+mod absent_leaders;
 mod blocks;
 mod caches;
 mod catch_up;

@@ -9,8 +9,9 @@
 //!    be deleted. It is done once the running leaders have recorded the moves outside their data folders. A leader that
 //!    is to leave is removed only after that.
 //!
-//! `liana reconfigure resume` runs only the second phase.
+//! A shard without a majority is left where it is, and holds up no other. `liana reconfigure resume` runs only the second phase.
 
+mod excuse;
 mod names;
 mod new_region;
 pub(crate) mod reconciler;
@@ -22,7 +23,6 @@ mod summary;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
 use liana_model::cluster::{Role, Topology};
 
@@ -30,7 +30,6 @@ use self::reconciler::Reconciler;
 use self::request::Request;
 use crate::ConnectArgs;
 
-const CONCURRENT_PROBES: usize = 64;
 /// Long enough to give up on two followers that are cut off.
 const AWAIT_CATALOG_FOR: Duration = Duration::from_secs(15);
 
@@ -62,6 +61,10 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     if let Request::File = args.request {
         return print_cluster_file(&mut reconciler).await;
     }
+    if let Request::Excuse { nodes } = &args.request {
+        let config = reconciler.fetch().await?;
+        return excuse::run(nodes, &config, &args.connect.nodes_of(config.spec())?, args.dry_run).await;
+    }
     let current = reconciler.fetch_latest().await?;
 
     let edits = args.request.edits(&current)?;
@@ -74,18 +77,16 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     );
     standalone::check_reachable(desired)?;
     summary::print(&current, desired);
-    // Nothing is recorded unless every shard that must move has a working majority.
-    let probes = stream::iter(desired.wanted_moves()).map(|(shard, _)| reconciler.probe(shard, &current));
-    probes.buffer_unordered(CONCURRENT_PROBES).try_for_each(async |_| Ok(())).await?;
+    reconciler
+        .find_stalled(Vec::from_iter(desired.wanted_moves().into_iter().map(|it| it.0)), &current)
+        .await?;
     if args.dry_run {
         return Ok(());
     }
     let recorded = reconciler.record(&edits).await?;
     args.request.write_cluster_file(&recorded)?;
     if recorded.staying_leaders().iter().any(|leader| !current.staying_leaders().contains(leader)) {
-        println!(
-            "Start each new leader before you restart another, because restarted voters wait for every leader."
-        );
+        println!("Start each new leader soon, because after a power cut the cluster waits for every leader.");
     }
     if args.no_wait {
         println!("Recorded. To move the shards, run: liana reconfigure resume");

@@ -1,16 +1,21 @@
 //! Moves a cluster from config to config until every shard is where the desired state puts it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use futures_util::future::try_join_all;
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use liana_client::{Client, Error};
+use liana_health::name_shards;
 use liana_model::ShardId;
 use liana_model::cluster::{Arrival, Edit, LogPosition, Topology};
 use redis::{Value, cmd};
 use tokio::time::sleep;
 
+/// A probe of a shard without a majority takes as long as the client retries, so many must overlap.
+const CONCURRENT_PROBES: usize = 512;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A committed config reaches the follower within this many polls.
 const MAX_POLLS_FOR_CONFIG: usize = 100;
@@ -23,11 +28,13 @@ pub struct Reconciler<'a> {
     client: &'a Client,
     /// The cluster is known to have reached this epoch, although the follower may not have heard of it yet.
     known_epoch: u64,
+    /// The shards that have been found without a working majority.
+    stalled: BTreeSet<ShardId>,
 }
 
 impl<'a> Reconciler<'a> {
     pub fn new(client: &'a Client) -> Reconciler<'a> {
-        Reconciler { client, known_epoch: 0 }
+        Reconciler { client, known_epoch: 0, stalled: BTreeSet::new() }
     }
 
     /// Returns a config that is at least as new as the last one proposed.
@@ -47,7 +54,7 @@ impl<'a> Reconciler<'a> {
         let catalog = self.fetch().await?.catalog_shard();
         let probe = cmd("SHARD.ARRIVED").arg(catalog).arg(0).take();
         let latest: Vec<u8> = match self.client.call_after(&probe, &cmd("CONFIG.GET")).await {
-            Err(error) if error.is_transient() => return Err(error).context(needs_majority(catalog)),
+            Err(error) if error.is_transient() => return Err(error).context(NoMajority(vec![catalog])),
             reply => reply?,
         };
         let latest = Topology::decode(&latest)?;
@@ -77,13 +84,37 @@ impl<'a> Reconciler<'a> {
 
     /// Returns the shard's log position if its Raft group has the members that `config` gives it. The probe is a
     /// write, so success also proves that the shard has a working majority.
-    pub async fn probe(&self, shard: ShardId, config: &Topology) -> Result<Option<LogPosition>> {
+    async fn probe(&self, shard: ShardId, config: &Topology) -> Result<Option<LogPosition>> {
         let reply = self.client.call(cmd("SHARD.ARRIVED").arg(shard).arg(config.epoch())).await;
         let (index, term, _): (u64, u64, Value) = match reply {
             Err(error @ (Error::Invalid(_) | Error::NoPermission(_))) => return Err(error.into()),
-            reply => reply.with_context(|| needs_majority(shard))?,
+            reply => reply.with_context(|| NoMajority(vec![shard]))?,
         };
         if index == 0 { Ok(None) } else { Ok(Some(LogPosition { term, index })) }
+    }
+
+    /// Probes these shards, and leaves those without a working majority out of further steps. Fails if that is all of them.
+    pub async fn find_stalled(&mut self, shards: Vec<ShardId>, config: &Topology) -> Result<()> {
+        let probes = stream::iter(&shards).map(async |&shard| (shard, self.probe(shard, config).await));
+        let outcomes: Vec<_> = probes.buffer_unordered(CONCURRENT_PROBES).collect().await;
+        self.stalled.clear();
+        for (shard, outcome) in outcomes {
+            self.unless_stalled(shard, outcome)?;
+        }
+        if !self.stalled.is_empty() {
+            let reason = NoMajority(Vec::from_iter(self.stalled.iter().copied()));
+            ensure!(self.stalled.len() < shards.len(), reason);
+            eprintln!("warning: {reason}. The other shards go ahead");
+        }
+        Ok(())
+    }
+
+    fn unless_stalled<T>(&mut self, shard: ShardId, outcome: Result<Option<T>>) -> Result<Option<T>> {
+        if outcome.as_ref().is_err_and(|error| error.is::<NoMajority>()) {
+            self.stalled.insert(shard);
+            return Ok(None);
+        }
+        outcome
     }
 
     /// Moves up to `at_once` shards at a time, and returns the config in which every shard is where it should be.
@@ -98,7 +129,7 @@ impl<'a> Reconciler<'a> {
         loop {
             let config = self.fetch().await?;
             let arrivals = self.arrivals(&config).await?;
-            if let Some(next) = config.next_step(&arrivals, at_once) {
+            if let Some(next) = config.next_step_without(&self.stalled, &arrivals, at_once) {
                 if !arrivals.is_empty() {
                     sleep(SWITCHOVER_DELAY).await;
                 }
@@ -113,8 +144,13 @@ impl<'a> Reconciler<'a> {
                     next.wanted_moves().len()
                 );
                 printed_at = Instant::now();
-            } else if config.moving().count() == 0 {
-                return Ok(config);
+            } else if config.moving().all(|shard| self.stalled.contains(&shard)) {
+                let left: BTreeSet<_> =
+                    config.moving().chain(config.wanted_moves().into_iter().map(|it| it.0)).collect();
+                if left.is_empty() {
+                    return Ok(config);
+                }
+                self.find_stalled(Vec::from_iter(left), &config).await?;
             } else if printed_at.elapsed() > PROGRESS_INTERVAL {
                 println!("{}", describe_wait(&config));
                 printed_at = Instant::now();
@@ -124,22 +160,36 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Finds the moving shards that have finished their membership change.
-    async fn arrivals(&self, config: &Topology) -> Result<BTreeMap<ShardId, Arrival>> {
-        let arrivals = try_join_all(config.moving().map(|shard| self.arrival(shard, config))).await?;
-        Ok(config.moving().zip(arrivals).filter_map(|(shard, arrival)| Some((shard, arrival?))).collect())
+    async fn arrivals(&mut self, config: &Topology) -> Result<BTreeMap<ShardId, Arrival>> {
+        let moving = config.moving().filter(|shard| !self.stalled.contains(shard));
+        let outcomes = join_all(moving.map(async |shard| (shard, self.arrival(shard, config).await))).await;
+        let mut arrivals = BTreeMap::new();
+        for (shard, outcome) in outcomes {
+            arrivals.extend(self.unless_stalled(shard, outcome)?.map(|arrival| (shard, arrival)));
+        }
+        Ok(arrivals)
     }
 
     async fn arrival(&self, shard: ShardId, config: &Topology) -> Result<Option<Arrival>> {
         let Some(entry) = self.probe(shard, config).await? else { return Ok(None) };
         // Reserving no ids changes nothing, and gives the shard's version.
         let reply = self.client.call(cmd("SHARD.RESERVE").arg(shard).arg(0)).await;
-        let (_, version, _): (u64, u64, Value) = reply.with_context(|| needs_majority(shard))?;
+        let (_, version, _): (u64, u64, Value) = reply.with_context(|| NoMajority(vec![shard]))?;
         Ok(Some(Arrival { entry, version }))
     }
 }
 
-fn needs_majority(shard: ShardId) -> String {
-    format!("shard {shard} cannot be changed without a working majority; see liana status")
+#[derive(Debug)]
+struct NoMajority(Vec<ShardId>);
+
+impl fmt::Display for NoMajority {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "{} cannot be changed without a working majority; see liana status",
+            name_shards(&self.0)
+        )
+    }
 }
 
 fn describe_wait(config: &Topology) -> String {

@@ -20,6 +20,12 @@ pub enum Request {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
+    /// Say that leaders are gone for good, so that restarted voters stop waiting for them. If those voters' disks have been
+    /// rolled back, acknowledged writes will be lost
+    Excuse {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
     /// Make a region the home of these shards, so that their primaries run there. LOCATE gives an id's shard
     Home {
         region: String,
@@ -131,7 +137,7 @@ impl Request {
                 nodes.iter().map(|name| find_node(name, config).map(in_zone)).collect()
             }
             Request::Advertise { host } => standalone::advertise(host, config),
-            Request::Resume | Request::File => Ok(Vec::new()),
+            Request::Resume | Request::File | Request::Excuse { .. } => Ok(Vec::new()),
         }
     }
 

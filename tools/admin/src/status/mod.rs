@@ -32,12 +32,18 @@ pub struct Args {
     /// Print the full status as JSON
     #[arg(long, conflicts_with = "nodes")]
     json: bool,
+    /// Only say whether every shard would go on serving without these nodes, and fail if not
+    #[arg(long, value_name = "NODE", num_args = 1.., conflicts_with_all = ["nodes", "keys", "json"])]
+    may_stop: Vec<String>,
 }
 
 /// Prints the status, and fails unless the cluster is healthy.
 pub fn run(args: Args) -> Result<()> {
-    let status =
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(fetch(&args))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if !args.may_stop.is_empty() {
+        return runtime.block_on(check_may_stop(&args));
+    }
+    let status = runtime.block_on(fetch(&args))?;
     let text = if args.json {
         serde_json::to_string(&status)?
     } else if args.keys {
@@ -48,6 +54,20 @@ pub fn run(args: Args) -> Result<()> {
     // The reader may close the pipe early, as `head` does. That must not change the exit status.
     _ = writeln!(io::stdout(), "{text}");
     ensure!(status.problems.is_empty(), "the cluster is not healthy");
+    Ok(())
+}
+
+async fn check_may_stop(args: &Args) -> Result<()> {
+    let credentials = Credentials::from_environment()?;
+    let members = survey::discover(&args.connect, credentials).await?;
+    for name in &args.may_stop {
+        ensure!(members.iter().any(|member| member.name == *name), "the cluster has no node {name}");
+    }
+    let reports = survey::reports(members, &NodeClient::new(credentials.clone())).await;
+    let (names, reasons) =
+        (args.may_stop.join(", "), liana_health::reasons_not_to_stop(&reports, &args.may_stop));
+    ensure!(reasons.is_empty(), "do not stop {names} now\n! {}", reasons.join("\n! "));
+    _ = writeln!(io::stdout(), "Every shard would go on serving without {names}.");
     Ok(())
 }
 

@@ -20,6 +20,9 @@
 //! holds for as many peers as can be, each saves its *sightings*, and passes them to the neighbours that hear nothing.
 //!
 //! A process that can prove that its disk is current [keeps its predecessor's incarnation](resume).
+//!
+//! That an operator has [excused](Incarnation::EXCUSED) a leader spreads and is saved as an incarnation is. The replicas then
+//! decide which of its messages to take, since a shard may yet be recovered from its disk.
 
 mod marks;
 mod peer;
@@ -87,7 +90,7 @@ impl Fence {
         above: u64,
         now: Now,
     ) -> Fence {
-        let predecessor = saved.of(me);
+        let predecessor = saved.of(me).filter(|&saved| saved != Incarnation::EXCUSED);
         let above = above.max(predecessor.map_or(0, |earlier| earlier.number));
         Fence {
             me,
@@ -117,7 +120,7 @@ impl Fence {
         fail::fail_point!("replaced-process-counts", |_| true);
         let peer = self.peers.entry(from).or_default();
         peer.note_heard(self.known.of(from), self.ticks);
-        if peer.is_admitted(self.known.of(from)) {
+        if peer.is_admitted(self.known.of(from)) || self.known.of(from) == Some(Incarnation::EXCUSED) {
             return true;
         }
         match message {
@@ -134,6 +137,9 @@ impl Fence {
     /// Must be called before anything is sent under a new config, which may bring new neighbours or the format.
     pub(super) fn follow_config(&mut self, mux: &mut Multiplexer<Input>) {
         let epoch = Some(mux.topology().epoch());
+        if self.epoch.is_none() && self.known.excused().next().is_some() {
+            self.tell_workers(mux);
+        }
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.neighbours = neighbours_of(self.me, mux.topology());
             Vec::from_iter(self.peers.keys().copied())
@@ -179,7 +185,9 @@ impl Fence {
         self.proof.add(Record::Peer(from, self.peers[&from].record()));
         let mut has_changed = self.admit_if_due(from, mux.topology());
         for &(node, incarnation) in &introduction.known {
-            if node == self.me && incarnation > self.own {
+            if incarnation == Incarnation::EXCUSED {
+                has_changed |= self.known.raise(node, incarnation);
+            } else if node == self.me && incarnation > self.own {
                 self.fenced = self.fenced.or(self.yield_to(incarnation, from));
             } else if node != self.me || incarnation == self.own {
                 has_changed |= self.known.raise(node, incarnation);
@@ -256,10 +264,20 @@ impl Fence {
         }
     }
 
-    /// Has each worker save what is known, and tells the neighbours and `cause`.
-    fn announce(&mut self, cause: NodeId, mux: &mut Multiplexer<Input>) {
+    pub(super) fn excuse(&mut self, leader: NodeId, mux: &mut Multiplexer<Input>) {
+        if self.known.raise(leader, Incarnation::EXCUSED) {
+            self.announce(leader, mux);
+        }
+    }
+
+    fn tell_workers(&self, mux: &mut Multiplexer<Input>) {
         let known = Arc::new(self.known.clone());
         (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::Incarnations(known.clone())));
+    }
+
+    /// Has each worker save what is known, and tells the neighbours and `cause`.
+    fn announce(&mut self, cause: NodeId, mux: &mut Multiplexer<Input>) {
+        self.tell_workers(mux);
         let stranger = Some(cause).filter(|cause| !self.neighbours.contains(cause));
         self.neighbours
             .clone()
@@ -273,13 +291,16 @@ impl Fence {
         if !mux.connections().is_up(to) {
             return;
         }
-        let is_told = |node| says_what_it_knows && (node == to || self.neighbours.contains(&node));
+        let is_told = |&(node, incarnation): &(NodeId, Incarnation)| {
+            says_what_it_knows
+                && (node == to || self.neighbours.contains(&node) || incarnation == Incarnation::EXCUSED)
+        };
         let introduction = Introduction {
             incarnation: self.own,
             predecessor: self.predecessor,
             trail: (!peer.is_introduced).then(|| peer.trail.clone()),
             heard: peer.record().own_sighting,
-            known: self.known.iter().filter(|&(node, _)| is_told(node)).collect(),
+            known: self.known.iter().filter(is_told).collect(),
             objection: peer.objection(),
             unheard: self.unheard.clone(),
             sightings: self.sightings_for(to),

@@ -60,7 +60,10 @@ impl Replica {
     /// that entry already, unless the shard has forked.
     pub(crate) fn may_take_from(&self, peer: NodeId, applied: LogPosition, now: Now) -> bool {
         let is_allowed = !self.consensus.must_borrow_from(peer) || self.consensus.may_borrow();
-        self.may_catch_up(now) && is_allowed && self.consensus.raft().last_position().term <= applied.term
+        self.may_catch_up(now)
+            && is_allowed
+            && self.consensus.may_talk_to(peer)
+            && self.consensus.raft().last_position().term <= applied.term
     }
 
     /// Notes that the log has been given the peer's entries up to `last`. The inventory goes into the batch before they do.

@@ -1,0 +1,56 @@
+//! Counts a leader that an operator has *excused* as an empty voter that agrees to everything.
+//!
+//! Nobody waits for it, [unanimity](super::quorum) takes only the other voters, and it is not among the intact ones, which must
+//! be a majority. So whatever is decided is on a majority, and Raft would be safe even if the leader came back. The risk is the
+//! one that an empty stand-in has: the other disks may be old, with only this one to show it.
+//!
+//! If the leader does return, only its status is heard, which is evidence. It votes again only in a history that an operator
+//! has started from its copy, and only until the other voters have joined that.
+
+use liana_model::NodeId;
+use liana_model::cluster::Members;
+
+use crate::Consensus;
+use crate::raft::Role;
+
+impl Consensus {
+    /// Whether the leader is excused from this group. An empty member cannot tell who has begun its history, and decides nothing.
+    pub(crate) fn is_excused(&self, leader: NodeId) -> bool {
+        let Members { voters, outgoing, awaits_voters, .. } = self.members();
+        let is_founder = || *outgoing == [leader] || (*awaits_voters && *voters == [leader]);
+        self.node.excused.contains(&leader) && self.applied().index > 0 && !is_founder()
+    }
+
+    /// Whether this member may take more than a status from the peer.
+    pub fn may_talk_to(&self, peer: NodeId) -> bool {
+        fail::fail_point!("excused-leader-votes", |_| true);
+        !self.is_excused(peer) && !self.is_excused(self.node.id)
+    }
+
+    /// The members, without the excused voters.
+    pub(crate) fn members_that_must_agree(&self) -> Members {
+        let mut members = self.members().clone();
+        members.voters.retain(|&voter| !self.is_excused(voter));
+        members.outgoing.retain(|&voter| !self.is_excused(voter));
+        members
+    }
+
+    /// The boot nonces for a primary's next entry. The state machine counts them to tell whether most voters have restarted,
+    /// so each excused voter adds one.
+    pub(crate) fn recovery_nonces(&self) -> Vec<u64> {
+        let mut nonces =
+            self.as_primary.as_ref().map_or(Vec::new(), |primary| primary.recovering_peers.nonces());
+        if !nonces.is_empty() {
+            nonces.extend(self.members().all_voters().filter(|&voter| self.is_excused(voter)).map(|_| 0));
+        }
+        nonces
+    }
+
+    /// Must be called on each tick.
+    pub(crate) fn step_down_if_excused(&mut self) {
+        if self.is_excused(self.node.id) && self.raft.role() != Role::Secondary {
+            self.raft.step_down();
+            self.update_role();
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! What restarted voters are waiting for, and whether more nodes may be stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::ShardId;
+use liana_model::cluster::Role;
+use liana_model::format::Format;
+
+use crate::problems::{line, name_shards};
+use crate::report::{Condition, Member, Report};
+use crate::shards::{self, ShardState, ShardStatus};
+
+/// Names the leaders that keep shards from having a primary, each with its remedy. They may hold none of those shards.
+pub fn problems(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Vec<String> {
+    let lacks_primary = |report: &&Report| {
+        let mut held = report.replicas.iter().filter_map(|replica| shards.get(usize::from(replica.shard)));
+        held.any(|shard| shard.state == ShardState::NoPrimary)
+    };
+    let all = || reports.iter().map(|&(_, report)| report);
+    let waiting = || all().filter(lacks_primary);
+    let answers = |name: &String| reports.iter().any(|(member, _)| member.name == *name);
+    let mut absent =
+        sorted(waiting().filter(|it| it.format >= Format::FLEET).flat_map(|it| &it.elections.awaited));
+    absent.retain(|name| !answers(name));
+    let excuse = format!(
+        "down, and awaited by voters that have restarted; start it, or if it is gone for good, run `liana reconfigure excuse {}`",
+        absent.join(" ")
+    );
+    let lines = [
+        (&*excuse, absent.clone()),
+        (
+            "out of reach of leaders that lack a primary; see \"When most voters are down or have restarted\" in \
+             docs/operate/runbook.md",
+            sorted(waiting().flat_map(|it| &it.missing_peers).filter(|name| !absent.contains(name))),
+        ),
+        (
+            "holds up an election, because it has not said what its shards have received; check its disk, or stop it",
+            sorted(waiting().flat_map(|it| &it.elections.slow_witnesses)),
+        ),
+        (
+            "excused, so it never votes again; replace it, or run `liana reconfigure remove`",
+            sorted(all().flat_map(|it| &it.elections.excused)),
+        ),
+    ];
+    lines.iter().filter_map(|(problem, names)| line(problem, "node", names)).collect()
+}
+
+fn sorted<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
+    names.collect::<BTreeSet<_>>().into_iter().cloned().collect()
+}
+
+/// Says why some shard might stop serving without the nodes of these names. The result is empty if they may be stopped.
+pub fn reasons_not_to_stop(answers: &[(Member, Result<Report, String>)], stopping: &[String]) -> Vec<String> {
+    let reports: Vec<_> =
+        answers.iter().filter_map(|(member, report)| Some((member, report.as_ref().ok()?))).collect();
+    let remaining =
+        || reports.iter().filter(|(member, report)| !stopping.contains(&member.name) && report.is_serving());
+    let mut current = BTreeMap::<ShardId, Vec<(&String, &Report)>>::new();
+    for &(member, report) in remaining().filter(|(_, report)| !report.may_lack_rows) {
+        for replica in report.replicas.iter().filter(|it| it.condition == Condition::Current && it.may_answer)
+        {
+            current.entry(replica.shard).or_default().push((&member.name, report));
+        }
+    }
+    let shards = shards::from_reports(&reports);
+    let mut risks = BTreeMap::<&str, Vec<ShardId>>::new();
+    for status in &shards {
+        if let Some(risk) = risk(status, &reports, current.get(&status.shard).map_or(&[], Vec::as_slice)) {
+            risks.entry(risk).or_default().push(status.shard);
+        }
+    }
+    let mut reasons: Vec<_> =
+        risks.iter().map(|(risk, shards)| format!("{}: {risk}", name_shards(shards))).collect();
+    if shards.is_empty() || !remaining().any(|(member, _)| member.role == Role::Follower) {
+        reasons.push("no follower that serves would be left".into());
+    }
+    reasons
+}
+
+/// `current` has the nodes that would be left with a current replica of the shard.
+fn risk(
+    status: &ShardStatus,
+    reports: &[(&Member, &Report)],
+    current: &[(&String, &Report)],
+) -> Option<&'static str> {
+    let primary = reports.iter().find(|(member, _)| Some(&member.name) == status.primary.as_ref());
+    let Some((_, primary)) = primary.filter(|_| status.state >= ShardState::UnderReplicated) else {
+        return Some("no writes even now");
+    };
+    let voter_sets =
+        &primary.replicas.iter().find(|it| it.shard == status.shard).expect("a primary is a replica").voters;
+    let could_be_elected = |&(candidate, report): &(&String, &Report)| {
+        let is_in_reach = |voter: &&String| {
+            current.iter().any(|(name, theirs)| name == voter && !theirs.missing_peers.contains(candidate))
+                && !report.missing_peers.contains(voter)
+        };
+        voter_sets.iter().any(|voters| voters.contains(candidate))
+            && voter_sets.iter().all(|voters| 2 * voters.iter().filter(is_in_reach).count() > voters.len())
+    };
+    match current.iter().any(could_be_elected) {
+        true => None,
+        false if voter_sets.is_empty() => {
+            Some("the primary's release does not report its voters; wait until `liana status` passes instead")
+        }
+        false => Some("no majority of current voters would be left"),
+    }
+}

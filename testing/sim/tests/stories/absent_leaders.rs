@@ -1,0 +1,215 @@
+//! After a reboot, the catalog speaks for a leader that is down, and failing that an operator may excuse it.
+
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
+use liana_model::recovery::{CopyState, Declined};
+use liana_model::{Id, NodeId, ShardId};
+use liana_sim::world::{Proofs, Setup};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::damage_fixtures::*;
+use crate::fixtures::*;
+
+fn reboot(cluster: &mut Cluster, nodes: &[NodeId]) -> Checked {
+    nodes.iter().for_each(|&node| cluster.world.cut_power(node));
+    nodes.iter().try_for_each(|&node| cluster.world.start(node))
+}
+
+/// Nine leaders in one region, and a shard that shares none of them with the catalog.
+struct Apart {
+    cluster: Cluster,
+    shard: ShardId,
+    voters: Vec<NodeId>,
+    catalog_voters: Vec<NodeId>,
+    /// A leader that has neither.
+    outsider: NodeId,
+    follower: NodeId,
+}
+
+impl Apart {
+    fn new() -> Checked<Apart> {
+        let spec = ClusterSpec { shards: 12, ..ClusterSpec::uniform(1, 9, 1, Survive::Node) };
+        let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
+        cluster.clients.allow_failures();
+        cluster.run_for(3 * SECOND)?;
+        let topology = cluster.world.topology().clone();
+        let catalog = topology.group(topology.catalog_shard());
+        let shard = topology
+            .shards()
+            .find(|&it| topology.group(it).replicas().all(|node| !catalog.has(node)))
+            .unwrap();
+        let voters = topology.group(shard).voters.clone();
+        let outsider = (0..9).find(|node| !voters.contains(node) && !catalog.has(*node)).unwrap();
+        let follower = cluster.world.tier(Role::Follower)[0];
+        Ok(Apart { cluster, shard, voters, catalog_voters: catalog.voters.clone(), outsider, follower })
+    }
+
+    fn elects_within(&mut self, seconds: u64) -> Checked<bool> {
+        let is_primary = |cluster: &Cluster, voter| {
+            cluster.world.store(voter).and_then(|it| it.replica(self.shard)).is_some_and(|it| it.is_primary())
+        };
+        self.cluster.run_until(seconds * SECOND, |cluster| {
+            self.voters.iter().any(|&voter| is_primary(cluster, voter))
+        })
+    }
+
+    fn cut_voters_off_from(&mut self, nodes: &[NodeId]) {
+        self.cluster.world.block_packets(&self.voters, nodes);
+        self.cluster.world.block_packets(nodes, &self.voters);
+    }
+}
+
+#[test]
+fn rebooted_voters_go_on_without_an_unrelated_leader_once_the_catalog_has_a_majority() -> Checked {
+    let mut it = Apart::new()?;
+    it.cluster.world.destroy(it.outsider);
+    let primary = it.cluster.world.primary_of(it.cluster.world.topology().catalog_shard());
+    let secondaries: Vec<_> =
+        it.catalog_voters.iter().copied().filter(|&voter| Some(voter) != primary).collect();
+    secondaries.iter().for_each(|&node| it.cluster.world.pause(node));
+    reboot(&mut it.cluster, &it.voters)?;
+    assert!(!it.elects_within(20)?);
+
+    secondaries.iter().for_each(|&node| it.cluster.world.resume(node));
+    assert!(it.elects_within(6)?);
+    it.cluster.run_for(2 * SECOND)?;
+    reboot(&mut it.cluster, &it.voters)?;
+    assert!(it.elects_within(5)?);
+    it.cluster.run_for(SECOND)?;
+    let id = it.cluster.ids_on(it.shard).next().unwrap();
+    save(&mut it.cluster, it.follower, put(id, "saved"))
+}
+
+/// The third voter may come back from before a move that the catalog has recorded since it answered.
+#[test]
+fn the_catalog_s_answer_does_not_cover_a_voter_that_restarts_afterwards() -> Checked {
+    let mut it = Apart::new()?;
+    it.cluster.world.destroy(it.outsider);
+    it.cluster.world.cut_power(it.voters[2]);
+    reboot(&mut it.cluster, &it.voters[..2])?;
+    assert!(!it.elects_within(8)?);
+
+    it.cut_voters_off_from(&it.catalog_voters.clone());
+    it.cluster.world.start(it.voters[2])?;
+    assert!(!it.elects_within(20)?);
+    it.cluster.world.reconnect_all();
+    assert!(it.elects_within(6)?);
+    Ok(())
+}
+
+#[test]
+fn restored_former_voters_do_not_go_on_while_the_catalog_s_later_config_is_on_its_way() -> Checked {
+    let spec = ClusterSpec { shards: 4, ..ClusterSpec::uniform(2, 3, 1, Survive::Node) };
+    let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
+    cluster.clients.allow_failures();
+    cluster.run_for(3 * SECOND)?;
+    let first = cluster.world.topology().clone();
+    let catalog_home = first.home(first.catalog_shard());
+    let shard = first.shards().find(|&shard| first.home(shard) != catalog_home).unwrap();
+    let holders: Vec<_> = first.group(shard).replicas().collect();
+    let disks = back_up(&cluster, &holders);
+    reconfigure(&mut cluster, &[Edit::Home(shard, catalog_home)], 25 * SECOND)?;
+    assert_eq!(cluster.world.topology().home(shard), catalog_home);
+
+    for &node in &holders {
+        cluster.world.restore_cluster_file(node, first.clone());
+        cluster.world.withhold_configs(node);
+    }
+    restart_with_disks(&mut cluster, disks)?;
+    let is_primary = |cluster: &Cluster, voter| {
+        cluster.world.store(voter).and_then(|it| it.replica(shard)).is_some_and(|it| it.is_primary())
+    };
+    let has_forked =
+        |cluster: &Cluster| first.group(shard).voters.iter().any(|&voter| is_primary(cluster, voter));
+    assert!(!cluster.run_until(20 * SECOND, has_forked)?);
+    Ok(())
+}
+
+/// Writes an object, and cuts the power of every machine. [`FAR`]'s leader stays down.
+fn power_cut_without_far_leader() -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = start_cluster(Setup { proofs: Proofs::None, ..three_regions() })?;
+    save(&mut cluster, HOME.follower, put(id, "before"))?;
+    cluster.run_for(3 * SECOND)?;
+    assert_eq!(cluster.world.excuse(FAR.leader)?, Err(Declined::LeaderIsHeard));
+    assert_eq!(cluster.world.excuse(FAR.follower)?, Err(Declined::NoSuchLeader));
+    cluster.clients.allow_failures();
+    cluster.world.cut_power(FAR.leader);
+    let others = cluster.world.others(&[FAR.leader]);
+    reboot(&mut cluster, &others)?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD), None);
+    Ok((cluster, id))
+}
+
+fn excuse(cluster: &mut Cluster, leader: NodeId) -> Checked {
+    assert_eq!(cluster.world.excuse(leader)?, Ok(()));
+    cluster.run_for(5 * SECOND)
+}
+
+#[test]
+fn an_excuse_ends_the_wait_and_outlasts_a_power_cut_and_the_leader_never_votes_again() -> Checked {
+    let (mut cluster, id) = power_cut_without_far_leader()?;
+    excuse(&mut cluster, FAR.leader)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "before");
+    reboot(&mut cluster, &[HOME.leader, NEAR.leader])?;
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, FAR.follower, put(id, "after"))?;
+
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "after");
+    cluster.world.kill(NEAR.leader);
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.write(HOME.follower, put(id, "refused"))?), "UNAVAILABLE");
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_was_down_hears_of_an_excuse_from_its_peers() -> Checked {
+    let (mut cluster, id) = power_cut_without_far_leader()?;
+    cluster.world.kill(HOME.leader);
+    excuse(&mut cluster, FAR.leader)?;
+    assert_eq!(cluster.world.primary_of(SHARD), None);
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(cluster.world.store(HOME.leader).unwrap().iter().all(|store| store.excused().eq([FAR.leader])));
+    save(&mut cluster, HOME.follower, put(id, "after"))
+}
+
+#[test]
+fn an_excused_voter_and_an_empty_one_leave_no_intact_majority() -> Checked {
+    let (mut cluster, id) = power_cut_without_far_leader()?;
+    wipe(&mut cluster, &[NEAR.leader])?;
+    excuse(&mut cluster, FAR.leader)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
+    assert_eq!(data_or_error(cluster.write(HOME.follower, put(id, "refused"))?), "UNAVAILABLE");
+    Ok(())
+}
+
+#[test]
+fn an_excused_disk_shows_that_the_others_were_old_and_the_shard_is_recovered_from_it() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.run_for(3 * SECOND)?;
+    let old = back_up(&cluster, &[HOME.leader, NEAR.leader]);
+    save(&mut cluster, HOME.follower, put(id, "only on the excused disk"))?;
+    cluster.run_for(3 * SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.cut_power(FAR.leader);
+    restore_old_disks(&mut cluster, old)?;
+    restart_followers(&mut cluster)?;
+    cluster.run_for(500 * MS)?;
+    excuse(&mut cluster, FAR.leader)?;
+    assert!(cluster.world.primary_of(SHARD).is_some());
+
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert_refuses(&mut cluster, id)?;
+    for shard in cluster.lost_shards(&cluster.world.nodes()) {
+        let copy = find_copy(&cluster, FAR.leader, shard, CopyState::Live).unwrap();
+        cluster.recover(shard, (FAR.leader, copy), &cluster.world.nodes())?;
+    }
+    cluster.run_for(20 * SECOND)?;
+    assert!([Some(HOME.leader), Some(NEAR.leader)].contains(&cluster.world.primary_of(SHARD)));
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "only on the excused disk");
+    save(&mut cluster, FAR.follower, put(id, "after"))
+}

@@ -10,6 +10,10 @@ SLOW_TESTS += no_miss_leaves_its_region_or_waits no_miss_waits_while_each_leader
 SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_primary a_thousand_nodes_in_zones one_leader_grows_to_five_regions
 SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
+# These modules of the process tests restart the leaders of a cluster.
+RESTART_TESTS := bootstrap clocks cluster_fixtures disk_damage disk_failures fallback faults growth outdated_configs
+RESTART_TESTS += reconfigure recover rust_client_writes tokens upgrade
+
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
 ROOT_TESTS := across_machines a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
 LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
@@ -58,6 +62,7 @@ test: ## Run the lints and every test, as CI does
 	@for purpose in build test venv postgres node go browser; do scripts/install.sh $$purpose || exit; done
 	@$(MAKE) --no-print-directory --jobs step-compile step-seeds step-assertions step-dependencies
 	cargo test $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
+	@$(MAKE) --no-print-directory step-without-proofs
 	@scripts/test/side-by-side.sh step-protocols step-clients step-history step-disks step-known-issues
 	$(if $(LEFT_OUT),@echo "NOT RUN without root: the tests of full disks and power cuts and of the known issues.")
 
@@ -74,6 +79,11 @@ step-assertions:
 	scripts/test/assertions.sh --seeds 0..200
 	scripts/test/assertions.sh --damage --seeds 0..50
 	scripts/test/planted-defects.sh --quick
+
+# A leader without the proof that its disk is current restarts as it does after a reboot.
+step-without-proofs:
+	LIANA_PROOF=none cargo test $(CARGO_FLAGS) --test stories
+	LIANA_PROOF=none cargo test $(CARGO_FLAGS) --test processes -- $(addsuffix ::,$(RESTART_TESTS)) $(addprefix --skip ,$(LEFT_OUT))
 
 step-dependencies:
 	@scripts/test/dependencies.sh

@@ -155,7 +155,12 @@ fn a_shard_without_a_majority_does_not_block_the_repair_of_the_others() {
     };
     voters[..2].iter().for_each(|voter| dev.fault(&format!("kill {voter}")));
 
-    assert_admin(&env, &format!("reconfigure remove {}", voters[0]), false, "without a working majority");
+    assert_admin(
+        &env,
+        &format!("reconfigure remove {}", voters[..2].join(" ")),
+        false,
+        "without a working majority",
+    );
     let left = held(&Topology::decode(&dev.client("a").call::<Vec<u8>>("CONFIG.GET")).unwrap());
     let lacks_majority = |&shard: &ShardId| first.group(shard).has(first.find_node(voters[1]).unwrap());
     assert!(left.contains(&stalled) && left.iter().all(lacks_majority) && left != held(&first), "{left:?}");

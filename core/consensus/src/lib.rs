@@ -235,6 +235,10 @@ impl Consensus {
         if node.topology.group(self.shard).voters != *voters {
             self.note_other_voters(voters.contains(&node.id));
         }
+        // A primary may have had a majority without its restarted voters only by counting on the excused one.
+        if node.excused != self.node.excused {
+            self.note_restarted_voters();
+        }
         self.follow_leaders(&node.topology);
         self.node = node;
     }

@@ -41,6 +41,9 @@ leader:
     size: 1Gi
     # The default is the class of `storage`.
     className: ""
+  # A leader proves from its pod's memory that its disk is current, so a container that restarts votes at once. To let a new
+  # pod on the same machine do so too, name a folder in each machine's tmpfs that user 7379 owns, such as /run/liana.
+  proofHostPath: ""
   # Most runtimes' default profile forbids io_uring, which a store larger than memory needs for its best speed.
   # To allow it, install such a profile on the machines: {type: Localhost, localhostProfile: FILE}
   seccompProfile: {type: RuntimeDefault}

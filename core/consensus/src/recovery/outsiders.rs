@@ -22,6 +22,7 @@ use liana_model::cluster::{LogPosition, Members};
 use liana_model::format::Format;
 use liana_protocol::peer::ConfigQuestion;
 
+use crate::primary::PrimaryState;
 use crate::timeouts::{TICKS_PER_CONFIG_QUESTION, TICKS_TO_REACH_OUTSIDERS};
 use crate::{Consensus, LocalNode};
 
@@ -47,23 +48,28 @@ impl Consensus {
         self.may_need_unanimity() && self.lacks_outsider()
     }
 
-    /// The voters and outsiders without which the group's restarted voters cannot go on, and which are not connected.
+    /// The voters and outsiders without which the group's restarted voters cannot go on, and which are not connected. Those for
+    /// which the catalog could speak are left to the catalog's voters to name.
     pub fn awaited_leaders(&self) -> BTreeSet<NodeId> {
         if !self.may_need_unanimity() || self.standing.diverged {
             return BTreeSet::new();
         }
-        self.members()
-            .all_voters()
-            .filter(|&voter| self.node.is_unheard(voter))
-            .chain(self.missing_outsiders())
-            .collect()
+        let is_catalog = self.shard == self.node.topology.catalog_shard();
+        let outsiders = self.missing_outsiders().filter(|&leader| is_catalog || self.is_holder(leader));
+        self.members().all_voters().filter(|&voter| self.node.is_unheard(voter)).chain(outsiders).collect()
     }
 
     fn may_need_unanimity(&self) -> bool {
         let members = self.members();
         match &self.as_primary {
-            Some(primary) => !members
-                .is_quorum(|voter| !primary.recovering_peers.contains(voter) && !self.is_excused(voter)),
+            Some(PrimaryState { recovering_peers, .. }) => {
+                let counts = |voter| {
+                    !recovering_peers.contains(voter)
+                        && !self.is_excused(voter)
+                        && !self.node.is_unheard(voter)
+                };
+                !recovering_peers.is_empty() && !members.is_quorum(counts)
+            }
             None => {
                 members.is_voter(self.node.id)
                     && !self.is_excused(self.node.id)
@@ -79,9 +85,11 @@ impl Consensus {
     }
 
     fn missing_outsiders(&self) -> impl Iterator<Item = NodeId> {
-        let is_holder =
-            |leader| self.node.topology.placement(self.shard).holders().any(|node| node == leader);
-        self.node.unheard_leaders().filter(move |&leader| !self.is_config_confirmed() || is_holder(leader))
+        self.node.unheard_leaders().filter(|&leader| !self.is_config_confirmed() || self.is_holder(leader))
+    }
+
+    fn is_holder(&self, leader: NodeId) -> bool {
+        self.node.topology.placement(self.shard).holders().any(|node| node == leader)
     }
 
     fn is_config_confirmed(&self) -> bool {

@@ -79,6 +79,7 @@ spec:
           env:
             {{- if $isLeader }}
             - {name: LIANA_RECORD, value: /record}
+            - {name: LIANA_PROOF, value: /proof}
             {{- end }}
             # These serve the operator's commands, which `kubectl exec` runs in a pod.
             {{- with $node.client }}
@@ -115,6 +116,7 @@ spec:
             - {name: data, mountPath: /data}
             {{- if $isLeader }}
             - {name: record, mountPath: /record}
+            - {name: proof, mountPath: /proof}
             {{- end }}
       volumes:
         - name: config
@@ -134,6 +136,11 @@ spec:
         - {name: data, emptyDir: {}}
   {{- else }}
         - {name: record, persistentVolumeClaim: {claimName: "record-{{ $node.name }}"}}
+        {{- with $settings.proofHostPath }}
+        - {name: proof, hostPath: {path: {{ quote . }}, type: Directory}}
+        {{- else }}
+        - {name: proof, emptyDir: {medium: Memory}}
+        {{- end }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

@@ -106,7 +106,8 @@ def start_pod(name, resources):
     mounts = {it["name"]: it["mountPath"] for it in container["volumeMounts"]}
     environment = " ".join(f"-e {it['name']}={it['value']}" for it in container["env"])
     record = f"-v record-{name}:{mounts['record']}:U" if "record" in mounts else ""
-    run(f"podman run -d --name {name}-0 --network pods --network-alias {service}.liana.svc {environment} {record} "
+    proof = f"--tmpfs {mounts['proof']}:mode=1777" if "proof" in mounts else ""
+    run(f"podman run -d --name {name}-0 --network pods --network-alias {service}.liana.svc {environment} {record} {proof} "
         f"--user {security['runAsUser']}:{security['runAsGroup']} --read-only --read-only-tmpfs=false --cap-drop ALL "
         f"--memory {container['resources']['limits']['memory'].removesuffix('i')} "
         f"-v {config}:{mounts['config']}:ro -v {name}:{mounts['data']} {container['image']} {shlex.join(container['args'])}")

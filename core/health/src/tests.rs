@@ -280,7 +280,8 @@ fn two_leaders_that_answer_and_cannot_connect_to_each_other_are_a_problem() {
 
 #[test]
 fn a_node_may_stop_only_if_a_majority_of_current_voters_that_reach_each_other_is_left() {
-    let reasons = |stopping: &[&str], change: fn(&mut [(Member, Result<Report, String>)])| {
+    type Answer = (Member, Result<Report, String>);
+    let reasons = |stopping: &[&str], change: fn(&mut [Answer])| {
         let mut cluster = cluster();
         let follower = Member { name: "follower".into(), role: Role::Follower, ..cluster[0].0.clone() };
         cluster.push((follower, Ok(Report::default())));
@@ -314,6 +315,7 @@ fn a_node_may_stop_only_if_a_majority_of_current_voters_that_reach_each_other_is
 #[test]
 fn the_leaders_that_hold_up_an_election_are_named_with_their_remedies() {
     let mut cluster = cluster();
+    cluster.iter_mut().for_each(|answer| report(answer).known_formats = liana_model::format::Formats::KNOWN);
     report(&mut cluster[1]).format = liana_model::format::Format::FLEET;
     report(&mut cluster[1]).elections.awaited = ["east-leader".into(), "south-leader".into()].into();
     report(&mut cluster[1]).elections.slow_witnesses = ["south-leader".into()].into();

@@ -30,8 +30,13 @@ impl Store {
         self.config_questions.retain(|_, (_, entry)| Some(entry.term) == term);
         let Some(catalog) = catalog else { return Vec::new() };
         let epoch = catalog.config_epoch().max(self.node.topology.epoch());
-        let due = self.config_questions.extract_if(.., |_, (_, entry)| *entry <= catalog.applied());
-        due.map(|((leader, _), (question, _))| (leader, Message::ConfigAnswer { question, epoch })).collect()
+        let (due, waiting): (ConfigQuestions, _) = std::mem::take(&mut self.config_questions)
+            .into_iter()
+            .partition(|(_, (_, entry))| *entry <= catalog.applied());
+        self.config_questions = waiting;
+        due.into_iter()
+            .map(|((leader, _), (question, _))| (leader, Message::ConfigAnswer { question, epoch }))
+            .collect()
     }
 
     /// The question is dropped unless this store has the catalog's primary.

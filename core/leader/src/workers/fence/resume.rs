@@ -37,7 +37,9 @@ impl Fence {
         self.digest = self.own.nonce;
         (self.own, self.predecessor) = (proof.incarnation, proof.predecessor);
         for (leader, (trail, record)) in proof.peers {
-            self.peers.entry(leader).insert_entry(Peer::from_record(record)).get_mut().trail = trail;
+            let mut peer = Peer::from_record(record);
+            peer.trail = trail;
+            self.peers.insert(leader, peer);
         }
         self.accepted_since_resuming = Some([].into());
     }

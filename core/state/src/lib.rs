@@ -315,7 +315,7 @@ impl StateMachine {
             applier.begin_or_expire_cut(begun_cut);
             applier.begin_feed_entries(payload.feed_retention);
             for command in payload.commands {
-                applier.prepared_digest = digests.next().flatten().filter(|_| !liana_model::trial!("REHASH"));
+                applier.prepared_digest = digests.next().flatten();
                 results.push(applier.execute(command)?);
             }
             applier.end_feed_entries();

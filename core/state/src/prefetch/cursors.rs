@@ -20,7 +20,7 @@ impl KnownCursors {
         let Some(source) = keys::parse_cursor_key(key) else { return };
         let is_known = self.0.contains_key(&source);
         fail::fail_point!("stale-known-cursor", is_known, |_| ());
-        if is_known || (self.0.len() < MAX_CURSORS && !liana_model::trial!("NOCURSORS")) {
+        if is_known || self.0.len() < MAX_CURSORS {
             self.0.insert(source, row.clone());
         }
     }

@@ -60,9 +60,7 @@ impl OncePage {
 
 /// The period and the fingerprint, if this is the row of a `ONCE` key.
 fn fingerprint(key: &[u8]) -> Option<(u64, u64)> {
-    keys::parse_once_key(key)
-        .filter(|_| !liana_model::trial!("NOFILTER"))
-        .map(|(period, digest)| (period, SeededState::default().hash_one(digest)))
+    keys::parse_once_key(key).map(|(period, digest)| (period, SeededState::default().hash_one(digest)))
 }
 
 impl OnceFilter {

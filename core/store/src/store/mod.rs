@@ -125,7 +125,6 @@ pub struct Store {
     /// What `sync` was on the last heartbeat tick.
     sync_at_last_heartbeat: u64,
     ticks: u64,
-    beat: u64,
     /// The next flush asks the engine what it has found to be unreadable.
     checks_for_damage: bool,
     engine_is_behind: bool,
@@ -188,7 +187,6 @@ impl Store {
             read_wait: ReadWait::default(),
             sync_at_last_heartbeat: 0,
             ticks: 0,
-            beat: 0,
             checks_for_damage: true,
             engine_is_behind: false,
             snapshot_allowance: 0,
@@ -352,11 +350,6 @@ impl Store {
             return Ok(std::mem::take(&mut self.events));
         }
         self.large_entry_turn.waiting.retain(|shard| self.needs_flush.contains(shard));
-        if liana_model::trial!("BEAT")
-            && std::mem::replace(&mut self.beat, now.steady / 20) != now.steady / 20
-        {
-            self.needs_flush.extend(self.replicas.values().filter(|it| it.is_primary()).map(Replica::shard));
-        }
         self.large_entry_turn.pass_on();
         let next_sync = self.sync + 1;
         // A replica that is still busy afterwards is marked again, and comes last.

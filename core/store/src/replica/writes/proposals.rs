@@ -51,7 +51,6 @@ pub struct Decided {
 /// A replica keeps these after it has stopped being the primary, since its entries may still be committed.
 #[derive(Default)]
 pub struct Proposals {
-    pub beat: u64,
     /// The batches that are not in the log yet, each with the term in which its commands were accepted.
     queued: VecDeque<(u64, ProposalBatch)>,
     /// The batches that are in the log, each with its entry's position.

@@ -79,10 +79,7 @@ impl Replica {
     pub(crate) fn append_proposals(&mut self, context: &mut Context) -> Result<()> {
         self.writes.id_pace.update(self.state.last_id(), context.now);
         self.consensus.chain_to_last_entry(self.state.position().nonce)?;
-        let beat = context.now.steady / 20;
-        let is_due =
-            std::mem::replace(&mut self.writes.proposals.beat, beat) != beat || !liana_model::trial!("BEAT");
-        while is_due && let Some((term, batch)) = self.writes.proposals.pop_queued() {
+        while let Some((term, batch)) = self.writes.proposals.pop_queued() {
             if let Err(batch) = self.append_entry(term, batch, context.now) {
                 self.refuse(batch, context.events);
             }

@@ -31,7 +31,7 @@ impl DirectWrites {
         let time = KEY_TIME * batch.values.len() as u32 + BYTE_TIME * batch.value_bytes() as u32;
         let now = now();
         let full_at = self.full_at.map_or(now, |at| at.max(now)) + time * TIME_PARTS;
-        let is_admitted = !liana_model::trial!("THREAD") && time <= MAX_BATCH_TIME && full_at <= now + WINDOW;
+        let is_admitted = time <= MAX_BATCH_TIME && full_at <= now + WINDOW;
         if is_admitted {
             self.full_at = Some(full_at);
         }

@@ -3,7 +3,6 @@
 pub mod damage_rows;
 pub mod instance;
 mod maintenance;
-mod side_files;
 pub mod tombstones;
 pub mod tuning;
 pub mod unreadable;

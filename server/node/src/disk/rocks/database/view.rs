@@ -136,9 +136,6 @@ impl StoreView {
         range: Range<&[u8]>,
         visit: Visit,
     ) -> ReadAttempt<()> {
-        if space == Space::Log && self.instance.side.as_ref().is_some_and(|side| side.scan(&range, visit)) {
-            return Ok(Ok(()));
-        }
         let unreadable = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end);
         let end = unreadable.unwrap_or(range.end);
         let mut limited = options();

@@ -78,6 +78,24 @@ fn a_scan_continues_past_a_bad_first_block_of_a_table_outside_its_range() {
     assert_eq!(unreadable_shards(&rocks), [(Space::Graph, SHARD)]);
 }
 
+/// A log of commands could not do this, since a list's new head is computed from the old one.
+#[test]
+fn a_row_that_was_rewritten_since_the_last_flush_survives_a_crash_and_the_loss_of_its_block() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, SHARD, 3);
+    rocks.sync().unwrap();
+    drop(rocks);
+    disk.find_row(".log", Space::Graph, &key(SHARD, 200), 3);
+    damage_a_block(&disk, Space::Graph);
+
+    let rocks = disk.open();
+    scrub(&rocks);
+    assert_eq!(unreadable_shards(&rocks), [(Space::Graph, SHARD)]);
+    rocks.accept_loss(Space::Graph, keys_of(SHARD)).unwrap();
+    disk.assert_intact(&rocks);
+}
+
 #[test]
 fn a_table_that_is_missing_truncated_or_has_a_bad_footer_costs_its_range_of_keys() {
     let faults: [fn(&Path); 3] = [

@@ -1,15 +1,13 @@
 //! The memory that holds the entries: a FIFO queue of segments for each size class.
-//!
-//! An entry's encoding is `id, link type, generation, length, state`, followed by padding if the state is large.
 
 use std::collections::VecDeque;
 
 use liana_model::Key;
 use prefetch_index::prefetch_index;
 
+use crate::entry::Entry;
 use crate::frames::{Frame, Frames, HUGE_PAGE};
 
-const HEADER: usize = 16;
 const OFFSET_BITS: u32 = 18;
 const SEGMENT_BITS: u32 = 22;
 /// A small cache has about this many segments, so that evicting one frees only a little of it.
@@ -19,7 +17,6 @@ const MIN_SEGMENT_BYTES: usize = 128;
 const HUGE_PAGES_FROM_BYTES: usize = 12 * HUGE_PAGE;
 /// Eviction allocates segments for the entries that it reinserts, so some segment numbers are kept free.
 const SPARE_SEGMENT_NUMBERS: usize = 1024;
-const PAD_FROM_BYTES: usize = 1024;
 pub const CPU_CACHE_LINE: usize = 64;
 /// How far ahead a walk over a segment prefetches.
 const PREFETCH_BYTES: usize = 2048;
@@ -60,13 +57,6 @@ impl Location {
             offset: bits as u32 % (1 << OFFSET_BITS),
         }
     }
-}
-
-#[derive(Clone, Copy)]
-pub struct Entry<'a> {
-    pub key: Key,
-    pub generation: u16,
-    pub state: &'a [u8],
 }
 
 enum Segment {
@@ -144,7 +134,7 @@ impl Arena {
     pub fn append(&mut self, entry: Entry, retention: Retention) -> Location {
         let size = entry.size();
         let queue = match retention {
-            Retention::Full => ((size / HEADER).ilog2() as usize).min(SIZE_CLASSES - 1),
+            Retention::Full => ((size / 16).max(1).ilog2() as usize).min(SIZE_CLASSES - 1),
             Retention::Brief => SIZE_CLASSES,
         };
         self.clock += size as u64;
@@ -192,9 +182,7 @@ impl Arena {
             Segment::Frame { frame, .. } => self.frames.get_mut(*frame),
             Segment::Heap(bytes) => bytes,
         };
-        let (header, rest) = bytes[at.offset as usize..].split_at_mut(HEADER);
-        header.copy_from_slice(&entry.header());
-        rest[..entry.state.len()].copy_from_slice(entry.state);
+        entry.encode(&mut bytes[at.offset as usize..]);
     }
 
     /// The entry that holds a byte chosen by `random`.
@@ -290,30 +278,6 @@ impl Segment {
         match self {
             Segment::Frame { len, .. } => *len,
             Segment::Heap(bytes) => bytes.len(),
-        }
-    }
-}
-
-impl<'a> Entry<'a> {
-    #[inline]
-    pub fn decode(bytes: &'a [u8]) -> Self {
-        let (header, rest) = bytes.split_first_chunk::<HEADER>().expect("a location names an entry");
-        let header = u128::from_le_bytes(*header);
-        let key = Key { id: header as u64, kind: (header >> 64) as u16 };
-        Entry { key, generation: (header >> 80) as u16, state: &rest[..(header >> 96) as usize] }
-    }
-
-    fn header(&self) -> [u8; HEADER] {
-        let Entry { key, generation, state } = *self;
-        let high = u64::from(key.kind) | u64::from(generation) << 16 | (state.len() as u64) << 32;
-        (u128::from(key.id) | u128::from(high) << 64).to_le_bytes()
-    }
-
-    /// A large state is padded by up to a sixteenth, so that most changes to it are made in place.
-    fn size(&self) -> usize {
-        match self.state.len() {
-            length @ ..PAD_FROM_BYTES => HEADER + length,
-            length => HEADER + length.next_multiple_of(1 << (length.ilog2() - 4)),
         }
     }
 }

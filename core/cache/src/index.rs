@@ -10,7 +10,8 @@ use foldhash::quality::FixedState;
 use liana_model::Key;
 use prefetch_index::prefetch_index;
 
-use crate::arena::{Arena, Entry, Location};
+use crate::arena::{Arena, Location};
+use crate::entry::Entry;
 
 /// The index is split into one table for each this many bytes of cache. The tables grow one at a time, so no insert
 /// pauses to move the whole index. Each stays small enough for a bucket's tag to determine its position.
@@ -133,7 +134,7 @@ impl Table {
     }
 
     fn grow(&mut self) {
-        let old = std::mem::replace(self, Table::with_buckets(self.buckets.len() * 3 / 2));
+        let old = std::mem::replace(self, Table::with_buckets(self.buckets.len() * 5 / 4));
         old.buckets.into_iter().filter(|bucket| bucket.tag() != 0).for_each(|bucket| self.insert(bucket));
     }
 }
@@ -198,8 +199,8 @@ impl Index {
     pub fn insert(&mut self, key: Key, at: Location) {
         let (table, tag) = self.locate(key);
         let table = &mut self.tables[table];
-        // A table grows when it is three quarters full.
-        if table.len * 4 >= table.buckets.len() * 3 {
+        // A table grows when it is four fifths full, and only by a quarter, since its memory could hold entries.
+        if table.len * 5 >= table.buckets.len() * 4 {
             self.buckets -= table.buckets.len();
             table.grow();
             self.buckets += table.buckets.len();

@@ -26,6 +26,7 @@
 //! do not contend.
 
 mod arena;
+mod entry;
 mod frames;
 mod generations;
 mod index;
@@ -37,8 +38,9 @@ use liana_model::slot::Slot;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, ShardId};
 
+use crate::arena::Arena;
 pub use crate::arena::Retention;
-use crate::arena::{Arena, Entry};
+use crate::entry::Entry;
 use crate::generations::Generations;
 use crate::index::{Bucket, Index};
 pub use crate::lookup::Lookup;
@@ -220,8 +222,8 @@ impl Cache {
     fn evict_segment(&mut self, may_reinsert: bool) -> Option<usize> {
         let segment = self.arena.take_victim()?;
         let (mut cursor, mut buffer) = (segment, Vec::new());
-        let entries = std::iter::from_fn(|| self.arena.step(&mut cursor));
-        let entries: Vec<_> = entries.inspect(|&(_, key)| self.prefetch_bucket(key)).collect();
+        let entries = Vec::from_iter(std::iter::from_fn(|| self.arena.step(&mut cursor)));
+        entries.iter().for_each(|&(_, key)| self.prefetch_bucket(key));
         for (at, key) in entries {
             match self.index.bucket_pointing_to(key, at) {
                 Some(bucket) if may_reinsert && bucket.reads() > 0 => {

@@ -10,7 +10,8 @@ use liana_model::{Key, ShardId};
 use prefetch_index::prefetch_index;
 
 use crate::Cache;
-use crate::arena::{CPU_CACHE_LINE, Entry};
+use crate::arena::CPU_CACHE_LINE;
+use crate::entry::Entry;
 use crate::index::Bucket;
 
 /// A lookup that has begun. Its methods are its steps, in order.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use liana_model::Now;
+use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::cache_share::CacheShare;
 use super::stalls::StallDetector;
@@ -11,6 +12,9 @@ use crate::job::{Answer, HitCounts, PartitionJob};
 use crate::monitoring::{Activity, Status};
 use crate::partition::state::PartitionState;
 use crate::shared::{PartitionView, Shared};
+
+/// What more inputs than this need would have left the processor's cache again before it was used.
+const MAX_PRELOADED: usize = 512;
 
 /// One share of a follower's shards, with their cache.
 ///
@@ -55,6 +59,15 @@ impl Partition {
         partition.view.note_tick(now);
         partition.publish();
         partition
+    }
+
+    /// Loads what the first few of the inputs will change into the processor's cache, so that those waits overlap.
+    pub fn preload(&self, inputs: &[Input]) {
+        for input in inputs.iter().take(MAX_PRELOADED) {
+            if let Input::Connection(_, ConnectionEvent::Message(Message::Stream { shard, event })) = input {
+                self.view.preload(*shard, event);
+            }
+        }
     }
 
     /// Applies what the leaders have sent. If there is any input but marks, the view stays withdrawn until

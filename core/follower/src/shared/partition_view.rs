@@ -13,6 +13,7 @@ use liana_model::history::ShardPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::token::Entry;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
+use liana_protocol::peer::StreamEvent;
 
 use crate::source::Source;
 use crate::source::seen_versions::SeenVersion;
@@ -184,6 +185,21 @@ impl PartitionView {
     fn apply_to_cache(&mut self, shard: ShardId, change: &Change) {
         fail::fail_point!("dropped-change", change.version.is_multiple_of(16), |_| ());
         self.cache.apply(shard, change);
+    }
+
+    /// Loads what the event will change into the processor's cache.
+    #[inline]
+    pub(crate) fn preload(&self, shard: ShardId, event: &StreamEvent) {
+        match event {
+            StreamEvent::Fill { key, .. } => {
+                self.cache.prefetch_bucket(*key);
+                std::hint::black_box(self.subscriptions(shard).find(*key));
+            }
+            StreamEvent::Advance { changes, .. } => {
+                changes.iter().for_each(|change| self.cache.prefetch_bucket(change.key))
+            }
+            _ => {}
+        }
     }
 
     /// Caches a fill. After a fallback, an invalidated entry that is newer is kept instead, for the

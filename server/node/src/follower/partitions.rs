@@ -136,6 +136,7 @@ impl<'a> PartitionRunner<'a> {
         if inputs.len() == 0 {
             return;
         }
+        partition.preload(inputs.as_slice());
         let mut bytes = 0;
         let slice = take_slice(&mut inputs, || clock::micros() / 1000);
         partition.handle(slice.inspect(|input| bytes += input_size(input)), clock::now());

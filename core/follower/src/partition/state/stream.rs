@@ -93,6 +93,7 @@ impl PartitionState {
     /// waiting when its fill arrived.
     pub fn answer_fills(&mut self, view: &PartitionView) {
         let mut fills = std::mem::take(&mut self.fills);
+        fills.iter().for_each(|fill| self.misses.preload(fill.key));
         for Fill { from, key, depth, state, as_of } in fills.drain(..) {
             let asked_at =
                 self.misses.filled(key, depth, ItemState { bytes: &state, as_of }, &mut self.context);

@@ -41,6 +41,8 @@ Before that change, a fifth of the time went to waking the clients' threads, and
 
 **The result on the feed benchmark was disappointing.** The table of digits and the prefetching hardly showed there: 14.4 µs against 14.3, side by side, though other changes had gone in between the two builds. In that benchmark a follower waits for cold memory and for the kernel, and not for the formatting of digits.
 
+[A third round](lean-follower.md) followed that lead.
+
 ## What we did not do
 
 Caching replies in serialised form would remove the formatting altogether. But a link would then take about 40 bytes instead of 19. Under real traffic, memory buys cache hits, which are worth far more.

@@ -1,4 +1,4 @@
-//! An entry's encoding is `id, generation, link type, length, state`, followed by padding if the state is large.
+//! An entry's encoding is `id, generation, link type, length, state`, followed by padding if it is a long list.
 //!
 //! Most entries are small lists, for which the header is much of the cost. So the link type and the length share two
 //! bytes if they fit. Otherwise those bytes hold [`LONG`], and the two numbers follow in full.
@@ -44,13 +44,15 @@ impl<'a> Entry<'a> {
         put(&mut out, self.state);
     }
 
-    /// A large state is padded by up to a sixteenth, so that most changes to it are made in place.
+    /// A long list is padded by up to a sixteenth, so that most changes to it are made in place.
     #[inline]
     pub fn size(&self) -> usize {
         let header = if self.kind_and_length() == LONG { LONG_HEADER } else { SHORT_HEADER };
         match self.state.len() {
-            length @ ..PAD_FROM_BYTES => header + length,
-            length => header + length.next_multiple_of(1 << (length.ilog2() - 4)),
+            length @ PAD_FROM_BYTES.. if !self.key.is_object() => {
+                header + length.next_multiple_of(1 << (length.ilog2() - 4))
+            }
+            length => header + length,
         }
     }
 

@@ -10,7 +10,7 @@ use foldhash::quality::FixedState;
 use liana_model::Key;
 use prefetch_index::prefetch_index;
 
-use crate::arena::{Arena, Location};
+use crate::arena::{Arena, CPU_CACHE_LINE, Location};
 use crate::entry::Entry;
 
 /// The index is split into one table for each this many bytes of cache. The tables grow one at a time, so no insert
@@ -34,9 +34,11 @@ impl Bucket {
         Location::from_bits(self.0.load(Relaxed) >> READ_BITS)
     }
 
+    /// Prefetches this bucket and the next few, since a probe often runs into the next line.
     #[inline]
     pub fn prefetch(&self) {
         prefetch_index(std::slice::from_ref(self), 0);
+        prefetch_index(std::slice::from_ref(self), CPU_CACHE_LINE / size_of::<Bucket>());
     }
 
     pub fn move_to(&self, at: Location) {

@@ -7,6 +7,7 @@ use prefetch_index::prefetch_index;
 
 use crate::entry::Entry;
 use crate::frames::{Frame, Frames, HUGE_PAGE};
+use crate::index::Bucket;
 
 const OFFSET_BITS: u32 = 18;
 const SEGMENT_BITS: u32 = 22;
@@ -21,8 +22,8 @@ pub const CPU_CACHE_LINE: usize = 64;
 /// How far ahead a walk over a segment prefetches.
 const PREFETCH_BYTES: usize = 2048;
 
-/// The classes are for entries under 32 bytes, under 64 bytes, and so on. The last takes every entry of 2 KiB or more,
-/// because from there on the cost of a miss grows with its size too.
+/// The classes are for entries that take, with their buckets, under 32 bytes, under 64 bytes, and so on. The last takes
+/// every entry of 2 KiB or more, because from there on the cost of a miss grows with its size too.
 const SIZE_CLASSES: usize = 8;
 /// There is one more queue, for the entries with [`Retention::Brief`].
 const QUEUES: usize = SIZE_CLASSES + 1;
@@ -134,7 +135,7 @@ impl Arena {
     pub fn append(&mut self, entry: Entry, retention: Retention) -> Location {
         let size = entry.size();
         let queue = match retention {
-            Retention::Full => ((size / 16).max(1).ilog2() as usize).min(SIZE_CLASSES - 1),
+            Retention::Full => (((size + size_of::<Bucket>()) / 16).ilog2() as usize).min(SIZE_CLASSES - 1),
             Retention::Brief => SIZE_CLASSES,
         };
         self.clock += size as u64;

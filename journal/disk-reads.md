@@ -16,7 +16,7 @@ A direct read in an io_uring batch costs about 5 µs. RocksDB's `MultiGet` batch
 |---|---|
 | 32 threads with blocking reads | A prototype doubled the rate, but saved no CPU. This remains the fallback where io_uring is not permitted. |
 | Run each get on its own stack, and switch stacks at a disk read | Not built. Each get would need only one pass, but RocksDB keeps a get's state in thread-local variables. |
-| Parse the tables' indexes ourselves | Not built. It would duplicate RocksDB's read path, including its range deletions and snapshots. |
+| Parse the tables' indexes ourselves | Not built then, because it duplicates RocksDB's read path, including its range deletions and snapshots. [We built it later](table-summaries.md). |
 | **Run each get twice, over our own `FileSystem`** | Chosen. In the first pass, each get records the block that it lacks and fails. One system call then reads all those blocks, and the second pass finds them. |
 
 The second pass searches the filters and the index again, but by then those are in the processor's cache. The cost is 80 lines of C++ and a few `unsafe` blocks, all in `server/table-io`.

@@ -22,7 +22,7 @@ On a real leader a get costs about twice as much, since there are more levels an
 
 - **Only one get in 16 puts its blocks in the block cache.** Two caches come before the store, so a block is seldom wanted twice. If no get cached its blocks, no partition of an index would be cached either.
 - **Indexes and filters stay whole while they fit** in the block cache. When they do not fit, new files have partitioned ones again. Keeping them always whole would take memory in proportion to the data, about 1% of it. The indexes of files that were written whole stay in memory until those files are
-  compacted, even if the node restarts with a smaller setting.
+  compacted, even if the node restarts with a smaller setting. [Summaries](table-summaries.md) have since replaced whole indexes.
 - **The heads of lists are read 16 at a time**, and we use RocksDB's lock-free block cache.
 - **Blocks are 2 KiB.** Smaller blocks are quicker still, but their index is larger, and real data would compress less well.
 

@@ -98,13 +98,17 @@ fn the_catalog_s_answer_does_not_cover_a_voter_that_restarts_afterwards() -> Che
 
 #[test]
 fn restored_former_voters_do_not_go_on_while_the_catalog_s_later_config_is_on_its_way() -> Checked {
-    let spec = ClusterSpec { shards: 4, ..ClusterSpec::uniform(2, 3, 1, Survive::Node) };
+    let spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(2, 2, 1, Survive::Nothing) };
     let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
     cluster.clients.allow_failures();
     cluster.run_for(3 * SECOND)?;
     let first = cluster.world.topology().clone();
     let catalog_home = first.home(first.catalog_shard());
-    let shard = first.shards().find(|&shard| first.home(shard) != catalog_home).unwrap();
+    let catalog_voter = first.group(first.catalog_shard()).voters[0];
+    let shard = first
+        .shards()
+        .find(|&shard| first.home(shard) != catalog_home && !first.group(shard).has(catalog_voter))
+        .unwrap();
     let holders: Vec<_> = first.group(shard).replicas().collect();
     let disks = back_up(&cluster, &holders);
     reconfigure(&mut cluster, &[Edit::Home(shard, catalog_home)], 25 * SECOND)?;

@@ -60,7 +60,16 @@ fn voters_that_restart_beside_a_dead_one_go_on_however_often_and_however_soon() 
 
 #[test]
 fn an_old_disk_satisfies_neither_the_proof_nor_the_one_that_its_own_process_leaves() -> Checked {
+    // The far region's shard has an election when that is cut off, so the disk lacks either a vote, or only entries.
+    [true, false].into_iter().try_for_each(restart_twice_on_old_disk)
+}
+
+fn restart_twice_on_old_disk(lacks_vote: bool) -> Checked {
     let (mut cluster, id) = start_with(three_regions())?;
+    if !lacks_vote {
+        cluster.world.isolate(&FAR.nodes());
+        cluster.run_for(5 * SECOND)?;
+    }
     let old = cluster.world.back_up(NEAR.leader);
     write_without_far_region(&mut cluster, id)?;
     cluster.world.swap_disk(NEAR.leader, old);

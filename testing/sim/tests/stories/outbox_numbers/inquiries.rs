@@ -61,9 +61,14 @@ fn a_sole_voter_on_an_old_disk_commits_nothing_before_it_has_the_cursors() -> Ch
     assert_refuses_without_a_fork(&mut story.cluster, story.source)
 }
 
-/// A sole voter answers reads without an election, and the leader that is down keeps it from having one.
+/// A sole voter answers reads without an election, and the leader that is down keeps it from having one, at least until the
+/// catalog has confirmed the config.
 #[test]
 fn a_sole_voter_that_cannot_be_elected_refuses_reads_once_it_has_heard_a_cursor() -> Checked {
+    [false, true].into_iter().try_for_each(lose_link_beside_absent_leader)
+}
+
+fn lose_link_beside_absent_leader(catalog_reboots: bool) -> Checked {
     let spec = ClusterSpec { shards: 5, ..ClusterSpec::uniform(1, 3, 1, Survive::Nothing) };
     let cluster = Cluster::ready(Setup { spec, ..single_server() })?;
     let topology = cluster.world.topology();
@@ -74,6 +79,10 @@ fn a_sole_voter_that_cannot_be_elected_refuses_reads_once_it_has_heard_a_cursor(
     let mut groups = Groups { follower: cluster.world.tier(Role::Follower)[0], cluster, source, destination };
     groups.lose_link(|groups| {
         groups.cluster.world.kill(absent);
+        if catalog_reboots {
+            groups.cluster.world.cut_power(witness);
+            groups.cluster.world.start(witness)?;
+        }
         Ok(())
     })?;
     assert_refuses_without_a_fork(&mut groups.cluster, groups.source)

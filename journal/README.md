@@ -45,6 +45,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
 - [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.
 - [A damaged copy's log is never run](damaged-logs.md): why a recovery lists what it would have to guess, outlives lost keys, and skips doubtful deliveries.
+- [The retry of a lost block](lost-blocks.md): why the other shards recognize it, and a recovery from an intact copy need not wait.
 - [`FRESH` reads go through the log](fresh-reads.md): why they commit a barrier, and use neither a lease nor a read-index.
 - [A token's floor is judged by its exact entries](witnesses-of-floors.md): noticing a lost write that a token no longer names, and when a read must wait for that.
 - [An absent object gets its shard's version, on request](versions-of-absences.md): why there are no tombstones, and why the clients keep absences apart.

@@ -124,6 +124,11 @@ impl WriteRegistry {
         }
     }
 
+    /// Says that a recovery has lost the write on the shard that decided it, so that a retry is decided anew.
+    pub fn lose_effect(&mut self, id: WriteId) {
+        self.writes[id].effect = None;
+    }
+
     /// Counts an attempt that was refused, and so must never appear in a log.
     pub(crate) fn refused(&mut self, id: WriteId) -> Checked {
         self.writes[id].refused += 1;

@@ -49,7 +49,8 @@ fn a_standalone_server_that_restarts_before_new_leaders_run_can_remove_them_or_g
 
     add("late", port_of(&env, 2));
     assert!(server.stop(Signal::TERM).success());
-    let server = env.spawn(&as_node);
+    // Only a server that has rebooted waits for the new leader.
+    let server = env.spawn(&format!("{as_node} --proof none"));
     eventually("the log names the awaited leader", || server.output().contains("unheard=\"late\""));
     let _late = env.spawn(&format!("serve --cluster late.toml --node late --data late {SMALL}"));
     await_health(&env);

@@ -1,13 +1,15 @@
 //! Answers the commands about the connection and the cluster, none of which needs a leader.
 
 use liana_model::{Id, ShardId};
-use liana_protocol::resp::{ClientAttribute, Code, Control, Error, Protocol, Reply};
+use liana_protocol::resp::{ClientAttribute, Code, Control, Error, NO_CLIENT_CACHING, Protocol, Reply};
 
 use super::cluster;
 use super::state::Session;
 use crate::shared::{Gauge, NodeView};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The Redis whose handshake and cluster commands Liana has. Health checks fail without this field.
+const REDIS_VERSION: &str = "7.2.0";
 
 impl Session {
     pub(super) fn control(&mut self, control: Control, view: &NodeView) {
@@ -26,11 +28,12 @@ impl Session {
                 _ = reply.status("OK")
             }
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
+            Control::Caching => _ = reply.error(&Code::Err.because(NO_CLIENT_CACHING)),
             Control::Command(request) => cluster::answer_command(reply, request),
             Control::Hello(..) => reply.hello(client, mode),
             Control::Client(request) => self.answer_client(request),
             Control::SlowLog(request) => self.answer_slow_log(request, view.topology()),
-            Control::Info => _ = reply.bulk(info(view)),
+            Control::Info => _ = reply.bulk(info(view, mode)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => self.answer_topology(view),
             Control::Cluster(request) => self.answer_cluster(request, view),
@@ -60,7 +63,7 @@ impl Session {
             Control::Hello(Some(wanted), ..) => protocol = wanted,
             Control::Tickets => tickets = true,
             Control::Absences => self.dates_absences = true,
-            Control::Quit => self.ended = true,
+            Control::Quit | Control::Caching => self.ended = true,
             _ => {}
         }
         if tickets && protocol == Protocol::Resp2 {
@@ -75,13 +78,16 @@ impl Session {
     }
 }
 
-fn info(view: &NodeView) -> String {
+fn info(view: &NodeView, mode: &str) -> String {
     let spec = view.topology().spec();
     let node = view.topology().node(view.me());
     let survive = spec.survive.as_str();
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
+        format!("redis_version:{REDIS_VERSION}\r\nredis_mode:{mode}"),
         format!("node:{}\r\nregion:{}", node.name, node.region),
+        // Every follower takes writes, which is what clients and balancers ask by the role.
+        "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
         format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
         format!(

@@ -51,6 +51,6 @@ pub(crate) use read::MAX_ITEMS;
 pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use reply_reader::{Parsed, ReplyReader, Unreadable};
-pub use request::{Control, Request};
+pub use request::{Control, NO_CLIENT_CACHING, Request};
 pub(crate) use write::{MAX_PATCH, check_keep, check_retype};
 pub use write::{ObjectPlacement, WriteRequest};

@@ -17,6 +17,10 @@ use super::read::{ReadKind, ReadRequest};
 use super::reply::Protocol;
 use super::write::{self, WriteRequest};
 
+/// The reason for refusing a client that would cache replies.
+pub const NO_CLIENT_CACHING: &str =
+    "Liana sends no invalidations, so turn off this client's client-side caching";
+
 /// A parsed command.
 #[derive(Debug)]
 pub enum Request<'w> {
@@ -59,6 +63,9 @@ pub enum Control<'w> {
     Info,
     /// `QUIT`, which closes the connection after the earlier replies.
     Quit,
+    /// `CLIENT CACHING`, by which a client says that it will cache the next reply. Liana would never invalidate that, and
+    /// clients ignore an error here. So it gets [`NO_CLIENT_CACHING`], and closes the connection as `QUIT` does.
+    Caching,
     /// `MULTI`, which begins a block.
     Multi,
     /// `EXEC`, which runs the block.
@@ -149,7 +156,7 @@ impl<'w> Request<'w> {
                 Access::Read
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
-            Request::Control(Multi | Exec | Discard | MergeTokens(_)) => Access::Read,
+            Request::Control(Multi | Exec | Discard | MergeTokens(_) | Caching) => Access::Read,
             Request::Control(Client(request)) if !matches!(request, ClientRequest::List(_)) => Access::Read,
             Request::Write(write) if !write.operation.access().needs_admin() => Access::Write,
             _ => Access::Admin,
@@ -231,6 +238,19 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
     match Keyword::new(word).as_bytes() {
         b"TICKETS" => Ok(Control::Tickets),
         b"ABSENCES" => Ok(Control::Absences),
+        b"TRACKING" => tracking(std::mem::take(&mut arguments.words)),
+        b"CACHING" => arguments.word("YES or NO").map(|_| Control::Caching),
         _ => diagnostics::client(word, arguments).map(Control::Client),
+    }
+}
+
+/// With `OPTIN`, which rueidis and valkey-go send by default, a client caches nothing until it sends `CLIENT CACHING`.
+fn tracking<'w>(words: &[&[u8]]) -> Parsed<Control<'w>> {
+    match words {
+        [mode] if mode.eq_ignore_ascii_case(b"OFF") => Ok(Control::NoOp),
+        [mode, option] if mode.eq_ignore_ascii_case(b"ON") && option.eq_ignore_ascii_case(b"OPTIN") => {
+            Ok(Control::NoOp)
+        }
+        _ => Err(invalid(NO_CLIENT_CACHING)),
     }
 }

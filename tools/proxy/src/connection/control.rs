@@ -1,6 +1,8 @@
 //! Answers the commands about the connection itself, which must never reach a link.
 
-use liana_protocol::resp::{CONNECTION_LEASE, ClientAttribute, ClientRequest, Code, Control, Reply};
+use liana_protocol::resp::{
+    CONNECTION_LEASE, ClientAttribute, ClientRequest, Code, Control, NO_CLIENT_CACHING, Reply,
+};
 
 use super::Connection;
 use super::input::Step;
@@ -34,6 +36,10 @@ impl Connection {
             }
             Control::Quit => {
                 self.reply(upstream, ok);
+                return Step::Ends;
+            }
+            Control::Caching => {
+                self.refuse(&Code::Err.because(NO_CLIENT_CACHING), upstream);
                 return Step::Ends;
             }
             Control::Multi => {

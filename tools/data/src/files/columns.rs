@@ -49,6 +49,13 @@ pub struct Columns {
 }
 
 impl Columns {
+    /// What the flags call the columns of the ids, or else their usual names.
+    pub fn id_names(&self, is_links: bool) -> Vec<&str> {
+        let ids =
+            if is_links { vec![(&self.id1, "id1"), (&self.id2, "id2")] } else { vec![(&self.id, "id")] };
+        ids.into_iter().map(|(flag, name)| flag.as_deref().unwrap_or(name)).collect()
+    }
+
     /// Turns the keys that a row has in its file into ids.
     pub fn move_to_id_spaces(&self, mut row: Row) -> Parsed<Row> {
         match &mut row {
@@ -68,15 +75,29 @@ fn typed_column(text: &str) -> Parsed<(String, ColumnType)> {
 }
 
 pub fn link_time(text: &[u8]) -> Parsed<u64> {
-    parse_link_time(&String::from_utf8_lossy(text))
+    parse_link_time(without_zero_fraction(String::from_utf8_lossy(text).trim()))
+}
+
+/// Turns `11.0` into `11`. Such a number has been a float, so one that a float may have rounded is left to be refused.
+pub fn without_zero_fraction(text: &str) -> &str {
+    let is_exact = |&(whole, fraction): &(&str, &str)| {
+        (1..=f64::DIGITS as usize).contains(&whole.len()) && matches!(fraction, "0" | "00")
+    };
+    // With three zeros, the point may be a separator of thousands.
+    text.split_once('.').filter(is_exact).map_or(text, |(whole, _)| whole)
 }
 
 /// Parses an id. `what` names the value in the error.
 pub fn number(what: &str, text: &[u8]) -> Parsed<u64> {
     let digits = str::from_utf8(text.trim_ascii()).ok().filter(|text| !text.starts_with('+'));
-    let number = digits.and_then(|digits| digits.parse().ok()).filter(|&number| number <= i64::MAX as Id);
+    let number = digits
+        .and_then(|digits| without_zero_fraction(digits).parse().ok())
+        .filter(|&number| number <= i64::MAX as Id);
     let shown = &text[..text.len().min(40)];
     number.ok_or_else(|| {
-        format!("{what} must be a whole number from 0 to 2^63-1, not '{}'", shown.escape_ascii())
+        let is_float =
+            digits.is_some_and(|text| text.contains(['.', 'e', 'E']) && text.parse::<f64>().is_ok());
+        let hint = if is_float { ", which may have been rounded; save the ids as text" } else { "" };
+        format!("{what} must be a whole number from 0 to 2^63-1, not '{}'{hint}", shown.escape_ascii())
     })
 }

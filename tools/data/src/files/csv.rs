@@ -2,22 +2,23 @@
 //! cannot silently swallow the rows after it.
 
 use anyhow::{Context, Result, bail, ensure};
-use csv_core::ReadRecordResult;
+use csv_core::ReadFieldResult;
 use indexmap::IndexMap;
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, link_time, number};
+use super::columns::{Columns, Parsed, link_time, number, without_zero_fraction};
 use super::id_columns;
+use super::layout::Layout;
 use super::lines::Lines;
 use crate::row::Row;
 use crate::sql::ColumnType;
 
-type Record = Vec<Vec<u8>>;
+pub type Record = Vec<Vec<u8>>;
 
 /// Splits the text of a record into its fields.
 pub struct Splitter {
     parser: csv_core::Reader,
-    delimiter: u8,
+    is_padded: bool,
     quoting: Quoting,
 }
 
@@ -33,67 +34,62 @@ pub enum Quoting {
 }
 
 impl Splitter {
-    pub fn new(delimiter: u8, quoting: Quoting) -> Splitter {
+    pub fn new(Layout { delimiter, is_padded, .. }: Layout, quoting: Quoting) -> Splitter {
         let parser =
             csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(quoting == Quoting::Quoted).build();
-        Splitter { parser, delimiter, quoting }
+        Splitter { parser, is_padded, quoting }
     }
 
     /// Splits the record that starts with the line `text`, and takes more lines while a quote is open.
     pub fn split(&mut self, mut text: Vec<u8>, lines: &mut Lines) -> Result<Parsed<Record>> {
-        let mut bytes = Vec::new();
-        let mut ends = Vec::new();
-        let mut text_used = 0;
-        let mut bytes_used = 0;
-        let mut fields = 0;
+        let mut record = Record::new();
+        let mut quotes = Ok(());
+        let mut field = Vec::new();
+        let (mut field_start, mut text_used, mut field_used) = (0, 0, 0);
         self.parser.reset();
         // The parser skips an empty line, and would drop a byte order mark from the first text that it gets.
-        self.parser.read_record(b"\n", &mut [0], &mut [0]);
+        self.parser.read_field(b"\n", &mut [0]);
         loop {
-            bytes.resize(text.len(), 0);
-            ends.resize(text.len(), 0);
-            let (state, read, wrote, ended) =
-                self.parser.read_record(&text[text_used..], &mut bytes[bytes_used..], &mut ends[fields..]);
+            field.resize(text.len(), 0);
+            let (state, read, wrote) = self.parser.read_field(&text[text_used..], &mut field[field_used..]);
             text_used += read;
-            bytes_used += wrote;
-            fields += ended;
-            if state == ReadRecordResult::Record {
+            field_used += wrote;
+            let ReadFieldResult::Field { record_end } = state else {
+                if lines.append_to(&mut text)? {
+                    continue;
+                }
+                return Ok(Err("a quote is never closed".into()));
+            };
+            quotes = quotes.and(self.check_quotes(&field[..field_used], &text[field_start..text_used - 1]));
+            record.push(field[..field_used].to_vec());
+            if record_end {
                 break;
             }
-            if !lines.append_to(&mut text)? {
-                return Ok(Err("a quote is never closed".into()));
+            if self.is_padded {
+                text_used += text[text_used..].iter().take_while(|&&byte| byte == b' ').count();
             }
+            (field_start, field_used) = (text_used, 0);
         }
-        let starts = std::iter::once(&0).chain(&ends);
-        let record: Record =
-            starts.zip(&ends[..fields]).map(|(&start, &end)| bytes[start..end].into()).collect();
         Ok(match &text[text_used..] {
-            b"" | b"\n" => self.check_quotes(&record, &text).map(|()| record),
-            _ => Err("there is a carriage return outside quotes".into()),
+            b"" | b"\n" => quotes.map(|()| record),
+            _ => Err("there is a line break outside quotes, of another kind than the file's first".into()),
         })
     }
 
     /// The parser tolerates text after a closing quote. It would drop those quotes, and take two stray quotes on different
     /// lines for one long field. So each field must be what the text says, when it is written out again.
-    fn check_quotes(&self, record: &Record, mut text: &[u8]) -> Parsed<()> {
-        for field in record {
-            let rest = match (text.starts_with(b"\""), self.quoting) {
-                (true, Quoting::Quoted) => text.strip_prefix(&quoted(field)[..]),
-                (true, Quoting::Unknown) => {
-                    return Err(
-                        "a column begins with a quote; add --quoted true if quotes enclose the columns, \
-                                or --quoted false if they are text"
-                            .into(),
-                    );
-                }
-                _ => text.strip_prefix(&field[..]),
-            };
-            text = match rest {
-                Some([end, rest @ ..]) if [self.delimiter, b'\r', b'\n'].contains(end) => rest,
-                _ => return Err("a quote is not closed where its column ends".into()),
-            };
+    fn check_quotes(&self, field: &[u8], text: &[u8]) -> Parsed<()> {
+        match (text.starts_with(b"\""), self.quoting) {
+            (true, Quoting::Quoted) if text != quoted(field) => {
+                Err("a quote is not closed where its column ends".into())
+            }
+            (true, Quoting::Unknown) => {
+                Err("a column begins with a quote; add --quoted true if quotes enclose \
+                the columns, or --quoted false if they are text"
+                    .into())
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 }
 
@@ -116,10 +112,15 @@ pub struct ColumnMap {
 impl ColumnMap {
     pub fn new(first: &Record, is_header: bool, is_links: bool, columns: &Columns) -> Result<ColumnMap> {
         let name = |(index, name): (usize, &Vec<u8>)| {
-            if is_header { String::from_utf8_lossy(name).trim().to_owned() } else { (index + 1).to_string() }
+            if is_header {
+                str::from_utf8(name).map(|name| name.trim().to_owned())
+            } else {
+                Ok((index + 1).to_string())
+            }
         };
-        let names: Vec<String> = first.iter().enumerate().map(name).collect();
-        let named = |name: &str| names.iter().position(|other| other == name);
+        let names = first.iter().enumerate().map(name).collect::<Result<Vec<_>, _>>();
+        let names = names.context("the header is not UTF-8; save the file in that encoding")?;
+        let named = |name: &str| columns_called(name, &names).first().copied();
         let find =
             |column: &Option<String>| column.as_deref().map(|column| locate(column, &names)).transpose();
         let (id, id2, time, data);
@@ -137,7 +138,10 @@ impl ColumnMap {
             data = find(&columns.data)?
                 .or(named("data").filter(|_| names.len() == 2 && columns.types.is_empty()));
             [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data])?;
-            let repeated = names.iter().enumerate().find(|&(index, name)| named(name) != Some(index));
+            let repeated = names
+                .iter()
+                .enumerate()
+                .find(|&(index, name)| !name.is_empty() && names[..index].contains(name));
             if data.is_none()
                 && let Some((_, name)) = repeated
             {
@@ -180,7 +184,9 @@ impl ColumnMap {
         let parts = [(first, Some(self.id)), ("id2", self.id2), ("time", self.time), ("data", self.data)];
         let used =
             parts.iter().filter_map(|&(part, index)| Some(format!("{part} is '{}'", self.names[index?])));
-        let is_unused = |&(index, _): &(usize, &String)| parts.iter().all(|part| part.1 != Some(index));
+        let is_unused = |&(index, name): &(usize, &String)| {
+            !name.is_empty() && parts.iter().all(|part| part.1 != Some(index))
+        };
         let unused: Vec<_> =
             self.names.iter().enumerate().filter(is_unused).map(|(_, name)| format!("'{name}'")).collect();
         let label = if self.id2.or(self.data).is_some() { "left out:" } else { "data is JSON of" };
@@ -197,6 +203,18 @@ impl ColumnMap {
             self.names.iter().zip(record).enumerate().filter(|(index, _)| *index != self.id)
         {
             let text = str::from_utf8(value).map_err(|_| format!("'{name}' is not UTF-8"))?;
+            // A delimiter at the end of each line makes such a column.
+            if name.is_empty() {
+                if text.trim().is_empty() {
+                    continue;
+                }
+                return Err(format!("column {} has a value, but no name in the header", index + 1));
+            }
+            let text = match self.types[index] {
+                ColumnType::Text => text,
+                ColumnType::Integer => without_zero_fraction(text.trim()),
+                _ => text.trim(),
+            };
             let json = if text.is_empty() && self.types[index] != ColumnType::Text {
                 "null".to_owned()
             } else {
@@ -208,8 +226,16 @@ impl ColumnMap {
     }
 }
 
+/// Letter case counts only if it tells columns apart.
+fn columns_called(name: &str, names: &[String]) -> Vec<usize> {
+    let is_exact = names.iter().any(|other| other == name);
+    let is_called =
+        |other: &str| if is_exact { other == name } else { other.to_lowercase() == name.to_lowercase() };
+    (0..names.len()).filter(|&index| is_called(&names[index])).collect()
+}
+
 fn locate(column: &str, names: &[String]) -> Result<usize> {
-    let mut named = (0..names.len()).filter(|&index| names[index] == column);
+    let mut named = columns_called(column, names).into_iter();
     let numbered = column
         .parse::<usize>()
         .ok()

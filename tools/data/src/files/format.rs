@@ -15,7 +15,7 @@ pub struct Dialect {
     /// The file's format [default: chosen by the file's extension]
     #[arg(long)]
     format: Option<Format>,
-    /// The CSV delimiter: one character, or `tab` [default: a comma, or a tab for .tsv]
+    /// The CSV delimiter: one character, or `tab` [default: a comma, or a tab for .tsv; an import also finds ; and |]
     #[arg(long, value_name = "CHAR", value_parser = delimiter)]
     delimiter: Option<u8>,
     /// The CSV file has no header line
@@ -36,12 +36,22 @@ impl Dialect {
         self.delimiter.unwrap_or(if extension(path) == "tsv" { b'\t' } else { b',' })
     }
 
+    /// The delimiters that a file may have, in order of preference. Excel declares one in a first line, such as `sep=;`.
+    pub(super) fn delimiters(&self, path: &Path, declared: Option<u8>) -> Vec<u8> {
+        match self.delimiter.or(declared) {
+            Some(delimiter) => vec![delimiter],
+            None => vec![self.delimiter(path), b'\t', b';', b'|', b','],
+        }
+    }
+}
+
+impl Quoting {
     /// Databases write files with tabs without quoting, and spreadsheets with it. A file that `liana export` has written
     /// shows its quoting by its first field.
-    pub(super) fn quoting(&self, path: &Path, quoted: Option<bool>, first_line: &[u8]) -> Quoting {
+    pub(super) fn choose(delimiter: u8, quoted: Option<bool>, first_line: &[u8]) -> Quoting {
         match quoted {
             Some(false) => Quoting::Literal,
-            None if self.delimiter(path) == b'\t' && !first_line.starts_with(b"\"") => Quoting::Unknown,
+            None if delimiter == b'\t' && !first_line.starts_with(b"\"") => Quoting::Unknown,
             _ => Quoting::Quoted,
         }
     }

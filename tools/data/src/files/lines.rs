@@ -1,7 +1,7 @@
 //! Reads a file line by line, and counts the lines. It decompresses gzip and skips a byte order mark.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, stdin};
+use std::io::{BufRead, BufReader, Cursor, Read, empty, stdin};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,8 @@ use indicatif::ProgressBar;
 
 /// Enough for the largest object, even if every byte of it is escaped.
 const MAX_ROW: u64 = 16 << 20;
+/// Looking ahead stops after this much, since an import opens all of its files at once.
+const MAX_PEEK: usize = 64 << 10;
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -18,6 +20,8 @@ pub struct Lines {
     /// The number of the last line that was read, counting from 1.
     pub number: u64,
     input: Box<dyn BufRead>,
+    /// The last byte of each line.
+    line_end: u8,
 }
 
 impl Lines {
@@ -39,18 +43,35 @@ impl Lines {
         if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
             input.consume(BYTE_ORDER_MARK.len());
         }
-        Ok(Lines { name: name.into(), number: 0, input })
+        let mut start = Vec::new();
+        input.by_ref().take(MAX_PEEK as u64).read_until(b'\n', &mut start)?;
+        let line_end = line_end(&start);
+        Ok(Lines { name: name.into(), number: 0, input: Box::new(Cursor::new(start).chain(input)), line_end })
     }
 
-    pub fn starts_with(&mut self, byte: u8) -> bool {
-        self.input.fill_buf().is_ok_and(|bytes| bytes.trim_ascii_start().first() == Some(&byte))
+    /// Returns up to `count` of the lines that `next` will return.
+    pub fn peek(&mut self, count: usize) -> Result<Vec<Vec<u8>>> {
+        let number = self.number;
+        let (mut lines, mut text) = (Vec::new(), Vec::new());
+        while lines.len() < count && (lines.is_empty() || text.len() < MAX_PEEK) {
+            let start = text.len();
+            if !self.append_to(&mut text)? {
+                break;
+            }
+            if !text[start..].trim_ascii().is_empty() {
+                lines.push(text[start..].to_vec());
+            }
+        }
+        self.number = number;
+        self.input = Box::new(Cursor::new(text).chain(std::mem::replace(&mut self.input, Box::new(empty()))));
+        Ok(lines)
     }
 
-    /// The next line that is not empty.
+    /// The next line that is not blank.
     pub fn next(&mut self) -> Result<Option<Vec<u8>>> {
         let mut line = Vec::new();
         while self.append_to(&mut line)? {
-            if !matches!(&line[..], b"\n" | b"\r\n") {
+            if !line.trim_ascii().is_empty() {
                 return Ok(Some(line));
             }
             line.clear();
@@ -61,7 +82,7 @@ impl Lines {
     /// Adds the next line to a row, always with a line break. Returns false at the end of the file.
     pub fn append_to(&mut self, row: &mut Vec<u8>) -> Result<bool> {
         let location = || format!("{}:{}", self.name, self.number + 1);
-        let read = self.input.by_ref().take(MAX_ROW).read_until(b'\n', row);
+        let read = self.input.by_ref().take(MAX_ROW).read_until(self.line_end, row);
         if read.with_context(|| format!("{}: cannot read the rest of the file", location()))? == 0 {
             return Ok(false);
         }
@@ -71,9 +92,19 @@ impl Lines {
             location()
         );
         self.number += 1;
-        if !row.ends_with(b"\n") {
-            row.push(b'\n');
+        if !row.ends_with(&[self.line_end]) {
+            row.push(self.line_end);
         }
         Ok(true)
+    }
+}
+
+/// Lines end with a carriage return, as some spreadsheets on a Mac save them, if the first break outside quotes is only that.
+fn line_end(start: &[u8]) -> u8 {
+    let unquoted = start.split(|&byte| byte == b'"').step_by(2).collect::<Vec<_>>().join(&b'"');
+    let from_break = unquoted.iter().skip_while(|&&byte| byte != b'\r');
+    match from_break.copied().find(|&byte| byte != b'\r') {
+        Some(b'\n') | None => b'\n',
+        Some(_) => b'\r',
     }
 }

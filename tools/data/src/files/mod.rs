@@ -5,6 +5,7 @@ mod csv;
 mod format;
 mod id_columns;
 pub mod json;
+mod layout;
 mod lines;
 mod reader;
 mod writer;

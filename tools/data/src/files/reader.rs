@@ -5,9 +5,10 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 
 use super::columns::{Columns, Parsed};
-use super::csv::{ColumnMap, Splitter};
+use super::csv::{ColumnMap, Quoting, Splitter};
 use super::format::{Dialect, Format};
 use super::json::Fields;
+use super::layout::{self, SAMPLE_LINES};
 use super::lines::Lines;
 use crate::row::Row;
 
@@ -21,32 +22,61 @@ pub struct Reader<'c> {
     csv: Option<(Splitter, ColumnMap)>,
     /// The first row of a CSV file without a header, which was read to count its columns.
     first: Option<NumberedRow>,
+    /// The header's line, if titles above it were skipped.
+    header_line: Option<u64>,
 }
 
 impl<'c> Reader<'c> {
     /// Detects the format, and reads the header of a CSV file. Fails if the columns cannot be found.
-    pub fn new(mut lines: Lines, dialect: &Dialect, is_links: bool, columns: &'c Columns) -> Result<Self> {
+    pub fn new(lines: Lines, dialect: &Dialect, is_links: bool, columns: &'c Columns) -> Result<Self> {
         let name = lines.name.clone();
-        let mut csv = None;
-        let mut first = None;
         let format = dialect.format(Path::new(&name));
-        let is_json = format.map_or_else(|| lines.starts_with(b'{'), |format| format == Format::Jsonl);
-        ensure!(!is_json || columns.types.is_empty(), "{name}: --types is for CSV; JSON already has types");
-        if !is_json && let Some(text) = lines.next()? {
-            let line = lines.number;
-            let quoting = dialect.quoting(Path::new(&name), columns.quoted, &text);
-            let mut splitter = Splitter::new(dialect.delimiter(Path::new(&name)), quoting);
-            let location = || format!("{name}:{line}");
-            let record =
-                splitter.split(text, &mut lines)?.map_err(|reason| anyhow!(reason)).with_context(location)?;
-            let column_map =
-                ColumnMap::new(&record, !dialect.no_header, is_links, columns).with_context(location)?;
-            if dialect.no_header {
-                first = Some((line, column_map.row(record).and_then(|row| columns.move_to_id_spaces(row))));
-            }
-            csv = Some((splitter, column_map));
+        let mut reader = Reader { lines, is_links, columns, csv: None, first: None, header_line: None };
+        let Some(first_line) = reader.lines.peek(1)?.pop() else {
+            ensure!(
+                format != Some(Format::Csv) || dialect.no_header,
+                "{name} is empty, without even a header"
+            );
+            return Ok(reader);
+        };
+        let start = first_line.trim_ascii_start();
+        if format.map_or(start.starts_with(b"{"), |format| format == Format::Jsonl) {
+            ensure!(columns.types.is_empty(), "{name}: --types is for CSV; JSON already has types");
+            ensure!(
+                !start.starts_with(b"["),
+                "{name} is a JSON array; write JSON lines instead, with one object on each line"
+            );
+        } else if let [b's', b'e', b'p', b'=', delimiter, b'\r' | b'\n', ..] = *start {
+            reader.lines.next()?;
+            reader.read_header(dialect, Some(delimiter))?;
+        } else {
+            reader.read_header(dialect, None)?;
         }
-        Ok(Reader { lines, is_links, columns, csv, first })
+        Ok(reader)
+    }
+
+    fn read_header(&mut self, dialect: &Dialect, declared_delimiter: Option<u8>) -> Result<()> {
+        let Reader { lines, columns, .. } = self;
+        let sample = lines.peek(SAMPLE_LINES)?;
+        ensure!(!sample.is_empty(), "{} has neither a header nor a row", lines.name);
+        let delimiters = dialect.delimiters(Path::new(&lines.name), declared_delimiter);
+        let id_names = (!dialect.no_header).then(|| columns.id_names(self.is_links));
+        let layout = layout::find(&sample, &delimiters, id_names.as_deref());
+        for _ in 0..layout.titles {
+            lines.next()?;
+        }
+        let text = lines.next()?.expect("the header is in the sample");
+        let (line, location) = (lines.number, format!("{}:{}", lines.name, lines.number));
+        let mut splitter = Splitter::new(layout, Quoting::choose(layout.delimiter, columns.quoted, &text));
+        let record = splitter.split(text, lines)?.map_err(|reason| anyhow!("{location}: {reason}"))?;
+        let column_map =
+            ColumnMap::new(&record, !dialect.no_header, self.is_links, columns).context(location)?;
+        if dialect.no_header {
+            self.first = Some((line, column_map.row(record).and_then(|row| columns.move_to_id_spaces(row))));
+        }
+        self.header_line = (layout.titles > 0).then_some(line);
+        self.csv = Some((splitter, column_map));
+        Ok(())
     }
 
     pub fn name(&self) -> &str {
@@ -54,7 +84,8 @@ impl<'c> Reader<'c> {
     }
 
     pub fn describe(&self) -> String {
-        self.csv.as_ref().map_or("JSON lines".into(), |(_, column_map)| column_map.describe())
+        let titles = self.header_line.map(|line| format!("the header is line {line}; ")).unwrap_or_default();
+        self.csv.as_ref().map_or("JSON lines".into(), |(_, column_map)| titles + &column_map.describe())
     }
 
     /// Returns the next row, valid or not. Fails only if the rest of the file cannot be read.
@@ -62,13 +93,20 @@ impl<'c> Reader<'c> {
         if self.first.is_some() {
             return Ok(self.first.take());
         }
-        let Some(text) = self.lines.next()? else { return Ok(None) };
-        let line = self.lines.number;
-        let row = match &mut self.csv {
-            Some((splitter, column_map)) => {
-                splitter.split(text, &mut self.lines)?.and_then(|record| column_map.row(record))
+        let (line, row) = loop {
+            let Some(text) = self.lines.next()? else { return Ok(None) };
+            let line = self.lines.number;
+            let Some((splitter, column_map)) = &mut self.csv else {
+                break (
+                    line,
+                    Fields::parse(&text).and_then(|fields| fields.row(self.is_links, self.columns)),
+                );
+            };
+            match splitter.split(text, &mut self.lines)? {
+                // A spreadsheet saves an empty row as its delimiters.
+                Ok(record) if record.iter().all(|field| field.trim_ascii().is_empty()) => {}
+                record => break (line, record.and_then(|record| column_map.row(record))),
             }
-            None => Fields::parse(&text).and_then(|fields| fields.row(self.is_links, self.columns)),
         };
         let row = row.and_then(|row| self.columns.move_to_id_spaces(row));
         let last = self.lines.number;
@@ -141,6 +179,66 @@ mod tests {
         let lines = Lines::new("a.tsv", &b"id\tdata\n1\t\"Hi\" she said\n"[..]).unwrap();
         let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
         assert_eq!(reader.next().unwrap(), Some((2, object(1, "\"Hi\" she said"))));
+    }
+
+    fn rows(is_links: bool, text: &'static str) -> Vec<Parsed<Row>> {
+        read("a.csv", is_links, text).expect(text).into_iter().map(|(_, row)| row).collect()
+    }
+
+    #[test]
+    fn every_ordinary_form_of_a_file_gives_the_same_links() {
+        let link =
+            |id1, id2, time, data: &str| Ok(Row::Link { id1, id2, time: Some(time), data: data.into() });
+        for text in [
+            "id1,id2,time,data\n1,2,5,\"a, b\"\n3,4,6,é\n",
+            "id1;id2;time;data\r\n1;2;5;a, b\r\n3;4;6;é",
+            "who\twhat\ttime\tdata\n1\t2\t5\ta, b\n3\t4\t6\té\n",
+            "Data|TIME|Id2|ID1\na, b|5|2|1\né|6|4|3\n",
+            "\"id1\",\"id2\",\"time\",\"data\"\r\"1\",2,5,\"a, b\"\r\r3,4,6,é\r",
+            "sep=^\nid1^id2^time^data\n1^2^5^a, b\n3^4^6^é\n",
+            "id1, id2, time, data\n1, 2, 5, \"a, b\"\n3, 4,  6,é\n",
+            ",,,\nid1,id2,time,data\n  \n1,2,5,\"a, b\"\n,,,\n3,4,6,é\n, ,\n",
+            "id1,id2,time,data,\n1.0,2.00,5.0,\"a, b\",\n3,4,6,é,\n",
+            "Likes\n# Saved on March 1, 2024\n\nid1,id2,time,data\n1,2,5,\"a, b\"\n3,4,6,é\n",
+            "Likes, by day;;;\n;;;\nwho;what;time;data\n1;2;5;a, b\n3;4;6;é\n",
+        ] {
+            assert_eq!(rows(true, text), [link(1, 2, 5, "a, b"), link(3, 4, 6, "é")], "{text}");
+        }
+    }
+
+    #[test]
+    fn no_row_is_taken_for_a_title_or_a_header() {
+        for text in ["user,name\nx,Bo\n7,Ada\n", "user,name\nx,y,z\n7,Ada\n", "user,name\n8\n7,Ada\n"] {
+            let rows = rows(false, text);
+            assert!(rows[0].is_err() && rows[1..] == [object(7, r#"{"name":"Ada"}"#)], "{text}");
+        }
+        assert_eq!(rows(false, "user,name\n7,id\n"), [object(7, r#"{"name":"id"}"#)]);
+        assert_eq!(rows(false, "user,a|b|c\n7,1|2|3\n"), [object(7, r#"{"a|b|c":"1|2|3"}"#)]);
+        assert_eq!(rows(false, "user,tags\n7,a|id|b\n"), [object(7, r#"{"tags":"a|id|b"}"#)]);
+        assert_eq!(bad_lines("a,b\n1,2\nid1,id2\n3,4\n"), [3]);
+    }
+
+    #[test]
+    fn a_column_without_a_name_is_left_out_only_if_it_is_empty() {
+        let rows = rows(false, "id,name,,\n7,Ada,,\n8,Bo,,x\n");
+        assert_eq!(rows[0], object(7, r#"{"name":"Ada"}"#));
+        assert_eq!(rows[1], Err("column 4 has a value, but no name in the header".into()));
+    }
+
+    #[test]
+    fn what_is_in_doubt_is_refused_with_its_cause() {
+        for (text, cause) in [
+            ("a,b,time\n1,2,01/02/2024\n", "day and month"),
+            ("a,b\n1,1.13E+17\n", "rounded"),
+            ("a,b\n1,113000000000000000.0\n", "rounded"),
+            ("a;b\n1;2.000\n", "whole number"),
+        ] {
+            assert!(rows(true, text)[0].as_ref().is_err_and(|reason| reason.contains(cause)), "{text}");
+        }
+        for (name, text, cause) in [("a.csv", "\n", "empty"), ("a.json", "[{\"id\":1}]", "JSON array")] {
+            assert!(read(name, false, text).unwrap_err().to_string().contains(cause));
+        }
+        assert_eq!(read("a.jsonl", false, "").unwrap(), []);
     }
 
     #[test]

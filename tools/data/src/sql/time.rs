@@ -13,9 +13,20 @@ pub fn parse_link_time(text: &str) -> Result<u64, String> {
     };
     time.and_then(|time| u64::try_from(time).ok()).ok_or_else(|| {
         format!(
-            "the time must be a whole number from 0 to 2^63-1, or a timestamp from 1970 on, not '{text:.40}'"
+            "the time must be a whole number from 0 to 2^63-1, or a timestamp from 1970 on, not '{text:.40}'{}",
+            advice(text)
         )
     })
+}
+
+/// The end of the message about a text that is not a timestamp.
+pub(super) fn advice(text: &str) -> &'static str {
+    let parts = Vec::from_iter(text.splitn(3, ['/', '.', '-']));
+    if parts.len() == 3 && parts[..2].iter().all(|part| matches!(part.parse(), Ok(1..=31_u8))) {
+        "; the order of day and month differs between countries, so write dates as YYYY-MM-DD"
+    } else {
+        "; write a timestamp as YYYY-MM-DD or YYYY-MM-DD HH:MM:SS"
+    }
 }
 
 /// Rewrites a timestamp in ISO 8601, as PostgreSQL's `to_json` does. Returns `None` if the text is not a timestamp.

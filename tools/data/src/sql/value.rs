@@ -5,7 +5,7 @@ use std::str::FromStr;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::time::to_iso_8601;
+use super::time::{advice, to_iso_8601};
 
 /// PostgreSQL's own limit on an array's dimensions.
 const MAX_DIMENSIONS: usize = 6;
@@ -50,7 +50,7 @@ impl ColumnType {
             ColumnType::Json => Err(invalid("JSON")),
             ColumnType::Timestamp if text.ends_with("infinity") || text.ends_with(" BC") => Ok(quote(text)),
             ColumnType::Timestamp => {
-                to_iso_8601(text).map(|iso| quote(&iso)).ok_or_else(|| invalid("a timestamp"))
+                to_iso_8601(text).map(|iso| quote(&iso)).ok_or_else(|| invalid("a timestamp") + advice(text))
             }
             ColumnType::Array(element) => {
                 array_to_json(element, text).ok_or_else(|| invalid("an array of its column's type"))

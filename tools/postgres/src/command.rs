@@ -1,12 +1,14 @@
 //! The command line of `liana follow`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use liana_admin::ConnectArgs;
 
 use crate::follow::Migration;
 use crate::mapping::Mapping;
+use crate::source::Server;
 
 /// The arguments of `liana follow`.
 #[derive(clap::Args)]
@@ -21,6 +23,9 @@ pub struct Args {
     /// The maximum number of unanswered writes. Lower it for a cluster that saves under 5,000 writes a second
     #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
+    /// After this much silence, the command reconnects to PostgreSQL, and PostgreSQL ends the command's sessions
+    #[arg(long, value_name = "SECONDS", default_value_t = 40, value_parser = clap::value_parser!(u64).range(4..=86_400))]
+    postgres_timeout: u64,
     #[command(flatten)]
     action: Action,
     #[command(flatten)]
@@ -48,12 +53,15 @@ struct Action {
 }
 
 /// Copies and follows until the process is stopped, unless a flag asks for another action.
-pub fn run(Args { connection_string, mapping: path, in_flight, action, connect }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    let Args { connection_string, mapping: path, in_flight, postgres_timeout, action, connect } = args;
+    let server = Server::parse(&connection_string, Duration::from_secs(postgres_timeout))
+        .context("PostgreSQL's connection string cannot be used")?;
     let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let mapping =
         Mapping::parse(&text).with_context(|| format!("{} is not a valid mapping", path.display()))?;
     connect.run(async |client| {
-        let migration = Migration { connection_string, mapping, client, max_in_flight: in_flight as usize };
+        let migration = Migration { server, mapping, client, max_in_flight: in_flight as usize };
         if action.status {
             migration.print_status().await
         } else if action.wait {

@@ -48,13 +48,13 @@ struct Mismatch {
 impl Migration {
     /// Prints the differences, and fails if there are any.
     pub async fn compare(&self) -> Result<()> {
-        let mut snapshot = Postgres::connect(&self.connection_string)?;
+        let mut snapshot = Postgres::connect(&self.server)?;
         let schema = snapshot.read_schema(&self.mapping)?;
         let target = &Target::new(&self.client, &schema, self.max_in_flight).await?;
         let mut comparison = Comparison {
             migration: self,
             target,
-            postgres: Postgres::connect(&self.connection_string)?,
+            postgres: Postgres::connect(&self.server)?,
             suspects: HashSet::new(),
             is_following: true,
             differences: 0,

@@ -25,6 +25,10 @@ pub async fn copy(
     is_repeat: bool,
 ) -> Result<Progress> {
     let name = &mapping.name;
+    postgres.check_free_slots(name)?;
+    for projection in &target.schema.projections {
+        postgres.check_readable(projection)?;
+    }
     postgres.publish(name, target.schema)?;
     target.define_link_types().await?;
     checkpoints.save(&Checkpoint::Copying).await?;
@@ -34,7 +38,9 @@ pub async fn copy(
         println!("Starting the copy again");
     }
     println!("Creating the replication slot '{name}', which waits for PostgreSQL's open transactions");
-    let start = StreamPosition::at(postgres.create_slot_and_begin_snapshot(name)?);
+    let copy_id: u64 = rand::random();
+    let temporary_slot = format!("liana_copy_{copy_id:x}");
+    let start = StreamPosition::at(postgres.create_slot_and_begin_snapshot(&temporary_slot)?);
     postgres.lock_tables(target.schema)?;
     let fingerprints = target.schema.fingerprints();
     let origins = postgres.read_origins(name, target.schema)?;
@@ -44,7 +50,6 @@ pub async fn copy(
         Temporary("the tables or their publication changed just as the copy began".to_owned())
     );
 
-    let copy_id = rand::random();
     let writer_for = |step| Writer::new(target, format!("{copy_id:x}"), checkpoints.fence(step));
     if is_repeat {
         delete_items_without_rows(postgres, target, &mut writer_for(Step::Clear)).await?;
@@ -53,6 +58,7 @@ pub async fn copy(
         copy_table(postgres, projection, &mut writer_for(Step::Write)).await?;
     }
     postgres.end_snapshot()?;
+    postgres.keep_slot(&temporary_slot, name)?;
 
     let progress = Progress {
         copy_id,

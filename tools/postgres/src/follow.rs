@@ -16,7 +16,7 @@ use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
 use crate::replicate::Replicator;
 use crate::retry::is_temporary;
-use crate::source::{Postgres, Slot};
+use crate::source::{Postgres, Server, Slot};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,7 +25,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The two sides, and the mapping between them.
 pub struct Migration {
-    pub connection_string: String,
+    pub server: Server,
     pub mapping: Mapping,
     pub client: Client,
     /// The limit on unanswered writes.
@@ -47,7 +47,7 @@ impl Migration {
             let Err(error) = self.attempt(&mut attempts).await;
             if !is_temporary(&error) {
                 // A table that refuses the application's writes ends an attempt, by whichever check meets it first.
-                if let Ok(mut postgres) = Postgres::connect(&self.connection_string) {
+                if let Ok(mut postgres) = Postgres::connect(&self.server) {
                     postgres.unpublish_refusing_tables(&self.mapping.name)?;
                 }
                 return Err(error);
@@ -62,10 +62,10 @@ impl Migration {
 
     async fn attempt(&self, attempts: &mut Attempts) -> Result<Infallible> {
         let name = &self.mapping.name;
-        let mut sql = Postgres::connect(&self.connection_string)?;
+        let mut sql = Postgres::connect(&self.server)?;
         sql.check_wal_level()?;
         let schema = sql.read_schema(&self.mapping)?;
-        let mut replication = Postgres::connect_for_replication(&self.connection_string)?;
+        let mut replication = Postgres::connect_for_replication(&self.server)?;
         replication.lock(name)?;
         let target = Target::new(&self.client, &schema, self.max_in_flight).await?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
@@ -95,7 +95,7 @@ impl Migration {
         };
         attempts.must_copy_again = false;
 
-        let stream = replication.start_stream(name, start)?;
+        let stream = replication.start_stream(name, start, self.server.timeout)?;
         println!("Following PostgreSQL from {}", format_lsn(progress.saved.lsn));
         let lag = Arc::new(Mutex::new(LagMeter::new(progress.saved.lsn, Instant::now())));
         let monitor = Monitor {

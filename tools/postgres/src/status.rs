@@ -22,7 +22,7 @@ const NOT_RUNNING: &str = "`liana follow` is not running";
 impl Migration {
     /// Prints the lag as JSON. It fails unless changes are being followed.
     pub async fn print_status(&self) -> Result<()> {
-        let mut postgres = Postgres::connect(&self.connection_string)?;
+        let mut postgres = Postgres::connect(&self.server)?;
         let Some((slot, progress)) = self.read_progress(&mut postgres).await? else {
             bail!("the copy has not finished");
         };
@@ -45,7 +45,7 @@ impl Migration {
     /// Waits until Liana has saved every transaction that has committed so far.
     pub async fn wait(&self) -> Result<()> {
         let started_at = Instant::now();
-        let mut postgres = Postgres::connect(&self.connection_string)?;
+        let mut postgres = Postgres::connect(&self.server)?;
         // After a rewrite, the running command copies the tables again as soon as it notices.
         loop {
             let mark = postgres.mark_log()?;
@@ -82,7 +82,7 @@ impl Migration {
     /// Removes the slot, so that PostgreSQL stops keeping log for it, and then the publication and the checkpoint.
     pub async fn finish(&self) -> Result<()> {
         let name = &self.mapping.name;
-        let mut postgres = Postgres::connect(&self.connection_string)?;
+        let mut postgres = Postgres::connect(&self.server)?;
         postgres.lock(name)?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         ensure!(

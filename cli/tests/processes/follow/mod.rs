@@ -3,6 +3,7 @@
 mod changes;
 mod faults;
 mod late_writes;
+mod production;
 mod refusals;
 mod silent_changes;
 

@@ -22,29 +22,50 @@ const SETTINGS: &str = "listen_addresses = '127.0.0.1'\nunix_socket_directories 
 pub struct Postgres {
     /// The connection string, with a password.
     pub url: String,
+    pub port: u16,
     folder: PathBuf,
     server: Child,
 }
 
 impl Postgres {
     pub fn start(env: &TestEnv) -> Postgres {
-        let folder = env.path("postgres");
-        let port = env.port + PORT_OFFSET;
-        fs::create_dir(&folder).unwrap();
+        let folder = make_folder(env, "postgres");
         fs::write(folder.join("password"), "secret").unwrap();
-        if geteuid().is_root() {
-            fs::set_permissions(env.path(""), Permissions::from_mode(0o711)).unwrap();
-            chown(&folder, Some(NOBODY), None).unwrap();
-        }
         let flags =
             "-D data -U postgres --pwfile password --auth scram-sha-256 -E UTF8 --no-locale --no-sync";
         let status = server_command("initdb", &folder).args(flags.split(' ')).status();
         assert!(status.expect("PostgreSQL is missing; run scripts/install.sh postgres").success());
-        fs::write(folder.join("data/postgresql.conf"), format!("port = {port}\n{SETTINGS}")).unwrap();
+        Postgres::run(folder, env.port + PORT_OFFSET, "")
+    }
+
+    /// Starts a standby on the port before this server's. From version 17 on, it keeps copies of the slots.
+    pub fn start_standby(&self, env: &TestEnv) -> Postgres {
+        let (folder, port) = (make_folder(env, "standby"), env.port + PORT_OFFSET - 1);
+        let flags =
+            "-D data --write-recovery-conf --no-sync --create-slot --slot standby --checkpoint fast -d";
+        let status = server_command("pg_basebackup", &folder).args(flags.split(' ')).arg(&self.url).status();
+        assert!(status.unwrap().success());
+        let copies_slots = "hot_standby_feedback = on\nsync_replication_slots = on\n";
+        Postgres::run(folder, port, if self.version() >= 17 { copies_slots } else { "" })
+    }
+
+    fn run(folder: PathBuf, port: u16, settings: &str) -> Postgres {
+        fs::write(folder.join("data/postgresql.conf"), format!("port = {port}\n{SETTINGS}{settings}"))
+            .unwrap();
         let url = format!("postgres://postgres:secret@127.0.0.1:{port}/postgres");
-        let postgres = Postgres { url, server: spawn_server(&folder), folder };
+        let postgres = Postgres { url, port, server: spawn_server(&folder), folder };
         postgres.await_ready();
         postgres
+    }
+
+    /// The major version.
+    pub fn version(&self) -> u32 {
+        self.sql("SELECT current_setting('server_version_num')::int / 10000").parse().unwrap()
+    }
+
+    /// Stops the server cleanly, which first sends its whole log to its standbys.
+    pub fn shut_down(&mut self) {
+        self.stop(Signal::INT);
     }
 
     /// Stops the server at once, as a crash does, and starts it again. It then recovers from its log.
@@ -54,7 +75,7 @@ impl Postgres {
 
     /// Does the same, and runs a shell command beside the folder `data` while the server is down.
     pub fn crash_and_run(&mut self, command: &str) {
-        self.crash();
+        self.stop(Signal::QUIT);
         assert!(
             Command::new("sh").args(["-c", command]).current_dir(&self.folder).status().unwrap().success()
         );
@@ -79,16 +100,28 @@ impl Postgres {
         eventually("PostgreSQL is ready", || Postgres::try_sql(&self.url, "SELECT"));
     }
 
-    fn crash(&mut self) {
-        kill_process(Pid::from_child(&self.server), Signal::QUIT).unwrap();
-        self.server.wait().unwrap();
+    fn stop(&mut self, signal: Signal) {
+        if self.server.try_wait().unwrap().is_none() {
+            kill_process(Pid::from_child(&self.server), signal).unwrap();
+            self.server.wait().unwrap();
+        }
     }
 }
 
 impl Drop for Postgres {
     fn drop(&mut self) {
-        self.crash();
+        self.stop(Signal::QUIT);
     }
+}
+
+fn make_folder(env: &TestEnv, name: &str) -> PathBuf {
+    let folder = env.path(name);
+    fs::create_dir(&folder).unwrap();
+    if geteuid().is_root() {
+        fs::set_permissions(env.path(""), Permissions::from_mode(0o711)).unwrap();
+        chown(&folder, Some(NOBODY), None).unwrap();
+    }
+    folder
 }
 
 fn psql(url: &str, sql: &str) -> Command {

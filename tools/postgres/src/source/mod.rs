@@ -5,45 +5,96 @@ mod catalog;
 mod origin;
 mod refused_writes;
 mod rows;
+mod server;
 mod slot;
 mod stream;
 
-use anyhow::{Context, Result};
-use pg_walstream::{PgReplicationConnection, PgResult};
+use anyhow::{Context, Result, bail, ensure};
+use pg_walstream::{PgReplicationConnection, PgResult, quote_literal};
 
+use crate::retry::{Temporary, is_temporary};
+pub use server::Server;
 pub use slot::Slot;
 pub use stream::{ChangeStream, Event};
 
-/// These fix the text of values, so that it does not depend on the server's or the user's defaults. With row security
-/// off, a policy that would hide rows from the copy is an error instead. The timeouts would end a long copy.
-const SESSION_SETTINGS: &str = "SET TimeZone = 'UTC'; SET DateStyle = 'ISO'; SET IntervalStyle = 'iso_8601'; \
-    SET extra_float_digits = 3; SET bytea_output = 'hex'; SET row_security = off; SET statement_timeout = 0; \
-    SET idle_in_transaction_session_timeout = 0; SET synchronous_commit = local";
+/// What a session needs, whatever the defaults of the server, the database and the user are.
+const SESSION_SETTINGS: [(&str, &str); 13] = [
+    // These fix the text of values.
+    ("TimeZone", "UTC"),
+    ("DateStyle", "ISO"),
+    ("IntervalStyle", "iso_8601"),
+    ("extra_float_digits", "3"),
+    ("bytea_output", "hex"),
+    // A policy that would hide rows from the copy is an error instead.
+    ("row_security", "off"),
+    // These would end a long copy, or the connection that is idle beside it.
+    ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("transaction_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "0"),
+    ("idle_session_timeout", "0"),
+    // A serializable query may wait for other transactions, or fail because of them.
+    ("default_transaction_isolation", "read committed"),
+    ("synchronous_commit", "local"),
+];
 
-/// A connection to PostgreSQL.
+/// A connection to PostgreSQL's primary.
 pub struct Postgres {
     connection: PgReplicationConnection,
 }
 
 impl Postgres {
     /// Opens a connection for SQL.
-    pub fn connect(connection_string: &str) -> Result<Postgres> {
-        let connection = PgReplicationConnection::connect(connection_string);
-        let mut postgres = Postgres { connection: connection.context("cannot connect to PostgreSQL")? };
-        postgres.execute(SESSION_SETTINGS)?;
-        Ok(postgres)
+    pub fn connect(server: &Server) -> Result<Postgres> {
+        Postgres::find_primary(server, "")
     }
 
     /// Opens a connection that can also create a slot and stream from it.
-    pub fn connect_for_replication(connection_string: &str) -> Result<Postgres> {
-        let is_url =
-            ["postgres://", "postgresql://"].iter().any(|scheme| connection_string.starts_with(scheme));
-        let separator = match (is_url, connection_string.contains('?')) {
-            (false, _) => ' ',
-            (true, false) => '?',
-            (true, true) => '&',
-        };
-        Postgres::connect(&format!("{connection_string}{separator}replication=database"))
+    pub fn connect_for_replication(server: &Server) -> Result<Postgres> {
+        Postgres::find_primary(server, " replication=database")
+    }
+
+    fn find_primary(server: &Server, mode: &str) -> Result<Postgres> {
+        let mut failures = Vec::new();
+        for (host, port) in &server.addresses {
+            match Postgres::open(server, &(server.connection_string(host, port) + mode)) {
+                Err(error) if is_temporary(&error) => failures.push(format!("{host}:{port}: {error:#}")),
+                outcome => return outcome.context("cannot connect to PostgreSQL"),
+            }
+        }
+        bail!(Temporary(format!("cannot connect to PostgreSQL: {}", failures.join("; "))))
+    }
+
+    fn open(server: &Server, connection_string: &str) -> Result<Postgres> {
+        let mut postgres = Postgres { connection: PgReplicationConnection::connect(connection_string)? };
+        postgres.set(&SESSION_SETTINGS)?;
+        // By default, PostgreSQL keeps the locks and the snapshot of a dead machine for over two hours.
+        let (interval, probes) = server.keepalives();
+        postgres.set(&[
+            ("tcp_keepalives_idle", &interval.to_string()),
+            ("tcp_keepalives_interval", &interval.to_string()),
+            ("tcp_keepalives_count", &probes.to_string()),
+            ("tcp_user_timeout", &server.timeout.as_millis().to_string()),
+            ("application_name", &server.application_name),
+        ])?;
+        // During a switchover, it may be about to become the primary.
+        let [is_standby] = postgres.query_one("SELECT pg_is_in_recovery()")?;
+        ensure!(
+            is_standby == "f",
+            Temporary("it is a standby, and only a primary can be followed".to_owned())
+        );
+        Ok(postgres)
+    }
+
+    /// Changes those of the session's settings that this version of PostgreSQL has.
+    fn set(&mut self, settings: &[(&str, &str)]) -> Result<()> {
+        let rows = settings.iter().map(|(name, value)| Ok(format!("('{name}', {})", quote_literal(value)?)));
+        let sql = format!(
+            "SELECT set_config(name, value, false) FROM (VALUES {}) settings(name, value)
+             WHERE current_setting(name, true) IS NOT NULL",
+            rows.collect::<Result<Vec<_>>>()?.join(", ")
+        );
+        self.execute(&sql).map(drop)
     }
 
     fn execute(&mut self, sql: &str) -> Result<PgResult> {

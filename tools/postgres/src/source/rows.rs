@@ -27,6 +27,12 @@ impl Postgres {
         self.execute("COMMIT").map(drop)
     }
 
+    /// Fails if this user may not read every row and every mapped column.
+    pub fn check_readable(&mut self, projection: &Projection) -> Result<()> {
+        let read = self.execute(&format!("{} LIMIT 0", select(projection)?));
+        read.map(drop).with_context(|| format!("cannot read the table {}", projection.rule.table))
+    }
+
     /// Opens a cursor, which needs a snapshot to be open.
     pub fn scan<'s>(&'s mut self, projection: &'s Projection) -> Result<TableScan<'s>> {
         self.execute(&format!("DECLARE table_scan NO SCROLL CURSOR FOR {}", select(projection)?))?;

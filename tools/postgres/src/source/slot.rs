@@ -73,13 +73,45 @@ impl Postgres {
         }))
     }
 
-    /// Creates the slot, and begins a transaction whose snapshot ends exactly where the slot's stream begins. Returns
-    /// that position. PostgreSQL first waits for the transactions that are open.
-    pub fn create_slot_and_begin_snapshot(&mut self, name: &str) -> Result<Lsn> {
+    /// Checks that there is room for a copy's temporary slot, and for the one that it ends with.
+    pub fn check_free_slots(&mut self, name: &str) -> Result<()> {
+        let [has_room] = self.query_one(&format!(
+            "SELECT count(*) + 2 <= current_setting('max_replication_slots')::int
+             FROM pg_replication_slots WHERE slot_name <> '{name}' AND NOT temporary"
+        ))?;
+        ensure!(
+            has_room == "t",
+            "a copy needs two free replication slots; drop unused ones, or raise max_replication_slots"
+        );
+        Ok(())
+    }
+
+    /// Creates a temporary slot, and begins a transaction whose snapshot ends exactly where the slot's stream begins.
+    /// Returns that position. PostgreSQL first waits for the transactions that are open.
+    ///
+    /// The slot ends with the connection, so a copy that fails in any way leaves nothing that holds back the log.
+    pub fn create_slot_and_begin_snapshot(&mut self, temporary: &str) -> Result<Lsn> {
         self.begin_snapshot()?;
-        let [_, start] =
-            self.query_one(&format!("CREATE_REPLICATION_SLOT \"{name}\" LOGICAL pgoutput USE_SNAPSHOT"))?;
+        let sql = format!("CREATE_REPLICATION_SLOT {temporary} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT");
+        let [_, start] = self.query_one(&sql)?;
         Ok(parse_lsn(&start)?)
+    }
+
+    /// Replaces the temporary slot by a lasting one, at the same position.
+    pub fn keep_slot(&mut self, temporary: &str, name: &str) -> Result<()> {
+        self.execute(&format!("SELECT pg_copy_logical_replication_slot('{temporary}', '{name}', false)"))?;
+        self.drop_slot(temporary)
+    }
+
+    /// Lets the standbys keep copies of the slot, which PostgreSQL 17 and later can do.
+    pub(super) fn enable_failover(&mut self, name: &str) -> Result<()> {
+        let sql = format!(
+            "SELECT FROM pg_replication_slots s WHERE slot_name = '{name}' AND to_jsonb(s) ->> 'failover' = 'false'"
+        );
+        if self.execute(&sql)?.ntuples() > 0 {
+            self.execute(&format!("ALTER_REPLICATION_SLOT \"{name}\" (FAILOVER true)"))?;
+        }
+        Ok(())
     }
 
     pub fn drop_slot(&mut self, name: &str) -> Result<()> {
@@ -93,9 +125,10 @@ impl Postgres {
     /// through its schema, since that table could leave the schema and return without a trace. Nor does it count a
     /// partition under `publish_via_partition_root`, whose changes go to any ancestor that is published for a while.
     pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
-        // Only PostgreSQL 15 and later have row filters, so the query cannot name that column.
+        // Only PostgreSQL 15 and later have row filters and column lists, so the query cannot name those columns.
         let sql = format!(
-            "SELECT published::oid FROM pg_publication_tables t JOIN pg_publication p USING (pubname),
+            "SELECT published::oid, coalesce(to_jsonb(t) -> 'attnames', 'null')
+             FROM pg_publication_tables t JOIN pg_publication p USING (pubname),
                  to_regclass(format('%I.%I', schemaname, tablename)) published
              WHERE pubname = '{name}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
              AND (puballtables OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = published))
@@ -103,10 +136,17 @@ impl Postgres {
              AND to_jsonb(t) ->> 'rowfilter' IS NULL"
         );
         let published = self.query(&sql)?;
-        Ok(schema
-            .projections
-            .iter()
-            .all(|projection| published.contains(&[projection.table_oid.to_string()])))
+        for projection in &schema.projections {
+            let table = projection.table_oid.to_string();
+            let Some([_, names]) = published.iter().find(|[oid, _]| *oid == table) else { return Ok(false) };
+            let names: Option<Vec<String>> = serde_json::from_str(names)?;
+            if names
+                .is_some_and(|names| projection.columns.iter().any(|column| !names.contains(&column.name)))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Creates the publication, unless a suitable one exists. Only the tables' owner can create one, so an

@@ -1,12 +1,15 @@
 //! The stream of a replication slot.
 
-use anyhow::{Context, Result, bail};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
 use pg_walstream::{
     CancellationToken, LogicalReplicationMessage, LogicalReplicationParser, parse_keepalive_message,
 };
 
 use super::Postgres;
 use crate::changes::Lsn;
+use crate::retry::Temporary;
 
 /// In this version, PostgreSQL sends a transaction only after its commit, and in the order of the commits.
 const PROTOCOL_VERSION: u32 = 1;
@@ -17,6 +20,9 @@ pub struct ChangeStream {
     postgres: Postgres,
     parser: LogicalReplicationParser,
     never_cancelled: CancellationToken,
+    timeout: Duration,
+    /// When a keepalive was first asked for, if nothing has come since. A proxy or a frozen server keeps TCP alive.
+    asked_at: Option<Instant>,
 }
 
 pub enum Event {
@@ -26,13 +32,18 @@ pub enum Event {
 }
 
 impl Postgres {
-    pub fn start_stream(mut self, name: &str, start: Lsn) -> Result<ChangeStream> {
+    pub fn start_stream(mut self, name: &str, start: Lsn, timeout: Duration) -> Result<ChangeStream> {
+        self.enable_failover(name)?;
+        // TCP's timeout would also end a stream that is merely left unread during a long batch. The confirmations go on.
+        self.set(&[("tcp_user_timeout", "0"), ("wal_sender_timeout", &timeout.as_millis().to_string())])?;
         let options = [("proto_version", &*PROTOCOL_VERSION.to_string()), ("publication_names", name)];
         self.connection.start_replication(name, start, &options).context("PostgreSQL")?;
         Ok(ChangeStream {
             postgres: self,
             parser: LogicalReplicationParser::with_protocol_version(PROTOCOL_VERSION),
             never_cancelled: CancellationToken::new(),
+            timeout,
+            asked_at: None,
         })
     }
 }
@@ -43,6 +54,7 @@ impl ChangeStream {
     pub async fn next(&mut self) -> Result<Event> {
         let data = self.postgres.connection.get_copy_data_async(&self.never_cancelled).await;
         let data = data.context("PostgreSQL")?;
+        self.asked_at = None;
         match data.first() {
             Some(b'k') => Ok(Event::Keepalive(parse_keepalive_message(&data)?.wal_end)),
             Some(b'w') if data.len() > DATA_HEADER_BYTES => {
@@ -53,8 +65,17 @@ impl ChangeStream {
         }
     }
 
-    /// Lets PostgreSQL forget the transactions before `lsn`. With `wants_keepalive`, PostgreSQL answers with its position.
+    /// Lets PostgreSQL forget the transactions before `lsn`. With `wants_keepalive`, PostgreSQL answers with its position,
+    /// and this fails if it has not done so for the timeout.
     pub async fn confirm(&mut self, lsn: Lsn, wants_keepalive: bool) -> Result<()> {
+        self.asked_at = wants_keepalive.then(|| self.asked_at.unwrap_or_else(Instant::now));
+        ensure!(
+            self.asked_at.is_none_or(|asked_at| asked_at.elapsed() < self.timeout),
+            Temporary(format!(
+                "PostgreSQL has been silent for {} s; if it is only busy, raise --postgres-timeout",
+                self.timeout.as_secs()
+            ))
+        );
         let connection = &mut self.postgres.connection;
         connection.send_standby_status_update(lsn, lsn, lsn, wants_keepalive).await.context("PostgreSQL")
     }

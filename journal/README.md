@@ -165,6 +165,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.
 - [The cookbook, and the example's use of blocks, the feed and purges](cookbook.md): a home feed without a merge command, and two mistakes that running the recipes found.
 - [Importing with ordinary writes](import.md): why there is no bulk path, and how no row is dropped silently.
+- [Fitting other people's clients, databases and files](clients-databases-and-files.md): tracking that never caches, timeouts on both sides of `liana follow`, and finding a CSV file's header.
 - [Following PostgreSQL](following-postgresql.md): resuming after a crash without going back, and ids that do not collide.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.
 - [Backing up and checking a cluster while writes go on](backup-and-check.md): reading every replica at the same position in the log.

@@ -26,10 +26,12 @@ We discarded the totals of about half the pairs, in which the followers shed loa
 | **Those six**, with computed digits | 11.1, 11.8, 11.7 | **9.3, 9.8, 9.9** |
 | Waking every 3 ms, and holding misses for 9 (19f4bf41)¹ | 9.2, 9.4, 9.5; the leader 19.2, 19.2, 18.2 | 8.8, 9.0, 8.9; the leader 17.3, 16.2, 16.2 |
 | A packet's fills load their buckets, subscriptions and jobs together | Those waits take 4.8% | 3.7% |
-| Headers of 12 bytes, a fuller index, and no padding for objects² | 0.318 | 0.301 |
+| Headers of 12 bytes, a fuller index, and no padding for objects² | 0.318 and 0.994 | 0.301 and 0.968 |
 
 ¹ With its threshold lowered to this rate. The median render went from 9 ms to 12, and p99 from 29 to 45. A closed loop with tickets, misses and few requests in flight cannot go far beyond 450,000 hits a second for each thread, where the longer waits begin.
-² Misses for a render, when the benchmark's planner is replayed against the cache alone.
+² Misses for a render, at the sizes of `make bench` and `make bench-disk`, when the benchmark's planner is replayed against the cache alone.
+
+With every change but the longer waits, one pair gave 16.1, 15.5, 15.6 against 23.0, 22.0, 21.8 for d155d02d. The machine was then at half its usual speed, and both followers shed load, so we trust that ratio less.
 
 **Huge pages alone made the follower slower**, although a trial had gained 3%. That trial had left the heap's huge pages on. We turned them off, because they kept 25 MiB of freed memory resident, and so the index lost its own.
 A bucket's prefetch then took 48 ns. That showed the real defect: a prefetch does not retire until its address is translated, so prefetches that lie between the parser's instructions wait one after another. In a loop of their own they overlap.
@@ -61,9 +63,24 @@ Much of a token's cost had been in checking it for each item, and a filter of 64
 
 That saves a quarter to a third, where we wanted half. It would also slow every client that waits for its replies, and a follower [cannot tell those apart](batching-by-load.md#which-clients-may-be-made-to-wait).
 
+**Caching only 12 links of a long list**, unless more are asked for, gave 0.303 misses for a render against 0.301.
+
 **Sending an id's small lists with each fill** was not built. A model gave 3% fewer misses in memory and 7% from disk. But each further list must be read, sent, subscribed to, inserted and evicted, which we put at 1 µs or more.
 Even one such list for each fill would cost about as much as those misses do.
 
 ## What remains
+
+We wanted 5 µs, and **the ratios above suggest 8 to 8.5**. These shares are from the follower that took 8.9 µs at 19f4bf41.
+
+| µs for a render | Now | Floor |
+|---|---|---|
+| Parsing | 0.7 | 0.4 |
+| Tokens | 0.3 | 0.1 |
+| Looking up, encoding and copying | 2.9 | 0.8 |
+| The kernel | 1.9 | 1.3 |
+| Misses, changes, writes and the rest | 3.1 | 0.9 |
+
+`USERS=150000 RATE=60000 FLOOD=20 GENERATORS=1 benchmarks/disk.sh` killed no node in its one run. The followers held at most 268 MiB with caches of 208, and the leader 262 with a setting of 96.
+Each figure includes about 29 MiB of the shared program, so their peaks leave only about 30 MiB of the 768.
 
 The profile is now flat. The index still lies in small pages, and a miss still takes four allocations: its job, its command's text, its state and its reply.

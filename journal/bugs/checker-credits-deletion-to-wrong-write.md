@@ -14,6 +14,10 @@ It then also demanded that the write had been sent by a second after the deletio
 **Fix.** A deletion goes first to a block that had been sent by its date, and whose tagged changes lie within a second of it. Such a block has run its own delete, so this does not rest on a guess that it might have.
 Three of the next sixteen runs had shown the mistake, and none of them does now.
 
+**A second check.** In a history of `short` (seed 622830), 30% of the acknowledged writes with a deletion were turned into `UNKNOWN`. The earlier checker then raised 50 false alarms, and this one none.
+Both found the same 69 changes of writes that were falsely called refused. Of 39 deletes with a false `IFVERSION`, the earlier one caught all, and this one 38. In the last, another unanswered write had asked for the same deletion.
+Neither objected to crediting a write that was sent 1,000 s later, so the order of real time is now checked for unanswered writes too.
+
 The 30 runs at 0bda35e1 and c1588989 were judged with the first attempt. The 15 at 8a44cad4 were judged with the second, and again with the checker as it is now, which found nothing more than the mistake in seed 511569.
 
 **Test.** None. A violation that rests on a deletion after an `UNKNOWN` must still be traced by hand.

@@ -12,7 +12,7 @@ Commit d155d02d holds that design. With one leader dead, on real processes:
 | One leader restarts after a region's loss. | 24 of 80 shards stopped, and `retire-region` was refused. |
 | A power cut, with 19 of 20 leaders back | All 80 shards refused reads and writes. |
 
-Three rules answer that, each for a case in which less is known.
+Three rules answer that, each for a case in which less is known. In one run of each event, no shard now stayed stopped in the first three, and both commands succeeded. In the fourth, one command ended the wait of all 80.
 
 ## 1. A process proves that its disk is current
 
@@ -31,7 +31,7 @@ A disk cannot show that it is not an old copy. The machine's memory can, for as 
 | **The same, with its marks** | Chosen. To its peers the process has only been paused, so no message changes, and it works in format 10. |
 
 The proof is a log that the dispatcher extends with one `write` before it sends, and replaces every 64 KiB. A mapped file would save that call, but a full tmpfs would then kill the process with SIGBUS.
-After a failed write the file is deleted, and the leader goes on.
+After a failed write the file is deleted, and the leader goes on. By itself, an append of 40 bytes took 0.8, 1.0 and 1.0 µs of CPU in three runs. Its share of a leader's CPU under load has not been measured.
 
 **A wrong guess: "as if paused" is not quite enough.** Two stories of resumed primaries lost an acknowledged write. In both, a machine is resumed from a snapshot while it is cut off, and its process then restarts.
 That restart used to cure it, and the proof now carried the amnesia across. But such a machine loses every connection. So a replica withdraws its state while no connection has lasted since it was last current, and both stories pass unchanged.

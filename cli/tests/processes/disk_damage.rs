@@ -245,16 +245,30 @@ fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {
 
 #[test]
 fn a_recovery_rebuilds_the_rows_of_a_lost_table_from_a_log_that_is_complete() {
-    recover_lost_table_from_log(false);
-}
-
-#[test]
-fn a_complete_log_rebuilds_a_lost_table_although_a_crash_has_left_an_unfinished_one() {
-    recover_lost_table_from_log(true);
-}
-
-fn recover_lost_table_from_log(has_unfinished_table: bool) {
     let env = TestEnv::new();
+    recover_every_write(&env, &write_and_lose_tables(&env));
+}
+
+/// The unfinished table may be all that is left of a later one, so the store is salvaged, and its log cannot be verified.
+#[test]
+fn a_lost_table_beside_an_unfinished_one_has_all_of_its_writes_listed() {
+    let env = TestEnv::new();
+    let mut writes = write_and_lose_tables(&env);
+    fs::write(env.path("data/store/009999.sst"), [7; 100]).unwrap();
+
+    let server = env.spawn(&format!("serve --data data --port {}", env.port));
+    eventually("the log names the remedy", || server.output().contains("liana recover"));
+    eventually("every shard serves", || {
+        let recover = format!("recover --all --accept-loss --connect {}", env.address());
+        env.spawn(&recover).wait().success() && env.path("data/unapplied-writes").exists() && {
+            let lines = saved_writes(&env).into_iter();
+            let listed: Vec<_> = lines.flat_map(|line| line["writes"].as_array().unwrap().clone()).collect();
+            writes.verify_unless_listed(&mut Client::connect(&env.address()), &listed).is_ok()
+        }
+    });
+}
+
+fn write_and_lose_tables(env: &TestEnv) -> RecordedWrites {
     let mut writes = RecordedWrites::default();
     let mut server = env.serve("");
     writes.write_objects(&mut Client::connect(&env.address()), 20);
@@ -263,12 +277,8 @@ fn recover_lost_table_from_log(has_unfinished_table: bool) {
     let mut server = env.serve("");
     writes.write_objects(&mut Client::connect(&env.address()), 20);
     server.stop(Signal::KILL);
-    graph_tables(&env).for_each(|table| fs::remove_file(table).unwrap());
-    if has_unfinished_table {
-        fs::write(env.path("data/store/009999.sst"), [7; 100]).unwrap();
-    }
-
-    recover_every_write(&env, &writes);
+    graph_tables(env).for_each(|table| fs::remove_file(table).unwrap());
+    writes
 }
 
 /// The store syncs every two seconds while it is idle. If it does so just before the power is cut, the log has nothing left

@@ -36,6 +36,21 @@ impl RecordedWrites {
         (0..self.replies.len()).try_for_each(|id| self.verify_one(db, id))
     }
 
+    /// Like [`Self::verify`], but a write may be missing if it is among the `listed` writes that a recovery has saved.
+    pub fn verify_unless_listed(
+        &mut self,
+        db: &mut Client,
+        listed: &[serde_json::Value],
+    ) -> redis::RedisResult<()> {
+        for (id, reply) in self.replies.iter_mut().enumerate().filter(|(_, reply)| *reply == "OK") {
+            let (name, data) = (id.to_string(), data(id));
+            if listed.iter().any(|write| write["id"] == name && write["data"] == data) {
+                *reply = "UNKNOWN".into();
+            }
+        }
+        self.verify(db)
+    }
+
     /// Verifies every object that can be read, and counts those that are answered with `UNAVAILABLE`.
     pub fn count_refused(&self, db: &mut Client) -> usize {
         let errors = (0..self.replies.len()).filter_map(|id| self.verify_one(db, id).err());

@@ -23,7 +23,7 @@ pub const LAST_RETRY_WITHIN: Duration = Duration::from_secs(270);
 /// A command is not sent if it has waited this long for its connection, which only a freeze explains.
 pub const SEND_WITHIN: Duration = Duration::from_secs(20);
 
-/// A connection's [lease](super::lease) is renewed before the first command after this time. That leaves a write 30 seconds.
+/// A connection's lease is renewed before the first command after this time. That leaves a write 30 seconds.
 pub const RENEW_LEASE_AFTER: Duration = Duration::from_secs(15);
 
 /// How often a follower that is suspected of having failed is pinged.

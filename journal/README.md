@@ -269,7 +269,7 @@ These have ended, since [no node serves in those formats](retired-formats.md).
 - [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
 - [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
 
-### Fixed (311)
+### Fixed (312)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
@@ -376,6 +376,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [One message of a follower takes a leader to gigabytes](bugs/follower-message-exhausts-leader.md)
 - [Leaders do not check the values in a follower's writes](bugs/follower-writes-unchecked.md)
 - [A follower's key could install a cluster config](bugs/followers-config.md)
+- [`liana follow --compare` reported a busy row as a difference](bugs/compare-blames-a-busy-row.md)
 - [A cursor from a forgotten term blocked every link between two shards for good](bugs/forgotten-term-blocks-outbox.md)
 - [A disk with lost writes hid them by forking](bugs/fork-hides-earlier-loss.md)
 - [A former primary acknowledged a retype while its link lacked a side](bugs/former-primary-acknowledges-superseded-retype.md)

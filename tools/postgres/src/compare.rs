@@ -21,7 +21,8 @@ use crate::target::{Freshness, Target};
 const MAX_SUSPECTS: usize = 100_000;
 /// How many suspects have their values in memory at once.
 const SUSPECTS_PER_READ: usize = 1000;
-/// A row may change and change back between two readings, so a suspect must fail this many examinations.
+/// A row may change and change back between two readings, so a suspect must fail this many examinations, with the
+/// same item in each. An item that changes meanwhile is following its row.
 const EXAMINATIONS: usize = 3;
 const MAX_PRINTED: u64 = 100;
 const MAX_PRINTED_CHARACTERS: usize = 200;
@@ -42,6 +43,7 @@ struct Comparison<'c> {
 /// A suspect that failed an examination.
 struct Mismatch {
     key: Key,
+    item_hash: u64,
     description: String,
 }
 
@@ -119,10 +121,13 @@ impl Comparison<'_> {
     async fn examine_suspects(&mut self) -> Result<()> {
         let mut suspects: Vec<Key> = self.suspects.drain().collect();
         suspects.sort_by_key(|key| (key.projection, key.id1, key.id2));
-        let mut mismatches = Vec::new();
-        for _ in 0..EXAMINATIONS {
-            mismatches = self.examine(&suspects).await?;
+        let mut mismatches = self.examine(&suspects).await?;
+        let first_seen: HashSet<_> = mismatches.iter().map(|it| (it.key, it.item_hash)).collect();
+        for _ in 1..EXAMINATIONS {
             suspects = mismatches.iter().map(|mismatch| mismatch.key).collect();
+            mismatches = self.examine(&suspects).await?;
+            let changed = mismatches.extract_if(.., |it| !first_seen.contains(&(it.key, it.item_hash)));
+            self.undecided += changed.count() as u64;
         }
         mismatches.into_iter().for_each(|mismatch| self.report(mismatch));
         Ok(())
@@ -155,7 +160,7 @@ impl Comparison<'_> {
                 }
                 let description =
                     format!("PostgreSQL has {}, and Liana has {}", show(key, row), show(key, item));
-                mismatches.push(Mismatch { key, description });
+                mismatches.push(Mismatch { key, item_hash: hasher.hash_one(item), description });
             }
         }
         Ok(mismatches)

@@ -181,16 +181,9 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../docs/known-issues.md) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Promises that are still broken (38 of 100)
+### Open at d155d02d
 
-- [The brief](../testing/promises/PROMISES.md#the-brief): B1, B2, B3, B4, B6, B10, B11
-- [The nine promises](../testing/promises/PROMISES.md#the-nine-promises): P1, P2, P3, P4b, P4c, P6a, P6b, P7a, P9a, P9b
-- [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
-- [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
-
-### Open, or fixed in part (42)
-
-They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
+They are grouped by why they were open then. The known issues say which still are. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
 #### Shown to be impossible (8)
 

@@ -1,6 +1,6 @@
 # A snapshot stalls for ten seconds if its receiver was briefly unheard
 
-**Status: open.** The test is `stale_followers::a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard`.
+**Status: fixed.** The test is `stale_followers::a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard`.
 
 **How it shows.** In seed 171017350, every leader restarted, one with an old disk, and the network lost packets for a second. One shard still got `UNAVAILABLE` 9.6 s after the heal, although it had a primary.
 In the story, the cluster is healthy again about 11 s after the delay began. Nothing is lost.
@@ -10,6 +10,5 @@ Damage seed 173005136 stalled the catalog's shard in the same way, after a silen
 Among them were its answers to the snapshot's chunks, and its acknowledgment of the snapshot. Neither is repeated, and Raft sends no entries to a peer that awaits a snapshot, so nothing happens until the sender's timeout of 10 s.
 After all voters have restarted, the first commit needs every one of them, so the whole shard waits.
 
-**Attempts.** None.
-
-**Left to try.** When the fence admits a peer whose messages it has dropped, the workers could treat that as a new connection, and so forget the peer's progress and repeat the chunks.
+**Fix.** The sender repeats its unanswered chunks after 1.5 s, and doubles that time with each repetition, so a slow receiver gets at most three windows twice. Damage seed 295 showed the stall again once the seeds had shifted.
+The workers could instead treat the fence's admission of a peer as a new connection. That would mend every kind of dropped message, but also makes them forget the peer's progress in every shard, and was not built.

@@ -438,7 +438,6 @@ fn a_region_that_is_cut_off_answers_a_wide_read_once_its_own_late_stream_has_arr
 /// All voters restart, so the first commit needs the far one, which needs a snapshot. Its answers to the chunks must be among
 /// the packets that are delayed, so several moments are tried.
 #[test]
-#[ignore = "a known issue"]
 fn a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard() -> Checked {
     for moment in (0..20).map(|step| step * 50 * MS) {
         let mut setup = three_regions();

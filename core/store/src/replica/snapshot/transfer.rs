@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use liana_consensus::timeouts::{SNAPSHOT_ORDER_LEASE, SNAPSHOT_RECEIVER_TIMEOUT, SNAPSHOT_RESUME_WITHIN};
+use liana_consensus::timeouts::{
+    SNAPSHOT_ORDER_LEASE, SNAPSHOT_RECEIVER_TIMEOUT, SNAPSHOT_RESEND_AFTER, SNAPSHOT_RESUME_WITHIN,
+};
 use liana_engine::{CopyPrefix, Engine, RawKey, Read};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
@@ -33,6 +35,8 @@ pub struct OutgoingSnapshot {
     pub bytes_sent: usize,
     /// Since when the receiver has owed a response. Time spent waiting for the throttle does not count.
     waiting_since: Option<Millis>,
+    /// How long a silence makes the sender repeat its chunks. It only grows, so a slow receiver gets few duplicates.
+    resend_after: Millis,
 }
 
 struct EngineView {
@@ -56,6 +60,7 @@ impl OutgoingSnapshot {
             rewinds: 0,
             bytes_sent: 0,
             waiting_since: None,
+            resend_after: SNAPSHOT_RESEND_AFTER,
         }
     }
 
@@ -159,10 +164,15 @@ impl OutgoingSnapshot {
         self.is_paused = true;
     }
 
-    /// Pauses the transfer if its order has lapsed. Returns whether the transfer is still worth keeping.
+    /// Repeats unanswered chunks, and pauses the transfer if its order has lapsed. Returns whether it is still worth keeping.
     pub fn tick(&mut self, is_connected: bool, now: Now) -> bool {
         if !is_connected {
             self.waiting_since.get_or_insert(now.steady);
+        } else if !self.in_flight.is_empty()
+            && self.waiting_since.is_some_and(|since| now.since(since) > self.resend_after)
+        {
+            self.resend_after *= 2;
+            self.rewind();
         }
         if now.since(self.ordered_at) > SNAPSHOT_ORDER_LEASE {
             self.pause();

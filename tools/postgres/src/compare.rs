@@ -33,6 +33,8 @@ struct Comparison<'c> {
     /// A connection outside the snapshot, which sees the rows as they are now.
     postgres: Postgres,
     suspects: HashSet<Key>,
+    /// All examinations share it, so that their hashes can be compared.
+    hasher: RandomState,
     /// Becomes false once a wait has shown that nothing applies the stream.
     is_following: bool,
     differences: u64,
@@ -58,6 +60,7 @@ impl Migration {
             target,
             postgres: Postgres::connect(&self.server)?,
             suspects: HashSet::new(),
+            hasher: RandomState::new(),
             is_following: true,
             differences: 0,
             undecided: 0,
@@ -137,7 +140,7 @@ impl Comparison<'_> {
         if suspects.is_empty() {
             return Ok(Vec::new());
         }
-        let hasher = RandomState::new();
+        let hasher = self.hasher.clone();
         let mut hashes_before = HashMap::new();
         for keys in suspects.chunks(SUSPECTS_PER_READ) {
             let rows = self.read_rows(keys)?;

@@ -295,3 +295,34 @@ Under load, a follower connects to its region's leaders, and a leader to its reg
 At 1,000 nodes, a region was cut off twice while 5,000 renders a second went to all the followers, and `liana verify` checked
 20 of them. None of its 23 checks found a violation. Writes paused for 2.6 s at most, and followers were current 1.4 s after each network partition ended.
 99.95% of the renders were on time (98.7% in the worst second), and none was wrong. A run at 2458357 gave the same, with 99.96%.
+
+## At 1456ea2
+
+The feed benchmark:
+
+| Three alternating runs of each, on 32 idle cores | Renders/s/core | Renders/s | A render's p50 and p99, ms | Resident, all nodes |
+|---|---|---|---|---|
+| Version 1 | 52,459, 50,027, 49,715 | 667,000, 660,000, 560,000 | 5 to 6; 26 to 28 | 4,025 MiB |
+| 1456ea2 | 41,987, 36,926, 37,827 | 528,000, 498,000, 480,000 | 9 to 10; 28 to 30 | 2,888 MiB |
+| Ratio of medians (our worst run against version 1's best) | **0.76** (0.70) | **0.75** (0.72) | | 0.72 |
+
+Both had `PEAK_FLAGS="--budget 66 --warm-up 14 --seconds 5"`, and 97% hits at the followers. The target was to be no slower than version 1, and **we miss it**. At an equal rate on 8 cores, an earlier build was within about 5% of version 1.
+[The journal](../journal/waking-threads.md) has what we tried.
+
+The change feed, atomic blocks and purges were to make a render at most 5% dearer. [The series before them](../journal/earlier-figures.md#before-the-change-feed) gave 0.82, so by medians **a render is 9% dearer**.
+That figure includes every other change since. The runs of each series differ by more than 9%, and their ranges overlap, so three runs cannot settle it.
+
+A graph four times the memory:
+
+| Three alternating runs of each, on 8 cores of an idle machine of 32 | Renders/s/core | Renders/s | Loading, links/s | Stored, MiB |
+|---|---|---|---|---|
+| Version 1, with 76 MiB for each node | 9,051, 8,250, 8,743 | 16,561, 15,565, 16,627 | 28,000, 26,300, 28,000 | 3,613 |
+| 1456ea2, with 208 MiB for each follower and 96 for the leader | 24,895, 29,232, 26,672 | 87,400, 107,700, 82,100 | **98,900, 80,000, 82,500** | 4,580 |
+| Ratio of medians (our worst run against version 1's best) | 3.05 (2.75) | 5.3 (4.9) | 2.9 | 1.27 |
+| Target | 3 | 3.5 | 100,000 | |
+
+The command was `PEAK_FLAGS="--budget 70 --warm-up 18 --seconds 5" taskset -c 0-7 benchmarks/disk.sh`. Version 1 ran its `scripts/measure/big-data.sh` in the same way, changed only to create its control group inside the current one.
+The target of 3 is met by less than the runs differ. [The series before the change feed](../journal/earlier-figures.md#before-the-change-feed) gave 2.8 on another machine, where version 1 was faster. Our own median was 5% higher there.
+
+At its highest rate, 1456ea2 had 88% to 89% hits at the followers. A render took 8 to 9 ms at the median and 31 to 55 ms at p99. A write, which needs one fsync and no other region there, took 10 to 13 ms at the median and 19 to 39 ms at p99.
+The machine's disk gave 172,000 to 196,000 random reads a second.

@@ -42,6 +42,13 @@ pub struct DataFolder {
     directory: File,
 }
 
+impl Drop for DataFolder {
+    /// Closing is not enough: a child that another thread is starting shares the lock until it runs its program.
+    fn drop(&mut self) {
+        _ = self.directory.unlock();
+    }
+}
+
 impl DataFolder {
     /// Returns the id of the cluster that owns the folder, if the folder has a valid identity.
     pub fn cluster_id(path: &Path) -> Result<Option<String>> {

@@ -429,6 +429,8 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A backup or an export whose folder was moved away wrote over its successor's files](bugs/moved-folder-gets-two-backups.md)
 - [A returning leader deleted the last copy of a lost shard, because the shard had moved away](bugs/moved-replica-was-last-copy.md)
 - [A moving shard with an intact voter was called lost](bugs/moving-shard-called-lost.md)
+- [A moving shard stayed stopped, and was not called lost](bugs/earlier-history-counts-as-intact.md)
+- [A recovery from a damaged copy restarted the shard's age](bugs/recovery-restarts-age.md)
 - [A connection was shed for a backlog that had ended before the overload began](bugs/neighbour-shed-for-old-backlog.md)
 - [A consumer that had seen no change crossed into a restored cluster](bugs/new-consumer-crosses-into-restored-cluster.md)
 - [After a recovery of the catalog, a new link type listed a lost type's links](bugs/new-link-type-inherits-lost-links.md)

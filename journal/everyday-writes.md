@@ -48,6 +48,8 @@ The deadline is in the object's own row, so a plain put learns that there is non
 It holds each object's size, so that one entry never reads thousands of large objects. Expiries have a limit of unfinished purges of their own, since any share of the
 clients' limit would get a client's purge refused sooner.
 
+The row also has the age at which it was written, because [a recovery must not turn the age back](bugs/recovery-restarts-age.md).
+
 A restore loads the expiring objects last. Otherwise one could expire before its links had arrived, and they would stay for ever.
 
 ## A batch goes in rounds

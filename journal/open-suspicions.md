@@ -22,9 +22,3 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.
-
-## Shown by a seed, with no test yet
-
-- **Objects expire late after a recovery from a damaged copy.** At 7997ad80, damage seed 500000413 ends with an object that has not expired. Deadlines are ages of the shard, and the recovery seems to have restarted that age near 0.
-  The order could carry the highest age of any copy, or each deadline could be stored with the age of its write.
-- **A moving shard can stay stopped without being reported as lost**, if its recovered copy is lost just after its peers have joined the new history empty. They count a learner of the earlier history as intact. Commit 2a3e4667 holds a story and a fix, which is not yet merged.

@@ -30,7 +30,7 @@
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
-//!               shard copy 0                                     a second copy of the position in AppliedState
+//!               shard copy 0                                     a second copy of the position and the age in AppliedState
 //!               shard copy index                                 a log entry
 //!               0xffff ...                                       rows about the node itself
 //! ```

@@ -6,11 +6,12 @@
 use liana_engine::{Read, ReadableRows, Result, Space, WriteBatch, keys};
 use liana_model::command::ObjectEdit;
 use liana_model::expiry::{self, Expiry};
+use liana_model::object::Object;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Key, Millis};
 
-use super::StateMachine;
 use super::applier::Applier;
+use super::{AgeRecord, StateMachine};
 
 impl StateMachine {
     /// No object has a later deadline. It is 0 if none has ever had one.
@@ -18,18 +19,25 @@ impl StateMachine {
         self.latest_deadline
     }
 
-    /// Gives every object that expires its row in the index, which damage may have taken.
-    pub(crate) fn restore_deadlines(&mut self, rows: &ReadableRows, batch: &mut WriteBatch) -> Result<()> {
-        let prefix = self.prefix;
+    /// Gives every object that expires its row in the index, which damage may have taken. Returns the age in the newest of them.
+    pub(crate) fn restore_deadlines(
+        &mut self,
+        rows: &ReadableRows,
+        batch: &mut WriteBatch,
+    ) -> Result<AgeRecord> {
+        let (prefix, mut newest) = (self.prefix, AgeRecord::default());
         rows.scan(Space::Graph, keys::borrow(&prefix.items_from(Key::object(0))), &mut |key, row| {
             let key = keys::item_of_row(key);
-            if let (true, (Some(deadline), _)) = (key.is_object(), expiry::split(row)) {
+            if let (true, (Some(deadline), state)) = (key.is_object(), expiry::split(row)) {
+                let version = Object::decode(state).map_or(0, |object| object.version);
+                newest = newest.max(AgeRecord { version, age: expiry::age_in(row).unwrap_or(0) });
                 self.latest_deadline = self.latest_deadline.max(deadline);
                 batch.save(Space::Graph, prefix.expiry(Expiry { deadline, id: key.id }), &row.len());
                 batch.save(Space::Graph, prefix.latest_deadline(), &self.latest_deadline);
             }
             true
-        })
+        })?;
+        Ok(newest)
     }
 }
 

@@ -27,6 +27,7 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the documentation is built with the private items")]
 
 mod admin_commands;
+mod age;
 mod applier;
 mod assignments;
 mod blocks;
@@ -84,6 +85,7 @@ use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark, lanes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::age::AgeRecord;
 use self::applier::Applier;
 pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
 use self::feed_state::{FeedCounters, FeedWriter};

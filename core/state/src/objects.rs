@@ -153,7 +153,7 @@ impl Applier<'_> {
         let mut row = Object { version, kind, data }.encode();
         let state_length = row.len();
         if let Some(deadline) = deadline {
-            row = expiry::join(deadline, &row);
+            row = expiry::join(deadline, self.applied.watermark.age, &row);
             self.index_deadline(Expiry { deadline, id: key.id }, row.len());
         }
         let row = Bytes::from(row);

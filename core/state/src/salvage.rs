@@ -11,9 +11,8 @@ use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::{Id, Key, Version, expiry};
 
-use super::StateMachine;
 use super::list_repair::ListRepair;
-use crate::once_periods::ONCE_KEY_PERIOD;
+use super::{AgeRecord, StateMachine};
 
 /// Rows of the outbox whose numbers lie further apart than this were never in one backlog.
 const MAX_GAP_IN_BACKLOG: u64 = 1 << 20;
@@ -43,11 +42,14 @@ impl StateMachine {
 
     /// Repairs the long lists, and gives `version` to those that change. That is written to the engine at once, and is
     /// harmless if nothing follows it. All else, such as the deletion of the unreadable ranges, is left in `batch`.
+    ///
+    /// `second_age` is what the log's side of the disk records of the shard's [age](super::age).
     pub fn salvage(
         &mut self,
         rows: &ReadableRows,
         is_unverified: bool,
         version: Version,
+        second_age: AgeRecord,
         batch: &mut WriteBatch,
     ) -> Result<()> {
         let prefix = self.prefix;
@@ -56,13 +58,13 @@ impl StateMachine {
                 ListRepair { prefix, list, batch }.run(version)?;
             }
             self.drop_old_backlogs(rows, batch)?;
-            self.raise_age_to_once_keys(rows)?;
         }
         for range in rows.skipped_in(Space::Graph, &prefix.all()) {
             batch.clear(Space::Graph, range);
         }
         if is_unverified || !rows.skipped_in(Space::Graph, &prefix.all()).is_empty() {
-            self.restore_deadlines(rows, batch)?;
+            let in_objects = self.restore_deadlines(rows, batch)?;
+            self.restore_age(rows, in_objects.max(second_age))?;
         }
         Ok(())
     }
@@ -85,15 +87,6 @@ impl StateMachine {
             }
             // The counter may be lost, and the rows are renumbered from above it.
             self.applied.last_sequence = self.applied.last_sequence.max(sequence);
-            true
-        })
-    }
-
-    /// The `ONCE` keys are filed by the shard's age, so they could not be found if that age were lost.
-    fn raise_age_to_once_keys(&mut self, rows: &ReadableRows) -> Result<()> {
-        let age = &mut self.applied.watermark.age;
-        rows.scan(Space::Graph, keys::borrow(&self.prefix.once_in(0..u64::MAX)), &mut |key, _| {
-            *age = (*age).max(keys::period_of_once_key(key) * ONCE_KEY_PERIOD);
             true
         })
     }

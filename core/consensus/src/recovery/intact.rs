@@ -97,6 +97,12 @@ impl Consensus {
         }
     }
 
+    /// A peer that is still in an earlier history has nothing of this one, however whole its own copy is.
+    pub fn note_peer_in_earlier_history(&mut self, peer: NodeId) {
+        fail::fail_point!("earlier-history-counts-as-intact", |_| ());
+        self.peer_losses.rebuilding_peers.insert(peer);
+    }
+
     /// A peer that cannot be heard may have caught up meanwhile. But a shard that is believed lost stays so until new
     /// evidence says otherwise.
     pub(crate) fn forget_status(&mut self, peer: NodeId) {

@@ -24,15 +24,26 @@ pub struct Expiry {
 }
 
 /// Puts a time before an object's state. In a row, that is its deadline. In a scan's page, it is the time that is left.
-pub fn join(time: Millis, state: &[u8]) -> Vec<u8> {
-    [&MARKER, &time.to_le_bytes(), state].concat()
+///
+/// The shard's present `age` goes with it, so that no damage can leave a deadline without the clock that it is measured by.
+pub fn join(time: Millis, age: Millis, state: &[u8]) -> Vec<u8> {
+    [&MARKER, &time.to_le_bytes(), &age.to_le_bytes(), state].concat()
 }
 
-/// Undoes [`join`]. An object that does not expire has only its state.
+/// Undoes [`join`], but for the age. An object that does not expire has only its state.
 #[inline]
 pub fn split(row: &[u8]) -> (Option<Millis>, &[u8]) {
-    match row.strip_prefix(&MARKER).and_then(<[u8]>::split_first_chunk) {
-        Some((time, state)) => (Some(Millis::from_le_bytes(*time)), state),
-        None => (None, row),
-    }
+    parse(row).map_or((None, row), |(time, _, state)| (Some(time), state))
+}
+
+/// The shard's age when the row was written, if its object expires.
+pub fn age_in(row: &[u8]) -> Option<Millis> {
+    parse(row).map(|(_, age, _)| age)
+}
+
+#[inline]
+fn parse(row: &[u8]) -> Option<(Millis, Millis, &[u8])> {
+    let (time, rest) = row.strip_prefix(&MARKER)?.split_first_chunk()?;
+    let (age, state) = rest.split_first_chunk()?;
+    Some((Millis::from_le_bytes(*time), Millis::from_le_bytes(*age), state))
 }

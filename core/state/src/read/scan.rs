@@ -109,7 +109,7 @@ impl ShardView {
     fn with_time_left(&self, row: Bytes) -> Result<Bytes> {
         let (Some(deadline), state) = expiry::split(&row) else { return Ok(row) };
         let age = crate::AppliedState::load(&*self.reader.view, self.prefix)?.watermark.age;
-        Ok(expiry::join(deadline.saturating_sub(age).clamp(1, MAX_NUMBER), state).into())
+        Ok(expiry::join(deadline.saturating_sub(age).clamp(1, MAX_NUMBER), age, state).into())
     }
 
     /// At most a page's worth of objects and list heads, and the cursor at which the rest start.

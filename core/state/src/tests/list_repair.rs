@@ -21,7 +21,8 @@ impl Shard {
 
     fn salvage_unverified(&mut self) {
         let Shard { engine, batch, state, .. } = self;
-        ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
+        ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, Default::default(), batch))
+            .unwrap();
     }
 
     /// The positions that a list's head, its link rows and its link times name.

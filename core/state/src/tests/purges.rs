@@ -64,7 +64,8 @@ fn a_purge_goes_on_after_a_restart_and_a_salvage_and_spares_only_the_newer_link(
     shard.step_purge(30);
     shard.restart();
     let Shard { engine, batch, state, .. } = &mut shard;
-    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
+    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, Default::default(), batch))
+        .unwrap();
     batch.write().unwrap();
 
     while shard.step_purge(30) {}

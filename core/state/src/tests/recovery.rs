@@ -134,7 +134,8 @@ fn a_long_list_in_an_unverified_copy_is_counted_again() {
     shard.batch.write().unwrap();
 
     let Shard { engine, batch, state, .. } = &mut shard;
-    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
+    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, Default::default(), batch))
+        .unwrap();
     assert_eq!(Head::decode(&shard.head(list)).list.count, 199);
 }
 
@@ -145,7 +146,8 @@ impl Shard {
         self.batch.write().unwrap();
         self.restart();
         let Shard { engine, batch, state, .. } = self;
-        ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
+        ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, Default::default(), batch))
+            .unwrap();
     }
 }
 

@@ -13,8 +13,9 @@ use liana_log::{self as log, LogEntry};
 use liana_model::Version;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::feed::FeedId;
+use liana_model::format::Format;
 use liana_model::history::{FailoverLog, ShardPosition};
-use liana_state::{EntryPayload, StateMachine};
+use liana_state::{AgeRecord, EntryPayload, StateMachine};
 
 use super::QuarantinedCopy;
 
@@ -56,7 +57,20 @@ pub struct CommittedChange {
 /// Must reach the engine with or after the entries that the state machine has applied, and before the log drops them. A crash
 /// after a large entry can leave it behind, so it is only a lower bound.
 pub fn save_second_position(state: &StateMachine, batch: &mut WriteBatch) {
-    batch.save(Space::Log, state.prefix().second_position(), &state.position());
+    let key = state.prefix().second_position();
+    if state.format() >= Format::FLEET {
+        batch.save(Space::Log, key, &(state.position(), state.watermark().age));
+    } else {
+        batch.save(Space::Log, key, &state.position());
+    }
+}
+
+/// From format 11 on, the shard's age follows the second position in its row.
+pub(super) fn read_second_age(rows: &ReadableRows, prefix: CopyPrefix) -> Result<AgeRecord> {
+    let row = rows.get(Space::Log, &prefix.second_position())?;
+    let found = row.and_then(|row| decode(&row).ok());
+    Ok(found
+        .map_or_else(AgeRecord::default, |(ShardPosition { version, .. }, age)| AgeRecord { version, age }))
 }
 
 /// How far a damaged copy has applied its log. The version is 0 if that cannot be read.

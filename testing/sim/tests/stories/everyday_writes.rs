@@ -104,7 +104,7 @@ fn a_fill_that_races_with_a_capped_add_takes_all_of_its_changes() -> Checked {
     Ok(())
 }
 
-fn story(id: Id, ttl: u64) -> Operation {
+pub fn story(id: Id, ttl: u64) -> Operation {
     let edit = ObjectEdit::PutWithTtl { kind: "story".into(), data: "story".into(), keep_type: false, ttl };
     Operation::Object { id, if_version: None, edit }
 }

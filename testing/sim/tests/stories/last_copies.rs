@@ -386,3 +386,38 @@ fn a_moving_shard_is_called_lost_only_if_its_voter_is_among_the_wiped() -> Check
     }
     Ok(())
 }
+
+/// The learner does not follow a history that only empty replicas name, since it could be a fork of former voters.
+#[test]
+fn a_moving_shard_is_called_lost_if_its_only_intact_holder_is_in_an_earlier_history() -> Checked {
+    let (learner, voter, target) = (HOME.leader, NEAR.leader, FAR.leader);
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Nothing))?;
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 20 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.kill(target);
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 2)], 5 * SECOND)?;
+    assert!(cluster.world.topology().placement(SHARD).is_moving());
+    [voter, target].into_iter().for_each(|node| cluster.world.renew_cluster_file(node));
+    wipe(&mut cluster, &[voter])?;
+    cluster.world.start(target)?;
+    assert_refuses(&mut cluster, id)?;
+
+    cluster.world.kill(learner);
+    let copy = find_copy(&cluster, target, SHARD, CopyState::Live).expect("the copy is intact");
+    cluster.recover(SHARD, (target, copy), &[voter, target])?;
+    let history = |cluster: &Cluster, node| Some(cluster.world.store(node)?.replica(SHARD)?.history());
+    assert!(cluster.run_until(5 * SECOND, |cluster| history(cluster, voter) == history(cluster, target))?);
+    wipe(&mut cluster, &[target])?;
+    cluster.world.start(learner)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(history(&cluster, learner) < history(&cluster, voter));
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = find_copy(&cluster, learner, SHARD, CopyState::Live).expect("the copy is intact");
+    cluster.recover(SHARD, (learner, copy), &VOTERS)?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "saved");
+    Ok(())
+}

@@ -27,6 +27,7 @@ mod idle;
 mod large_clusters;
 mod last_copies;
 mod logs;
+mod lost_age;
 mod lost_blocks;
 mod lost_config;
 mod lost_writes;

@@ -37,7 +37,7 @@ fn salvage_and_recover(cluster: &mut Cluster, missing: &[BadBlock]) -> Checked<V
     cluster.await_healthy().map(|()| listed)
 }
 
-fn bring_back(cluster: &mut Cluster, space: Space, key: RawKey, value: impl AsRef<[u8]>) {
+pub fn bring_back(cluster: &mut Cluster, space: Space, key: RawKey, value: impl AsRef<[u8]>) {
     let mut batch = Batch::default();
     batch.values.insert((space, key), Some(value.as_ref().to_vec().into()));
     cluster.world.disk(HOME.leader).write(Arc::new(batch)).expect("the story has set that up");

@@ -45,7 +45,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
 - [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.
 - [A damaged copy's log is never run](damaged-logs.md): why a recovery lists what it would have to guess, outlives lost keys, and skips doubtful deliveries.
-- [The retry of a lost block](lost-blocks.md): why the other shards recognize it, and a recovery from an intact copy need not wait.
+- [The retry of a lost block](lost-blocks.md): why every recovery outlives its keys, and the marks that this replaced.
 - [`FRESH` reads go through the log](fresh-reads.md): why they commit a barrier, and use neither a lease nor a read-index.
 - [A token's floor is judged by its exact entries](witnesses-of-floors.md): noticing a lost write that a token no longer names, and when a read must wait for that.
 - [An absent object gets its shard's version, on request](versions-of-absences.md): why there are no tombstones, and why the clients keep absences apart.
@@ -64,6 +64,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [A log that nobody reads](stalled-log.md): a bounded queue, and the three other writes that could freeze a node.
 - [Where a leader records the config](config-records.md): a change that no shipped deployment could finish.
 - [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
+- [Safety before an upgrade is finalised](unfinalised-safety.md): how three losses were ended in format 10, with nothing new stored.
 - [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.
 - [Retiring formats 8 and 9](retired-formats.md): a migration that lets Raft make the logs equal, and the rules that old entries keep.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.

@@ -24,7 +24,7 @@ An answer from before a voter's restart says nothing of what that voter committe
 - **It waits for the leaders in reach, and asks the others when they return.** That every leader must be in reach is [a separate rule](../core/consensus/src/recovery/outsiders.rs), which can be relaxed without a change here.
 - **A leader [answers from its disk](../core/leader/src/outbox/inquiries.rs)**, for voters, learners and quarantined copies alike. It includes the deliveries that a power cut has left only in a log, which a probe used to see by waiting behind them.
 - **A leader's first inquiry after a start or a recovery makes the others ask it again**, since it may have another disk now.
-- **Probes remain** for a cursor that the answer leaves in doubt, for the catalog's type numbers, and for a cluster in format 10.
+- **Probes remain** for a cursor that the answer leaves in doubt, for the catalog's type numbers, and for a cluster in format 10, whose leaders [may be too old to answer](unfinalised-safety.md).
 
 ## Measurements
 

@@ -73,5 +73,5 @@ We thought that each skipped row was either applied before or never acknowledged
 ## What is left
 
 - Format 10 stores the outbox's padding and the checksum of its backlogs, although no recovery reads them any longer.
-- A copy that is intact but behind also lacks the keys and cursors of the writes that it has lost. It neither waits nor skips. [The other shards recognize a retry](lost-blocks.md).
+- A copy that is intact but behind also lacks the keys and cursors of the writes that it has lost. It skips nothing, but [waits too](lost-blocks.md).
 - The file names a link type by its number, since the catalog may be lost too.

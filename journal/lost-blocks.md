@@ -3,22 +3,23 @@
 **Problem.** A block's coordinator was recovered from an intact copy that lacked the block and its `ONCE` key. The retry passed for a first attempt, so a healthy shard
 made its part again. [The reproduction](../testing/defects/known/retry_repeats_part_after_recovery_from_older_copy.py) got two objects from one `OBJ.ADD`.
 
-Only the last option was built. The others were judged on paper.
-
-| Option | Cost |
+| Option | Result |
 |---|---|
-| Outlive the keys, as [a damaged copy does](damaged-logs.md) | Every recovery keeps its shard down for six minutes. |
-| Refuse unknown keyed blocks that span shards for that long | Liana's clients give every write a key, so all such blocks fail. The lost half is never made. |
-| Let every shard skip a part whose replies it has | Shards forget a key at different moments. A block that is sent again after 7 to 14 minutes would be made in part, with no fault at all. |
-| Skip it only if a recovery has put it in doubt | One or two more key lookups for each keyed block and part, which the filter normally answers. |
+| Mark a recovered shard's parts as doubtful, so that other shards skip those that they have made (commit 42065691) | Nothing waited, and the retry made the missing half. But it cost each keyed block and part one or two more lookups, and format 10 cannot carry the mark. Two cases remained in format 11. |
+| Let every shard skip a part whose replies it has | Not built. Shards forget a key at different moments, so a block that is sent again after 7 to 14 minutes would be made in part, with no fault at all. |
+| Serve at once, and refuse the keyed writes that could be retries | Not built. No node can tell a retry from a first attempt, and Liana's clients give every write a key, so only reads would gain. The new history would also have to store when the refusals end, which format 10 cannot. |
+| **Outlive the keys in every recovery, as [a damaged copy did](damaged-logs.md)** | Chosen. It removes a condition, and all of the marks. A shard stays down until it has been lost for six minutes. |
 
-**The rule.** Each shard already keeps the replies of its part. A recovery files a marker among the shard's keys, where it lasts as long as a lost key would have.
-While the marker is there, the shard sends an unknown block's parts as doubtful, doubts the parts that it makes itself, and delegates no block. So the retry makes exactly the parts that are missing, at once.
-[The stories](../testing/sim/tests/stories/lost_blocks.rs) cover a direct retry and a pipelined one. The simulator's random clients retry no block across a recovery.
+**Why the marks failed.** They guarded one of the three things that a key's row decides. It also holds a [placement](../core/model/src/replication/once.rs) and a delegation:
 
-## What is left
+- The recovery has lost a placement, and homes change between the attempts. The retry's new object then goes to a shard that has never seen the key.
+- It has lost a delegation, and a second fault holds the delegate's part back from a third shard until the retry has arrived there. That part has no mark.
 
-Format 10 cannot carry the mark. These two cases remain in format 11. They were found by reading, and have no test:
+**The rule.** `ONCE` covers a command that is sent again within five minutes, and an attempt expires within one more. So a shard that has been stopped for six minutes can get no retry of anything that it has lost, whatever the
+key's row held. Meanwhile a retry is refused, which promise 9 demands of a lost shard anyway. `--allow-duplicates` skips the wait. The lost half of the block is never made, and is part of the loss that the operator has accepted.
 
-- The recovery has lost a [placement](../core/model/src/replication/once.rs), and homes change between the attempts. The retry's new object then goes to another shard.
-- It has lost a delegation, and a second fault holds the delegate's part back from a third shard until the retry has arrived there.
+**What we had wrong.** The time was counted from when the node learnt of the loss, until it was current again. But a node that is cut off keeps that belief while the other voters get their disks back and serve.
+So the count now starts again on each new connection to a voter, and when the node sees the loss end. A leader that stays out of reach can still be serving, which only the operator can rule out.
+
+**Tests.** [The stories](../testing/sim/tests/stories/lost_blocks.rs) stage the plain case and both of the above, in both formats, and the node that was cut off. The planted defects are *lost-block-passes-for-new* and *unseen-service-counts-as-stop*.
+The simulator's random clients retry no block across a recovery.

@@ -1,6 +1,6 @@
 # A shard on old disks served until its probe had had its turn
 
-**It is fixed in format 11.** A cluster in format 10 keeps the delay until it is finalised.
+**It is fixed,** [in format 10 too](../unfinalised-safety.md), once the cursor's leader runs the new release.
 
 **How it shows.** Two leaders have 255 shards, and one goes back to an old disk. Only a cursor on the other shows the loss. A `FRESH` read gets the old value 5 s later, although that leader can be reached. The shard refuses within 40 s more.
 
@@ -10,4 +10,4 @@
 
 **Fix.** Restarted voters [ask every leader for its cursors](../cursor-inquiries.md) before they elect or commit.
 
-**Test.** `a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn`, which now runs in format 11, since the fix needs a new message. The planted defect is *election-before-cursors*.
+**Test.** `a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn`, and its twin in format 10. The planted defect is *election-before-cursors*.

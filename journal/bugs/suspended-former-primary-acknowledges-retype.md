@@ -1,6 +1,6 @@
 # A former primary that was suspended with its follower acknowledged a retype whose link lacked a side
 
-**It is fixed in format 11.** A cluster in format 10 relies on the clocks until it is finalised.
+**It is fixed.** Format 10 cannot store the record below, and has [another rule](../unfinalised-safety.md).
 
 **How it shows.** As in [the bug with a late apply](late-apply-acknowledges-superseded-retype.md), but the former primary's steady clock stops together with the follower's. No stop is long enough to drop a connection.
 A `FRESH` read of the new inverse list is empty until the write that replaced the data arrives there. Nothing is lost.
@@ -12,7 +12,7 @@ A `FRESH` read of the new inverse list is empty until the write that replaced th
 **Fix.** The destination's cursor [records the last move that came without its link](../../core/state/src/moves.rs), and every confirmation names it. Whoever holds the reply to a move up to that one answers `UNKNOWN`.
 The number alone is not enough, because a retry of the retype has a higher one, and may still lie ahead of the row that sets the link right. So the record also has a version by which the source had replaced the data, and retries up to it get `UNKNOWN` too.
 
-A successor gives a move up at once if the destination has answered in format 11. It waits 5 s only for one that answers in format 10.
+A successor gives a move up at once if the destination has answered in format 11. It waits 5 s only in format 10, for a predecessor of the earlier release.
 
 **Rejected.** The wall clock would not do, since a suspension may stop it too. Sending the link's present value in place of the move failed the simulator's model.
 

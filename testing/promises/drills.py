@@ -163,7 +163,7 @@ class Drills(Disks):
             reads[:200] + [["OBJ.PUT", id, "post", "lost"] for id in [*HOT, *self.plan["one_id_per_shard"]]],
         )
         self.log.note({"k": "lost status", "status": self.cluster.run("status")})
-        self.cluster.must("recover", "--all", "--accept-loss")
+        self.cluster.must("recover", "--all", "--accept-loss", "--allow-duplicates")
         time.sleep(5)
         self.ask("recovered", reads)
         positions = {(f"changes:{shard}", "0") for shard in range(self.plan["shards"])}

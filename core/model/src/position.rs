@@ -9,8 +9,8 @@ use crate::Version;
 /// How many terms an era has.
 pub const TERMS_PER_ERA: u64 = 1_000_000_000;
 
-/// A history is recognized as a sibling if it lacks at most this many of the other's recoveries. The count wraps, and the ids of
-/// formats before [`Format::FLEET`](crate::format::Format::FLEET) have an arbitrary one, so distant counts say nothing.
+/// A history is recognized as a sibling if it lacks at most this many of the other's recoveries. The count wraps, and the ids from
+/// releases before [`Format::FLEET`](crate::format::Format::FLEET) have an arbitrary one, so distant counts say nothing.
 const MAX_RECOVERIES_MISSED: u8 = 7;
 
 /// Identifies a committed Raft entry. A log holds the entry if its own last position is no lower.

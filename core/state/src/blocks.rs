@@ -50,27 +50,23 @@ impl Applier<'_> {
         };
         let mut parts = block.into_parts(self.topology);
         let own_writes = parts.remove(&self.prefix.shard).unwrap_or_default();
-        let is_doubtful = once.is_some() && !is_retry && self.may_have_lost_keys()?;
-        let own_part = self.recognize_retry(BlockPart { writes: own_writes, once, is_retry }, is_doubtful)?;
 
         let mut pending = PendingBlock::default();
-        if own_part.is_retry {
-            pending = self.apply_block_part(own_part)?;
+        if is_retry {
+            pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
         } else {
-            let avoid = self.ids_with_conditions(&own_part.writes);
-            let checked = match self.check_conditions(own_part.writes)? {
+            let avoid = self.ids_with_conditions(&own_writes);
+            let checked = match self.check_conditions(own_writes)? {
                 Verdict::Accepted(writes) => writes,
                 Verdict::Refused(outcome) => return Ok(outcome.into()),
             };
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
             }
-        }
-        if !is_retry {
             self.save_once_key(key, 0, 0);
         }
         for (to, writes) in parts {
-            pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry }, is_doubtful)));
+            pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));
         }
         Ok(CommandResult::AwaitsBlock(pending))
     }
@@ -82,24 +78,12 @@ impl Applier<'_> {
     }
 
     /// Puts the part in the outbox, in the same batch as the coordinator's own writes. Returns its sequence number.
-    fn send_part(&mut self, to: ShardId, part: BlockPart, is_doubtful: bool) -> u64 {
-        let payload = if is_doubtful { OutboxPayload::DoubtfulPart } else { OutboxPayload::BlockPart };
+    fn send_part(&mut self, to: ShardId, part: BlockPart) -> u64 {
         fail::fail_point!("half-a-block", |_| {
             let writes = part.writes[..part.writes.len().div_ceil(2)].to_vec();
-            self.push_to_outbox(to, payload(BlockPart { writes, ..part.clone() }))
+            self.push_to_outbox(to, OutboxPayload::BlockPart(BlockPart { writes, ..part.clone() }))
         });
-        self.push_to_outbox(to, payload(part))
-    }
-
-    /// Turns a doubtful part into a retry if this shard has made it. A part is made in one step, so one key tells.
-    pub fn recognize_retry(&self, mut part: BlockPart, is_doubtful: bool) -> Result<BlockPart> {
-        // A shard that has lost a delegation may have decided the block's retry before the delegate's part arrives.
-        if let Some(digest) = part.first_digest()
-            && (is_doubtful || self.may_have_lost_keys()?)
-        {
-            part.is_retry |= self.find_once_key(digest)?.is_some();
-        }
-        Ok(part)
+        self.push_to_outbox(to, OutboxPayload::BlockPart(part))
     }
 
     /// Makes the part's writes. Nothing here may refuse one, because the coordinator has already committed the block.

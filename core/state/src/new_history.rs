@@ -67,7 +67,6 @@ impl StateMachine {
         let highest_number = new.highest_cursor.max(applied.last_sequence);
         applied.outbox_start = outbox_start(applied.watermark.version, highest_number);
         self.renumber_outboxes(batch)?;
-        self.note_lost_keys(topology, batch);
         self.restart_feed(batch);
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;

@@ -4,16 +4,13 @@
 //! can make a key expire early. A key lasts to the end of the period after its own, and then one range deletion drops
 //! its whole period.
 
-use liana_engine::{Result, Space, WriteBatch, decode};
+use liana_engine::{Result, decode};
 use liana_model::block::MAX_WRITES;
-use liana_model::cluster::Topology;
 use liana_model::command::{Digest, Operation, Outcome, Refusal};
-use liana_model::format::Format;
 use liana_model::once::{Once, Placement, strong_digest};
 use liana_model::{Millis, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::StateMachine;
 use super::applier::Applier;
 use super::once_periods::{period_of, periods_remembered};
 
@@ -33,26 +30,7 @@ const EMPTY_ATTEMPT: &[u8] = &[0, 0];
 /// A block's row has this result if the block is delegated, and then has the delegate in place of a version.
 const DELEGATED: u64 = 1;
 
-/// A recovery files this among the keys, so that it lasts for as long as a key that was lost would have.
-pub const LOST_KEYS: Digest = [0xff; 16];
-
-impl StateMachine {
-    /// Records that the shard may lack the keys of writes that have reached other shards.
-    pub(super) fn note_lost_keys(&self, topology: &Topology, batch: &mut WriteBatch) {
-        fail::fail_point!("lost-block-passes-for-new", |_| ());
-        if topology.format() >= Format::FLEET {
-            let key = self.prefix.once(period_of(self.applied.watermark.age), &LOST_KEYS);
-            batch.save(Space::Graph, key, &FirstAttempt { result: 0, version: 0 });
-        }
-    }
-}
-
 impl Applier<'_> {
-    /// Whether a write whose key is unknown may yet be a retry.
-    pub fn may_have_lost_keys(&self) -> Result<bool> {
-        Ok(self.applied.format >= Format::FLEET && self.find_once_key(LOST_KEYS)?.is_some())
-    }
-
     /// The digest under which the write's key is filed. A first attempt from before the upgrade has the follower's own.
     pub fn once_key_of(&self, once: Option<Once>, operation: &Operation) -> Result<Option<Digest>> {
         let Some(once) = once else { return Ok(None) };
@@ -91,7 +69,6 @@ impl Applier<'_> {
         }
         let is_known = self.find_once_key(digest)?.is_some();
         if let Some(delegate) = delegate.filter(|_| !is_known) {
-            let delegate = self.choose_delegate(delegate)?;
             self.save_once_key(once, DELEGATED, delegate.into());
             return Ok(Outcome::Delegated(delegate));
         }
@@ -105,12 +82,6 @@ impl Applier<'_> {
             return Ok(Outcome::Invalid("no shard is proposed for the new ids".into()));
         }
         Ok(Outcome::Placed(self.save_placement(digest, shards)))
-    }
-
-    /// A shard that may have lost keys keeps the block, since no other would know that its parts are doubtful.
-    fn choose_delegate(&self, proposed: ShardId) -> Result<ShardId> {
-        fail::fail_point!("lost-block-delegated", |_| Ok(proposed));
-        Ok(if self.may_have_lost_keys()? { self.prefix.shard } else { proposed })
     }
 
     /// The shard to which an earlier attempt has delegated a block. It is filed anew, as a placement is.

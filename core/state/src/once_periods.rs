@@ -5,7 +5,7 @@ use liana_model::Millis;
 /// A shard remembers a `ONCE` key for at least this much of its age: the five minutes in which a retry may be sent,
 /// the minute that the retry may take to expire, and some slack.
 pub const ONCE_KEY_PERIOD: Millis = 7 * 60_000;
-/// A shard that may have lost keys stays stopped for this long: those five minutes, and that one.
+/// A recovery may lose keys, so its shard first stays stopped for this long: those five minutes, and that one.
 pub const LOST_KEYS_OUTLIVED_AFTER: Millis = 6 * 60_000;
 
 pub fn period_of(age: Millis) -> u64 {

@@ -178,7 +178,6 @@ impl Applier<'_> {
                 {
                     late.extend(self.late_inverse(inverse));
                 }
-                let is_doubtful = matches!(write.payload, OutboxPayload::DoubtfulPart(_));
                 match write.payload {
                     OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
                     OutboxPayload::Inverse(inverse) => {
@@ -200,14 +199,11 @@ impl Applier<'_> {
                     OutboxPayload::Relayed(write) => {
                         parts.push((cursor.received, self.apply_relayed(*write)?))
                     }
-                    OutboxPayload::BlockPart(part) | OutboxPayload::DoubtfulPart(part) => {
-                        let part = self.recognize_retry(part, is_doubtful)?;
-                        let pending = if is_late {
-                            self.apply_late_part(part, &mut late)?
-                        } else {
-                            self.apply_block_part(part)?
-                        };
-                        parts.push((cursor.received, pending))
+                    OutboxPayload::BlockPart(part) if is_late => {
+                        parts.push((cursor.received, self.apply_late_part(part, &mut late)?))
+                    }
+                    OutboxPayload::BlockPart(part) => {
+                        parts.push((cursor.received, self.apply_block_part(part)?))
                     }
                 }
             }

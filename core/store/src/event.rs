@@ -2,7 +2,7 @@
 
 use liana_model::change::Change;
 use liana_model::scan::ReadViewId;
-use liana_model::{Millis, NodeId, ShardId, Watermark};
+use liana_model::{NodeId, ShardId, Watermark};
 use liana_state::CommandResult;
 use liana_state::read::ShardView;
 
@@ -58,8 +58,8 @@ pub enum Event {
         reply_to: ReplyAddress,
         /// The result may still have to wait for an inverse write.
         result: CommandResult,
-        /// If the command has been committed, when this replica put it in its log.
-        appended_at: Option<Millis>,
+        /// The term of the command's entry, if that has been committed in format 10.
+        old_format_term: Option<u64>,
     },
     /// The replica has applied an operator's command to open a read view, for a backup or a check.
     ReadViewOpened {

@@ -51,7 +51,7 @@ mod settings;
 mod store;
 
 pub use liana_consensus::recovery::resume::SyncedState;
-pub use liana_consensus::timeouts::{PREDECESSOR_ANSWERS_FOR, TICK};
+pub use liana_consensus::timeouts::TICK;
 pub use liana_engine as engine;
 pub use liana_model::cluster::Members;
 pub use liana_state::large_entries::LargeEntryQueue;

@@ -165,7 +165,7 @@ impl Harness {
                 above_cursor: copies.iter().map(|copy| copy.highest_cursor).max().unwrap(),
                 above_type: copies.iter().map(|copy| copy.highest_type).max().unwrap(),
                 accepted_damage: Unreadable::digest(&[]),
-                remedies: Default::default(),
+                remedies: liana_model::recovery::Remedies { allows_duplicates: true, ..Default::default() },
             };
             // The leader declines if the shard is not lost.
             let workers = &mut Vec::from_iter(&mut self.leaders[0].workers);
@@ -180,8 +180,8 @@ impl Harness {
         self.reconnect(SessionConfig::default());
         for leader in 0..me {
             self.deliver(me, leader, ConnectionEvent::Down);
-            self.deliver(me, leader, ConnectionEvent::Up);
-            self.deliver(leader, me, ConnectionEvent::Up);
+            self.deliver(me, leader, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
+            self.deliver(leader, me, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
         }
     }
 
@@ -262,8 +262,8 @@ impl Harness {
     fn reconnect_peers(&mut self, node: NodeId) {
         for peer in (0..self.nodes()).filter(|&peer| peer != node) {
             self.deliver(node, peer, ConnectionEvent::Down);
-            self.deliver(node, peer, ConnectionEvent::Up);
-            self.deliver(peer, node, ConnectionEvent::Up);
+            self.deliver(node, peer, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
+            self.deliver(peer, node, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
         }
     }
 

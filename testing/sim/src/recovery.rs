@@ -43,15 +43,26 @@ impl Cluster {
         store.and_then(|store| store.copies()).expect("no damage keeps a store from opening")
     }
 
-    /// Does what `liana recover` does when it can reach only the nodes in `reachable`, and checks the first
+    /// Does what `liana recover --allow-duplicates` does when it can reach only the nodes in `reachable`, and checks the first
     /// state of the new history. Every client is disconnected, and the clients forget what they saw of the
     /// old history. Returns the writes that the nodes have listed for the operator.
     pub fn recover(
         &mut self,
         shard: ShardId,
-        (node, copy): (NodeId, CopyNumber),
+        copy: (NodeId, CopyNumber),
         reachable: &[NodeId],
     ) -> Checked<Vec<UnappliedWrite>> {
+        Ok(self.try_to_recover(shard, copy, reachable, true)?.expect("the recovery need not wait"))
+    }
+
+    /// As [`Cluster::recover`], but returns `None` if the node must first outlive the shard's `ONCE` keys.
+    pub fn try_to_recover(
+        &mut self,
+        shard: ShardId,
+        (node, copy): (NodeId, CopyNumber),
+        reachable: &[NodeId],
+        allows_duplicates: bool,
+    ) -> Checked<Option<Vec<UnappliedWrite>>> {
         let mut listed = Vec::new();
         let mut order = self.recovery_order(shard, copy, reachable)?;
         let true_position =
@@ -62,10 +73,12 @@ impl Cluster {
         let report = loop {
             let report = self.find_copy(node, shard, copy)?;
             order.accepted_damage = Unreadable::digest(&report.unreadable);
-            order.remedies = self.remedies_for(&report, reachable, &mut listed)?;
+            order.remedies =
+                Remedies { allows_duplicates, ..self.remedies_for(&report, reachable, &mut listed)? };
             match self.world.recover(node, &order, &mut listed)? {
                 Ok(()) => break report,
                 Err(Declined::MoreDamage) if self.find_copy(node, shard, copy)? != report => {}
+                Err(Declined::KeysInUse(_)) => return Ok(None),
                 Err(declined) => violated!(Promise::NoSilentLoss, "{node} declines {order:?}: {declined}"),
             }
         };
@@ -80,7 +93,7 @@ impl Cluster {
         })?;
         self.clients.disconnect_all(&mut self.world);
         self.clients.observations.forget(|key| self.model.shard_of(key) == shard);
-        Ok(listed)
+        Ok(Some(listed))
     }
 
     /// An order to start a history above every history, term and version that the reachable nodes know of.

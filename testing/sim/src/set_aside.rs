@@ -13,14 +13,14 @@ use crate::violation::{Checked, Promise, check};
 use crate::world::BadBlock;
 
 impl Cluster {
-    /// What `liana recover --allow-duplicates` does about the copy's doubt. The clients retry no write whose key may be lost.
+    /// What `liana recover` does about the copy's doubt.
     pub(crate) fn remedies_for(
         &mut self,
         chosen: &CopyReport,
         reachable: &[NodeId],
         listed: &mut Vec<UnappliedWrite>,
     ) -> Checked<Remedies> {
-        let mut remedies = Remedies { accepted: chosen.doubt, allows_duplicates: true, skipped: Vec::new() };
+        let mut remedies = Remedies { accepted: chosen.doubt, ..Remedies::default() };
         if chosen.doubt < Doubt::LogAndBookkeeping {
             return Ok(remedies);
         }

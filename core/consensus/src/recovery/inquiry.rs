@@ -1,7 +1,7 @@
 //! Asks every leader what its outbox cursors have seen of this shard, before restarted voters go on.
 //!
 //! Voters can lose a committed write only if most of them restart, and another shard's cursor may then be the only witness.
-//! So from [`Format::FLEET`] on there are two rules:
+//! So there are two rules:
 //!
 //! 1. A candidate or a primary asks every leader once after it was opened, and again whenever it finds that voters have
 //!    restarted. It asks a leader that is out of reach when that one returns.
@@ -9,7 +9,8 @@
 //!    has answered. The first entry then turns a position that the shard lacks into a verdict, before any
 //!    client sees that entry.
 //!
-//! Which leaders must be in reach is a matter for [`super::outsiders`].
+//! Which leaders must be in reach is a matter for [`super::outsiders`]. A leader whose program does not know
+//! [`Format::FLEET`] cannot be asked, and counts as out of reach.
 
 use liana_model::cluster::{Role as Tier, Topology};
 use liana_model::format::Format;
@@ -49,7 +50,7 @@ impl Consensus {
         });
         let (mut due, mut has_lost_contact) = (Vec::new(), false);
         for (&leader, UnheardLeader { contact, .. }) in unheard {
-            if leader != node.id && !connections.want(leader) {
+            if leader != node.id && !(connections.want(leader) && connections.knows(leader, Format::FLEET)) {
                 has_lost_contact |= std::mem::replace(contact, Contact::OutOfReach) != Contact::OutOfReach;
             } else if !matches!(contact, Contact::Asked(_)) {
                 *contact = Contact::Asked(now.steady);
@@ -139,8 +140,7 @@ impl Consensus {
     /// can judge a cursor only once its voters have joined it.
     fn makes_inquiries(&self) -> bool {
         let topology = &self.node.topology;
-        topology.format() >= Format::FLEET
-            && self.shard != topology.catalog_shard()
+        self.shard != topology.catalog_shard()
             && self.history() != HistoryId::NONE
             && !self.members().awaits_voters
             && witnesses(topology).any(|leader| leader != self.node.id)

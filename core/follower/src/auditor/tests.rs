@@ -36,7 +36,7 @@ impl Fixture {
         let mut fixture = Fixture { partition: PartitionState::new(&view, shared, 0, 1, now), view, now };
         let watermark = Watermark { version: 100, ..Watermark::default() };
         let health = Health::Current;
-        fixture.receive(ConnectionEvent::Up);
+        fixture.receive(ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
         let position = history::ShardPosition { version: 100, ..Default::default() };
         let replicas = vec![HeartbeatEntry { shard: 0, position, health, may_answer: true }];
         fixture.receive(ConnectionEvent::Message(Message::Heartbeat { stamp: 0, replicas }));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
+use liana_model::format::Format;
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::{
     ConnectionEvent, ConnectionInput, HeartbeatEntry, Message, Multiplexer, StreamEvent,
@@ -82,8 +83,8 @@ impl Dispatcher {
                 self.is_clock_checked.store(true, Relaxed);
             }
             ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
-            ConnectionEvent::Up => self.connection_changed(peer, true),
-            ConnectionEvent::Down => self.connection_changed(peer, false),
+            ConnectionEvent::Up(format) => self.connection_changed(peer, Some(format)),
+            ConnectionEvent::Down => self.connection_changed(peer, None),
         }
     }
 
@@ -101,9 +102,9 @@ impl Dispatcher {
         self.mux.forward(output.outgoing, output.wanted);
     }
 
-    fn connection_changed(&mut self, peer: NodeId, up: bool) {
+    fn connection_changed(&mut self, peer: NodeId, format: Option<Format>) {
         lock(&self.directory).note(peer, None);
-        self.mux.connection_changed(peer, up);
+        self.mux.connection_changed(peer, format);
     }
 
     fn divide_heartbeat(&mut self, leader: NodeId, stamp: Millis, replicas: Vec<HeartbeatEntry>) {

@@ -40,11 +40,11 @@ impl Leader {
             Event::Lost { shard } => self.stop_serving(shard),
             Event::ReadViewOpened { shard, id, view } => self.scans.open(shard, id, view, now),
             Event::PrimaryChanged { shard } => self.announce_primary(shard),
-            Event::Decided { shard, reply_to, result, appended_at } => self.reply_or_hold(
+            Event::Decided { shard, reply_to, result, old_format_term } => self.reply_or_hold(
                 shard,
                 reply_to,
                 result,
-                HeldSince { appended: appended_at.unwrap_or(now.steady), applied: now.steady },
+                HeldSince { old_format_term, applied: now.steady },
             ),
         }
     }

@@ -4,8 +4,8 @@
 //! it would any delivery. A primary probes the few cursors that [an inquiry](super::inquiries) has left in doubt: those of a
 //! fork, of a history that it may have replaced, or without a position.
 //!
-//! Format 10 has no inquiries, and so a probe for each pair of shards. That is why probes are paced, and why the shard serves
-//! meanwhile.
+//! In format 10 a leader may run a release that answers no inquiry, so there is a probe for each pair of shards. That is why
+//! probes are paced, and why the shard serves meanwhile.
 //!
 //! The catalog's shard has no outbox. What the other shards know of its lost history is the link types that they have
 //! stored, so after a recovery its probes ask for the highest of those.

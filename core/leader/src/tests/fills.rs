@@ -86,7 +86,7 @@ fn a_follower_that_reconnects_during_the_read_gets_no_fill_without_a_stream() {
     cluster.hold_reads();
     cluster.fetch(FOLLOWER, Key::object(cluster.an_id()));
     cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Down);
-    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Up);
+    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
     cluster.finish_held_reads();
 
     assert_eq!(cluster.take_events(FOLLOWER), []);

@@ -45,7 +45,7 @@ fn a_false_report_that_makes_the_catalog_count_as_lost_earns_a_follower_no_trust
         above_cursor: 0,
         above_type: 0,
         accepted_damage: Unreadable::digest(&[]),
-        remedies: Default::default(),
+        remedies: liana_model::recovery::Remedies { allows_duplicates: true, ..Default::default() },
     };
     cluster.recover(SECOND_LEADER, order);
     cluster.wait(3000);

@@ -60,7 +60,7 @@ fn a_replica_that_is_behind_the_follower_opens_the_stream_only_when_it_has_caugh
     cluster.subscribe(FOLLOWER, other_leader, cluster.replica(LEADER, 0).position(), &[]);
     assert_eq!(cluster.take_messages(FOLLOWER), []);
 
-    cluster.handle(LEADER, other_leader, ConnectionEvent::Up);
+    cluster.handle(LEADER, other_leader, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
     cluster.wait(1000);
     assert_eq!(take_replay(&mut cluster), Some(Vec::new()));
 }

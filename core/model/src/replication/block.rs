@@ -30,10 +30,8 @@
 //! write's reply is remembered under a [digest of its own](digest_of_write), on the shard that made it. A retry sends
 //! the parts again, marked as retries. They queue behind the first attempt's parts, and only look the replies up.
 //!
-//! A recovery can take the digest from the coordinator, while the other shards keep their parts. So for as long as it would
-//! have remembered a key, a recovered coordinator marks the parts of an unknown block as *doubtful*, and delegates no block.
-//! A shard makes a doubtful part only if it has no reply for it. It cannot treat every part so: shards forget keys at
-//! different moments, so a block whose key was used again after its time would be made in part.
+//! A recovery can take the digest from the coordinator, while the other shards keep their parts. So every recovery waits until
+//! no retry can come any longer.
 
 use std::collections::BTreeMap;
 
@@ -74,13 +72,6 @@ pub fn digest_of_write(block: Digest, index: WriteIndex) -> Digest {
 /// which may be the same shard.
 pub fn digest_at_delegate(block: Digest) -> Digest {
     digest_of_write(block, MAX_WRITES as WriteIndex)
-}
-
-impl BlockPart {
-    /// The digest of the part's first write, if the block has a `ONCE` key.
-    pub fn first_digest(&self) -> Option<Digest> {
-        Some(digest_of_write(self.once?, self.writes.first()?.0))
-    }
 }
 
 impl Block {

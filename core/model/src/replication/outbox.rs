@@ -58,9 +58,6 @@ pub enum OutboxPayload {
     },
     /// As `Inverse`, for a [repair](crate::command::LinkEdit::is_repair).
     Repair(InverseWrite),
-    /// As `BlockPart`, from a coordinator that [may have lost](crate::block#retries) an earlier attempt. It is new in
-    /// [`Format::FLEET`](crate::format::Format::FLEET).
-    DoubtfulPart(BlockPart),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -138,9 +135,7 @@ impl OutboxWrite {
             OutboxPayload::Move { inverse, .. } => Cost { retypes: 1, ..Cost::of_bytes(inverse.size()) },
             OutboxPayload::Relayed(write) => write.operation.access().cost(),
             OutboxPayload::PurgeDelete(_) => Cost::of_write(0),
-            OutboxPayload::BlockPart(part) | OutboxPayload::DoubtfulPart(part) => {
-                part.writes.iter().map(|(_, write)| write.access().cost).sum()
-            }
+            OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.access().cost).sum(),
         }
     }
 

@@ -93,7 +93,7 @@ pub enum Doubt {
     LogAndBookkeeping,
 }
 
-/// What an operator has chosen to do about a copy's [`Doubt`].
+/// What an operator has chosen to do about a copy's [`Doubt`], and about the keys that any copy may lack.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remedies {
     /// The doubt that the operator was shown.
@@ -220,7 +220,7 @@ pub struct Recovery {
     pub above_type: TypeId,
     /// The [`Unreadable::digest`] of the parts that the operator was shown, and so has agreed to lose.
     pub accepted_damage: u64,
-    /// An intact copy needs none.
+    /// An order of the previous release has none.
     #[serde(default)]
     pub remedies: Remedies,
 }
@@ -260,7 +260,7 @@ pub enum Declined {
     )]
     Reconfigured,
     /// The shard must stay stopped for this much longer, or else a retry could be made a second time.
-    #[error("the copy may have lost ONCE keys, which clients may use for {} more seconds", .0.div_ceil(1000))]
+    #[error("the copy may lack ONCE keys, which clients may use for {} more seconds", .0.div_ceil(1000))]
     KeysInUse(Millis),
     /// A recovery would delete the only record of some writes.
     #[error("the node cannot save the unapplied writes in its data folder; its log says why")]

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
+use liana_model::format::Format;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::codec::encode;
@@ -28,8 +29,9 @@ const MAX_RESERVED: usize = 64 << 10;
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum ConnectionEvent {
-    /// A new connection is open, and the peer may have restarted. Any earlier connection has had its `Down`.
-    Up,
+    /// A new connection is open, and the peer may have restarted. Any earlier connection has had its `Down`. The format is
+    /// the newest that both programs know, which may be above the one that the cluster uses.
+    Up(Format),
     /// The connection has closed, and whatever was in flight may be lost.
     Down,
     /// The peer's next message has arrived.
@@ -54,6 +56,8 @@ impl Outgoing {
 #[derive(Default)]
 struct Connection {
     up: bool,
+    /// The newest format that both programs know, if the logic has noted it.
+    format: Option<Format>,
     /// How many times a connection to this peer has come up or gone down.
     generation: u64,
     /// This is a worker's buffer, and the node's real connection is congested.
@@ -105,6 +109,18 @@ impl Connections {
         let connection = &mut self.connections[usize::from(peer)];
         *connection = Connection { up, generation: connection.generation + 1, ..Connection::default() };
         self.unsent.remove(&peer);
+    }
+
+    /// Records the newest format that both ends know of the connection that has just come up.
+    pub fn note_format(&mut self, peer: NodeId, format: Format) {
+        self.connections[usize::from(peer)].format = Some(format);
+    }
+
+    /// Whether the peer is connected, and can decode the format's messages. Those that make it store nothing new may then be
+    /// sent before the format is finalised.
+    pub fn knows(&self, peer: NodeId, format: Format) -> bool {
+        fail::fail_point!("new-message-sent-to-old-release", |_| self.is_up(peer));
+        self.connections.get(usize::from(peer)).is_some_and(|connection| connection.format >= Some(format))
     }
 
     /// Whether a message to the peer would be sent, and not dropped.

@@ -2,8 +2,9 @@
 //!
 //! The line catches the mistakes of operators: a wrong address, another cluster's node, or a differing cluster file.
 //! Its numbers are the [formats](liana_model::format) that the sender may speak: from the one that its cluster uses to
-//! the newest that it knows. Two nodes connect only if their ranges overlap. A node sends only the messages of the format
-//! that its cluster uses, and closes a connection once that format has passed the one that they agreed on.
+//! the newest that it knows. Two nodes connect only if their ranges overlap. A node sends the messages of the format
+//! that its cluster uses, and newer evidence only to a peer that [knows](super::Connections::knows) it. It closes a
+//! connection once that format has passed the one that they agreed on.
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;

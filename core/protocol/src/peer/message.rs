@@ -293,8 +293,8 @@ pub enum Message {
         stamps: PageStamps,
     },
 
-    /// A leader asks another what its outbox cursors have seen of some shards, from
-    /// [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    /// A leader asks another what its outbox cursors have seen of some shards, if that one knows
+    /// [`Format::FLEET`](liana_model::format::Format::FLEET).
     CursorInquiry(CursorInquiry),
     /// One worker's reply to one question of a `CursorInquiry`.
     CursorAnswer(CursorAnswer),

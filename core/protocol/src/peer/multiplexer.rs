@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
+use liana_model::format::Format;
 use liana_model::token_keys::TokenKeys;
 use liana_model::{ClockBounds, Millis, NodeId, Now};
 
@@ -146,15 +147,16 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         self.inputs.iter_mut().for_each(|inputs| inputs.push(input().into()));
     }
 
-    /// Records that a connection has come up or gone down, and tells every worker.
-    pub fn connection_changed(&mut self, peer: NodeId, up: bool) {
+    /// Records that a connection has come up with a format, or has gone down, and tells every worker.
+    pub fn connection_changed(&mut self, peer: NodeId, format: Option<Format>) {
+        let up = format.is_some();
         self.connections.set_connected(peer, up);
         self.congested.remove(&peer);
         self.send_keys(peer);
         self.clocks.connection_changed(peer, up);
         self.gossip.connection_changed(peer, &self.topology, &mut self.connections);
         self.tell_all(|| {
-            ConnectionInput::Connection(peer, if up { ConnectionEvent::Up } else { ConnectionEvent::Down })
+            ConnectionInput::Connection(peer, format.map_or(ConnectionEvent::Down, ConnectionEvent::Up))
         });
     }
 

@@ -50,7 +50,7 @@ pub enum GroupMessage {
         comparison: Comparison,
     },
     /// The sender does not follow this history, because its own is a [sibling](HistoryId::is_sibling_of) that may have
-    /// acknowledged writes. Only [`Format::FLEET`] has this.
+    /// acknowledged writes. Only a peer that knows [`Format::FLEET`] is sent this.
     HistoryRefused(HistoryId),
 }
 

@@ -19,7 +19,6 @@ use liana_model::purge::PurgeStep;
 use liana_model::{Id, Key, Millis};
 
 use super::once_filter::OnceFilter;
-use crate::once::LOST_KEYS;
 use crate::{StateMachine, assignments, once_periods};
 
 pub enum Lookup {
@@ -105,9 +104,6 @@ impl ReadSet<'_> {
         match write.operation.access() {
             Access::Single(write) => self.add_target(write.target),
             Access::Block(block) => {
-                if digest.is_some() {
-                    self.add_once(&LOST_KEYS);
-                }
                 for write in &block.0 {
                     if write.shards(self.topology).0 == self.prefix.shard {
                         self.add_target(write.access().target);
@@ -146,11 +142,7 @@ impl ReadSet<'_> {
             OutboxPayload::PurgeDelete(delete) => {
                 self.add_local_directions((delete.id1, delete.kind, delete.id2))
             }
-            OutboxPayload::BlockPart(part) | OutboxPayload::DoubtfulPart(part) => {
-                if let Some(digest) = part.first_digest() {
-                    self.add_once(&LOST_KEYS);
-                    self.add_once(&digest);
-                }
+            OutboxPayload::BlockPart(part) => {
                 for (index, write) in &part.writes {
                     let retried = part.once.filter(|_| part.is_retry);
                     if let Some(digest) = retried {

@@ -125,8 +125,9 @@ impl Store {
         if doubt > order.remedies.accepted {
             return Ok(Err(Declined::MoreDamage));
         }
+        // Even an intact copy may lack the last writes' keys, and their retries would repeat what other shards have kept.
         let keys_last_for = LOST_KEYS_OUTLIVED_AFTER.saturating_sub(replica.stopped_for(now));
-        if doubt == Doubt::LogAndBookkeeping && keys_last_for > 0 && !allows_duplicates(&order) {
+        if keys_last_for > 0 && !allows_duplicates(&order, doubt) {
             return Ok(Err(Declined::KeysInUse(keys_last_for)));
         }
         let Some(accepted) = self.accept_damage(&order)? else {
@@ -328,7 +329,8 @@ impl Store {
     }
 }
 
-fn allows_duplicates(order: &Recovery) -> bool {
+fn allows_duplicates(order: &Recovery, _doubt: Doubt) -> bool {
+    fail::fail_point!("lost-block-passes-for-new", _doubt == Doubt::None, |_| true);
     fail::fail_point!("lost-keys-not-outlived", |_| true);
     order.remedies.allows_duplicates
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockPart, digest_of_write};
-use liana_model::command::{Digest, ObjectEdit, Operation, OutboxPayload};
+use liana_model::command::{Digest, ObjectEdit, Operation};
 use liana_model::{Id, Key, Millis, ShardId, Version};
 
 use super::items::{Value, WriteId};
@@ -21,7 +21,7 @@ const ONCE_KEY_PERIOD: Millis = 7 * 60_000;
 
 impl Model {
     /// Executes a block on its coordinator. `block` is as the log has it, which says where each new id goes.
-    pub(super) fn decide_block(&mut self, id: WriteId, shard: ShardId, block: &Block, once: Option<Digest>) {
+    pub(super) fn decide_block(&mut self, id: WriteId, shard: ShardId, block: &Block) {
         let is_retry = self.registry.writes[id].effect.is_some();
         let mut parts = BTreeMap::<ShardId, Vec<WriteId>>::new();
         for (write, &member) in block.0.iter().zip(&self.registry.writes[id].members) {
@@ -34,13 +34,7 @@ impl Model {
             }
             self.record(id, Some(Effect::default()));
         }
-        let writes = block.clone().into_parts(&self.topology).remove(&shard).unwrap_or_default();
-        let own_part = BlockPart { writes, once, is_retry };
-        let is_made = is_retry || (self.may_have_lost_keys(shard) && self.has_made(shard, &own_part));
-        if !is_made {
-            self.track_once_keys(shard, &own_part);
-        }
-        self.apply_part(shard, &parts.remove(&shard).unwrap_or_default(), is_made);
+        self.apply_part(shard, &parts.remove(&shard).unwrap_or_default(), is_retry);
         for (to, writes) in parts {
             self.enqueue(shard, to, Pending::BlockPart { writes, is_retry });
         }
@@ -94,31 +88,6 @@ impl Model {
         let is_lost = self.keys_since_recovery.get(&shard).is_some_and(|known| !known.contains(&key));
         let is_expired = self.part_key_periods.get(&(shard, key)).is_some_and(|saved| period > saved + 1);
         !is_lost && !is_expired
-    }
-
-    /// Turns a part into a retry, and returns true, if a recovery has put it in doubt and the shard has made it.
-    pub(super) fn recognize_retry(&self, shard: ShardId, payload: &mut OutboxPayload) -> bool {
-        let part = match payload {
-            OutboxPayload::DoubtfulPart(part) => part,
-            OutboxPayload::BlockPart(part) if self.may_have_lost_keys(shard) => part,
-            _ => return false,
-        };
-        let is_made = self.has_made(shard, part);
-        part.is_retry |= is_made;
-        is_made
-    }
-
-    fn may_have_lost_keys(&self, shard: ShardId) -> bool {
-        let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
-        self.keys_lost_at.get(&shard).is_some_and(|age| period <= age / ONCE_KEY_PERIOD + 1)
-    }
-
-    fn has_made(&self, shard: ShardId, part: &BlockPart) -> bool {
-        let is_recovered = self.keys_since_recovery.contains_key(&shard);
-        part.first_digest().is_some_and(|key| {
-            (is_recovered || self.part_key_periods.contains_key(&(shard, key)))
-                && self.has_part_key(shard, key)
-        })
     }
 
     /// Each condition sees the block's earlier writes to its object.

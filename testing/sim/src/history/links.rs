@@ -135,15 +135,11 @@ impl Model {
             let first_number = logged.first_number.filter(|_| outbox.source.is_some());
             outbox.follows_first_numbers = first_number.is_some();
             outbox.done_before_jump = first_number.unwrap_or(outbox.done_before_jump);
-            let is_made = self.recognize_retry(to, &mut logged.payload);
             if number > base {
                 let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
-                if let (
-                    Pending::BlockPart { is_retry, .. },
-                    OutboxPayload::BlockPart(part) | OutboxPayload::DoubtfulPart(part),
-                ) = (&mut pending, &logged.payload)
+                if let (Pending::BlockPart { .. }, OutboxPayload::BlockPart(part)) =
+                    (&pending, &logged.payload)
                 {
-                    *is_retry |= is_made;
                     self.track_once_keys(to, part);
                 }
                 self.follow_superseded_move(&mut pending, &logged.payload);
@@ -164,9 +160,7 @@ impl Model {
                 self.apply_logged(inverse, version)?;
             }
             OutboxPayload::Repair(_) => unreachable!("only the tools repair links"),
-            OutboxPayload::BlockPart(part) | OutboxPayload::DoubtfulPart(part) => {
-                self.apply_logged_part(to, part)
-            }
+            OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
             OutboxPayload::Relayed(write) => self.apply_relayed(to, *write, true)?,
         }
         Ok(())

@@ -67,8 +67,6 @@ pub struct Model {
     pub(super) deadlines: BTreeMap<Id, Millis>,
     /// For each shard that has been recovered, the `ONCE` keys of its recovered copy and of the block parts since.
     pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
-    /// The age of each shard at its last recovery, from format 11 on.
-    pub(super) keys_lost_at: BTreeMap<ShardId, Millis>,
     /// For each `ONCE` key that a block's part has brought to a shard, the period of the shard's age in which it was saved.
     pub(super) part_key_periods: BTreeMap<(ShardId, Digest), u64>,
     /// The keys of the retried parts in the entries that have just been executed. The replica that applied those must agree
@@ -101,7 +99,6 @@ impl Model {
             purges: Purges::default(),
             deadlines: BTreeMap::new(),
             keys_since_recovery: BTreeMap::new(),
-            keys_lost_at: BTreeMap::new(),
             part_key_periods: BTreeMap::new(),
             keys_to_look_up: Vec::new(),
             broken_runs: BTreeSet::new(),
@@ -219,15 +216,10 @@ impl Model {
 
     /// Executes a client's write, unless an earlier attempt took effect. The model never forgets a `ONCE`
     /// key, so a store that forgets one too soon disagrees with the model.
-    pub(super) fn write(
-        &mut self,
-        shard: ShardId,
-        operation: Operation,
-        once: Option<Digest>,
-    ) -> Checked<WriteId> {
+    pub(super) fn write(&mut self, shard: ShardId, operation: Operation) -> Checked<WriteId> {
         let id = self.registry.logged(&operation)?;
         if let Operation::Block(block) = &operation {
-            self.decide_block(id, shard, block, once);
+            self.decide_block(id, shard, block);
         } else if self.registry.writes[id].effect.is_some() {
             self.repeat(shard, &operation);
         } else {

@@ -64,12 +64,9 @@ impl Model {
         if let Operation::Place(placement) = write.operation {
             return Ok(self.place(shard, placement, write.once, true));
         }
-        let digest = write.once.map(|once| strong_digest(once, &write.operation));
-        let key = if matches!(write.operation, Operation::Block(_)) {
-            digest.map(digest_at_delegate)
-        } else {
-            digest
-        };
+        let key = write.once.map(|once| strong_digest(once, &write.operation));
+        let key =
+            if matches!(write.operation, Operation::Block(_)) { key.map(digest_at_delegate) } else { key };
         if key.is_some_and(|key| self.is_placed.get(&(shard, key)) == Some(&true)) {
             return Ok(false);
         }
@@ -79,7 +76,7 @@ impl Model {
             let is_lost = key.is_none_or(|key| known.is_some_and(|known| !known.contains(&key)));
             self.registry.expect_again(&write.operation, is_lost);
         }
-        let id = self.write(shard, write.operation, digest)?;
+        let id = self.write(shard, write.operation)?;
         self.note_key(shard, id, key);
         if self.registry.writes[id].effect.is_some() {
             self.is_placed.extend(key.map(|key| ((shard, key), false)));

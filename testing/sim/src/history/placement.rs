@@ -42,7 +42,7 @@ impl Model {
             return Ok(false);
         }
         let filed = once.map(|once| strong_digest(once, &operation));
-        let id = self.write(shard, operation, filed)?;
+        let id = self.write(shard, operation)?;
         self.note_key(shard, id, filed);
         if self.registry.writes[id].effect.is_some() {
             self.is_placed.extend(key.map(|key| (key, false)));

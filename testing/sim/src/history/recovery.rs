@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::catalog::Catalog;
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::list::List;
 use liana_model::object::Object;
@@ -229,9 +228,6 @@ impl Model {
         }
         let keys = replica.once_keys(reader).expect("a recovered shard is readable");
         self.keys_since_recovery.insert(shard, keys.into_iter().collect());
-        if self.topology.format() >= Format::FLEET {
-            self.keys_lost_at.insert(shard, watermark.age);
-        }
         if shard == self.topology.catalog_shard() {
             let rows = reader.items(std::iter::once((replica.prefix(), Key::CATALOG)));
             let state =

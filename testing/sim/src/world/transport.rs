@@ -266,13 +266,18 @@ impl Transport {
                 endpoint.format = format;
                 endpoint.is_established = true;
                 endpoint.heard_at = environment.now();
-                self.announce_up(from, environment);
+                self.announce_up(from, format, environment);
             }
             (Payload::Data(bytes), Some(endpoint)) => {
                 endpoint.heard_at = environment.now();
                 endpoint.input.extend_from_slice(&bytes);
                 let mut rest = &endpoint.input[..];
                 while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
+                    assert!(
+                        first_format(&message) <= endpoint.format,
+                        "{} cannot decode {message:?}",
+                        self.me
+                    );
                     environment.deliver_message(from, self.me, message, &mut self.events);
                 }
                 endpoint.input.drain(..endpoint.input.len() - rest.len());
@@ -306,12 +311,12 @@ impl Transport {
         self.close(peer, environment);
         self.endpoints[usize::from(peer)] = Some(Endpoint::new(connection, false, format, environment.now()));
         self.post(connection, peer, Payload::Welcome(format), environment);
-        self.announce_up(peer, environment);
+        self.announce_up(peer, format, environment);
     }
 
-    fn announce_up(&mut self, peer: NodeId, environment: &Environment) {
+    fn announce_up(&mut self, peer: NodeId, format: Format, environment: &Environment) {
         environment.trace(self.me, format_args!("connection to {peer} up"));
-        self.events.push((peer, ConnectionEvent::Up));
+        self.events.push((peer, ConnectionEvent::Up(format)));
     }
 
     fn close(&mut self, peer: NodeId, environment: &mut Environment) {
@@ -325,5 +330,17 @@ impl Transport {
 
     fn post(&self, connection: ConnectionId, to: NodeId, payload: Payload, environment: &mut Environment) {
         environment.send(Packet { connection, from: self.me, to, payload });
+    }
+}
+
+/// The simulator's earlier release is this program, so it would decode what the real one cannot.
+fn first_format(message: &Message) -> Format {
+    match message {
+        Message::CursorInquiry(_)
+        | Message::CursorAnswer(_)
+        | Message::ConfigQuestion(_)
+        | Message::ConfigAnswer { .. }
+        | Message::Group { message: peer::raft::GroupMessage::HistoryRefused(_), .. } => Format::FLEET,
+        _ => Format::SAFEGUARDS,
     }
 }

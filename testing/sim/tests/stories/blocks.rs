@@ -441,7 +441,6 @@ fn a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn in_format_10_a_former_primary_that_was_briefly_suspended_acknowledges_no_one_sided_retype() -> Checked {
     retype_across_short_suspensions(Format::SAFEGUARDS, true)
 }

@@ -747,7 +747,6 @@ fn a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn() ->
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn in_format_10_a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits() -> Checked {
     read_before_the_last_probe(Format::SAFEGUARDS)
 }

@@ -17,12 +17,12 @@ use crate::pipelines::{codes, register, send};
 /// The key shards of [`HOME`], in a cluster of six shards.
 const KEY_SHARDS: [ShardId; 2] = [0, 3];
 
-fn start_with_six_shards(mut setup: Setup) -> Checked<Cluster> {
+pub fn start_with_six_shards(mut setup: Setup) -> Checked<Cluster> {
     setup.spec.shards = 6;
     Cluster::ready(setup)
 }
 
-fn add(data: String) -> Operation {
+pub fn add(data: String) -> Operation {
     Operation::Add { kind: "post".into(), data: data.into() }
 }
 

@@ -330,7 +330,6 @@ fn a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> 
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn in_format_10_a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
     give_late_order(Format::SAFEGUARDS)
 }

@@ -27,9 +27,10 @@ fn order_for(cluster: &Cluster, node: NodeId) -> Checked<Recovery> {
     })
 }
 
-/// Takes the first step of that recovery.
+/// Takes the first step of that recovery, without the wait for its keys.
 fn begin_recovery(cluster: &mut Cluster, node: NodeId) -> Checked<PendingRecovery> {
-    let (order, now) = (order_for(cluster, node)?, cluster.world.clocks(node));
+    let (mut order, now) = (order_for(cluster, node)?, cluster.world.clocks(node));
+    order.remedies.allows_duplicates = true;
     let mut pending = None;
     let begun = cluster.world.run_operator_command(node, "begins a recovery", |workers| {
         Ok(operator::begin_recovery(workers, order, now)?.map(|recovery| pending = Some(recovery)))

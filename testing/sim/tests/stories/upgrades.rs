@@ -1,7 +1,7 @@
 //! A new format begins at an entry of each log, which may reach a replica before the cluster config does.
 
 use liana_model::cluster::ClusterSpec;
-use liana_model::format::Format;
+use liana_model::format::{Format, Formats};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, SECOND};
 
@@ -33,4 +33,20 @@ fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others
     };
     assert_eq!(feed_rows(&cluster, FAR.leader), feed_rows(&cluster, HOME.leader));
     Ok(())
+}
+
+/// The transport fails the story if a node is sent a message that its release does not know.
+#[test]
+fn a_leader_of_the_previous_release_is_neither_asked_for_its_cursors_nor_waited_for() -> Checked {
+    let (mut cluster, id) = start_cluster(in_format(Format::SAFEGUARDS, three_regions()))?;
+    save(&mut cluster, HOME.follower, put(id, "before"))?;
+    cluster.world.install(FAR.leader, Formats::PREVIOUS)?;
+    cluster.await_healthy()?;
+    for leader in [HOME.leader, NEAR.leader] {
+        cluster.world.cut_power(leader);
+    }
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    save(&mut cluster, HOME.follower, put(id, "after"))?;
+    cluster.audit()
 }

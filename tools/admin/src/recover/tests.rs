@@ -111,7 +111,8 @@ fn the_listing_and_the_plan_count_the_entries_that_are_set_aside() {
             assert_eq!(text.contains("writes to any id (log entries: 3)"), set_aside > 0);
         }
         assert_eq!(plan.contains("its log is not run"), doubt >= Doubt::Log);
-        assert_eq!(plan.contains("six minutes"), doubt == Doubt::LogAndBookkeeping);
+        assert_eq!(plan.contains("are skipped"), doubt == Doubt::LogAndBookkeeping);
+        assert!(plan.contains("six minutes"));
     }
 }
 

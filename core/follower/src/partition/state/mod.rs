@@ -172,7 +172,7 @@ impl PartitionState {
             self.answer_fills(view);
         }
         match input {
-            Input::Connection(peer, ConnectionEvent::Up) => self.on_connection_up(peer),
+            Input::Connection(peer, ConnectionEvent::Up(_)) => self.on_connection_up(peer),
             Input::Connection(peer, ConnectionEvent::Down) => self.on_connection_down(peer, view),
             Input::Connection(peer, ConnectionEvent::Message(message)) => {
                 self.receive(peer, message, view, now)

@@ -47,7 +47,14 @@ fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
         dialled.extend(follower.connections().take_wanted());
         for &leader in dialled.iter().filter(|&&leader| Some(leader) != dead) {
             if !follower.connections().is_up(leader) {
-                follower.handle(Input::Connection(leader, ConnectionEvent::Up), &mut view, now);
+                follower.handle(
+                    Input::Connection(
+                        leader,
+                        ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest),
+                    ),
+                    &mut view,
+                    now,
+                );
             }
             for heartbeat in take_requests(&mut follower, leader) {
                 follower.handle(
@@ -110,7 +117,11 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
 
     let (watermark, applied) = at(100);
     let replicas = vec![HeartbeatEntry { shard, position: applied, health, may_answer: true }];
-    follower.handle(Input::Connection(remote_leader, ConnectionEvent::Up), view, now);
+    follower.handle(
+        Input::Connection(remote_leader, ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest)),
+        view,
+        now,
+    );
     follower.handle(message(Message::Heartbeat { stamp: 0, replicas }), view, now);
     follower.flush(view, now);
     follower.handle(

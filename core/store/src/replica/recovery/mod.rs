@@ -47,8 +47,10 @@ pub struct Recovery {
     /// The furthest entry that the replica is proved to have reported, and that its log lacked after the restart.
     lost_entry: LogPosition,
     evidence: LossEvidence,
-    /// When the replica learnt that the shard is lost, unless it has been current since.
+    /// When the replica learnt that the shard is lost, unless it may have served since.
     stopped_since: Option<Millis>,
+    /// Whether it has seen that loss itself, and so can also see it end.
+    has_seen_stop: bool,
     probes: Probes,
     /// The quarantined copies that have yet to be [compared](quarantined) with the live one.
     unreviewed_copies: BTreeMap<CopyNumber, Traces>,

@@ -9,7 +9,6 @@
 //! A history answers nothing until a majority of its voters have joined it. Until then it has nothing to lose, and gives way.
 
 use liana_model::cluster::TERMS_PER_ERA;
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
 
 use crate::replica::Replica;
@@ -26,11 +25,10 @@ pub enum HistoryVerdict {
 }
 
 impl Replica {
-    /// `term` is one that the history has reached, or 0 if the peer is empty. A program of an older format does not count
-    /// recoveries, and would not understand a refusal.
+    /// `term` is one that the history has reached, or 0 if the peer is empty.
     pub(crate) fn judge_history(&self, history: HistoryId, term: u64) -> HistoryVerdict {
         fail::fail_point!("sibling-supersedes-by-date", |_| HistoryVerdict::Accept);
-        if history <= self.history() || self.node.topology.format() < Format::FLEET {
+        if history <= self.history() {
             return HistoryVerdict::Accept;
         }
         if history.is_sibling_of(self.history())

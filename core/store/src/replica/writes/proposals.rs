@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use liana_model::Millis;
 use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, RETYPES_PER_BATCH};
 
@@ -27,7 +26,6 @@ pub struct ProposalBatch {
     /// About how much memory the commands take.
     footprint: usize,
     retypes: usize,
-    pub appended_at: Option<Millis>,
 }
 
 impl ProposalBatch {
@@ -42,8 +40,6 @@ impl ProposalBatch {
 pub struct Decided {
     /// If this replica proposed the entry, the reply address of each of its commands.
     pub committed: Vec<Option<ReplyAddress>>,
-    /// When it did so.
-    pub appended_at: Option<Millis>,
     /// The reply addresses of commands whose entries can now never be committed.
     pub superseded: Vec<ReplyAddress>,
 }
@@ -121,7 +117,6 @@ impl Proposals {
             self.subtract_size(&batch);
             if position == committed {
                 decided.committed = batch.reply_addresses;
-                decided.appended_at = batch.appended_at;
             } else {
                 decided.superseded.extend(batch.reply_addresses.into_iter().flatten());
             }

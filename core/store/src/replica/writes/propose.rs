@@ -102,7 +102,6 @@ impl Replica {
             return Err(batch);
         };
         self.recovery.note_proposal(position);
-        batch.appended_at = Some(now.steady);
         self.writes.proposals.note_appended(position, batch);
         Ok(())
     }
@@ -130,7 +129,7 @@ impl Replica {
                 shard: self.shard,
                 reply_to,
                 result: outcome.clone().into(),
-                appended_at: None,
+                old_format_term: None,
             });
         }
     }

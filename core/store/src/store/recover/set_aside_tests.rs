@@ -492,13 +492,15 @@ fn a_shard_that_has_lost_a_placement_serves_only_once_no_retry_can_come() {
 }
 
 #[test]
-fn a_verified_copy_that_has_lost_only_items_is_recovered_at_once() {
+fn a_verified_copy_that_has_lost_only_items_keeps_its_cursors_and_still_outlives_its_keys() {
     with_each_damage(|mut story| {
         let [lost, intact] = ids_on(COPY.shard);
         story.commit([lost, intact].map(|id| single(put(id, None, ""))));
         story.lose(object_row(lost));
         story.commit([]);
-        assert_eq!(story.recover() == 0, story.damage == Damage::Unreadable);
+        let (order, _) = story.order(&Story::open(&story.copy.engine));
+        assert_eq!(order.remedies.accepted == Doubt::Log, story.damage == Damage::Unreadable);
+        assert_eq!(story.recover(), 360_000);
     });
 }
 

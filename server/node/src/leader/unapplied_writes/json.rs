@@ -55,13 +55,11 @@ fn of_row(row: OutboxWrite) -> Vec<Value> {
             };
             inverse.assignments.windows(2).map(retype).collect()
         }
-        OutboxPayload::BlockPart(part) | OutboxPayload::DoubtfulPart(part) if !part.is_retry => {
+        OutboxPayload::BlockPart(part) if !part.is_retry => {
             part.writes.iter().flat_map(|(_, write)| of_operation(write.to_operation())).collect()
         }
         OutboxPayload::Relayed(write) => of_operation(write.operation),
-        OutboxPayload::BlockPart(_) | OutboxPayload::DoubtfulPart(_) | OutboxPayload::PurgeDelete(_) => {
-            Vec::new()
-        }
+        OutboxPayload::BlockPart(_) | OutboxPayload::PurgeDelete(_) => Vec::new(),
     }
 }
 

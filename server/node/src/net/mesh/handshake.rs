@@ -140,7 +140,7 @@ impl Mesh {
         connection.pacer = Pacer::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);
         self.missing.note_connected(peer);
-        self.events.push((peer, ConnectionEvent::Up));
+        self.events.push((peer, ConnectionEvent::Up(format)));
         tracing::info!(peer = self.topology.node(peer).name, "link up");
         Ok(())
     }

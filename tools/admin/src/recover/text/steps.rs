@@ -1,5 +1,6 @@
 //! Describes what a plan will do, and what the operator must do afterwards.
 
+use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_model::recovery::Doubt;
 
@@ -7,6 +8,9 @@ use super::listing::{unapplied_writes, without_primary};
 use super::phrases::{UNSEEN_WRITES_WARNING, losses, time, title};
 use crate::recover::assessment::Assessment;
 use crate::recover::plan::Step;
+
+const KEYS_NOTE: &str = "Unless you add --allow-duplicates, a recovery waits until its shard has been lost for six minutes, \
+                         when the ONCE keys that the copy may lack have run out.";
 
 /// What the steps lose. `is_confirmed` says whether they are about to be carried out.
 pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> String {
@@ -26,7 +30,13 @@ pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> Str
         }
     };
     let heading = if is_confirmed { "Carrying out:" } else { "With --accept-loss, this command would:" };
-    format!("{heading}\n{}", steps.iter().map(line).chain(doubts(steps)).collect::<Vec<_>>().join("\n"))
+    let waits =
+        |step: &Step| matches!(&step.action, Action::Recover(order) if !order.remedies.allows_duplicates);
+    let wait = steps.iter().any(waits).then(|| KEYS_NOTE.to_owned());
+    format!(
+        "{heading}\n{}",
+        steps.iter().map(line).chain(doubts(steps)).chain(wait).collect::<Vec<_>>().join("\n")
+    )
 }
 
 /// What is done in place of a guess, for the copies that have lost rows.
@@ -39,8 +49,7 @@ fn doubts(steps: &[Step]) -> impl Iterator<Item = String> {
         (
             Doubt::LogAndBookkeeping,
             "the copy may have forgotten which writes it has made. Those that other shards still hold for it are skipped, and \
-             saved too.\nUnless you add --allow-duplicates, the recovery waits until the shard has been lost for six minutes, \
-             when its ONCE keys have run out.",
+             saved too.",
         ),
     ];
     notes.into_iter().filter_map(|(doubt, note)| {

@@ -1,4 +1,4 @@
-//! The exact bytes of inline commands, and of the replies after `CLIENT TICKETS` and `CLIENT ABSENCES`.
+//! The exact bytes of inline commands, and of the replies after `CLIENT TICKETS`, `CLIENT ABSENCES` and `CLIENT UNORDERED`.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -75,4 +75,22 @@ fn an_inline_command_is_unquoted_and_an_open_quote_ends_the_connection() {
     assert!(replies.ends_with("-ERR Protocol error: unbalanced quotes in request\r\n"), "{replies}");
     let saved = [1, 2, 3, 4].map(|id| db.data(format!("{id} FRESH")));
     assert_eq!(saved, [Some(r#"{"name": "Ada"}"#.into()), Some("a\nb!".into()), None, None]);
+}
+
+/// In order, the two would take turns, so the merge would wait for the block's other shard.
+#[test]
+fn an_unordered_merge_does_not_wait_for_an_earlier_block_that_names_its_object() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 0, "--survive nothing");
+    let mut db = dev.client("a");
+    let [near, far] = ["a", "b"].map(|home| db.write_with_retries(&format!("OBJ.ADD t {{}} HOME {home}")).0);
+    let socket = &mut TcpStream::connect(env.address()).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    exchange(socket, "HELLO 3\r\nCLIENT TICKETS\r\nCLIENT UNORDERED\r\n", "+OK\r\n+OK\r\n");
+
+    dev.fault("pause b-leader-1");
+    let block = format!("MULTI\r\nOBJ.UPDATE {far} x IFVERSION 1\r\nOBJ.UPDATE {near} x\r\nEXEC\r\n");
+    let replies = exchange(socket, &format!("{block}OBJ.MERGE {near} {{}}\r\n"), "+ticket\r\n");
+    assert_eq!(exchange(socket, "", "\r\n"), ":2\r\n", "{replies}");
+    assert_eq!(exchange(socket, "", "\r\n"), "*3\r\n");
 }

@@ -104,6 +104,7 @@ export class Connection {
       ["HELLO", "3", ...name],
       ["CLIENT", "TICKETS"],
       ["CLIENT", "ABSENCES"],
+      ["CLIENT", "UNORDERED"],
       ...(region ? [["INFO"]] : []),
     ];
     const servername = isIP(host) ? undefined : host;
@@ -177,8 +178,8 @@ export class Connection {
   }
 
   #takeHandshake(reply: Reply): void {
-    // An older follower refuses CLIENT ABSENCES, and then answers nil for an absent object.
-    const mayFail = this.#handshakeRepliesLeft === (this.region ? 2 : 1);
+    // An older follower refuses the last two options. It then says nil for an absent object, and orders all sessions' writes.
+    const mayFail = [1, 2].includes(this.#handshakeRepliesLeft - (this.region ? 1 : 0));
     if (reply instanceof Error && !mayFail) return this.close(reply, errorFor(reply.message));
     if (this.#opened.elapsedMs() > HANDSHAKE_MS) return this.close(new Error("it took too long to connect"));
     if (this.region && this.#handshakeRepliesLeft === 1 && infoField(reply, "region") !== this.region)

@@ -81,5 +81,8 @@ pub const SHUTDOWN_HANDOVER_GRACE: Millis = 500;
 /// write with an inverse may need two round trips between regions.
 pub const SHUTDOWN_DRAIN: Millis = 1500;
 
+/// The longest time for which a stopping node waits for its followers to leave the streams that it has closed.
+pub const SHUTDOWN_CLOSE: Millis = 700;
+
 /// A follower that still wants a page of the change feed asks again every two seconds, so an older request is dropped.
 pub const FEED_REQUEST_EXPIRY: Millis = 2300;

@@ -204,7 +204,9 @@ impl Dialer {
             // If the follower refuses tickets, its replies simply come in order. If it refuses to date absences, it says nil.
             let mut options = redis::pipe();
             options.cmd("CLIENT").arg("TICKETS").cmd("CLIENT").arg("ABSENCES");
-            shared.send_packed_commands(&options, 0, 2).await?;
+            // The sessions that share the connection must not wait for each other's writes.
+            options.cmd("CLIENT").arg("UNORDERED");
+            shared.send_packed_commands(&options, 0, 3).await?;
             let info: String = redis::cmd("INFO").query_async(&mut shared).await?;
             Ok((Connection { shared, tickets, _driver }, info))
         };

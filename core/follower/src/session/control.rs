@@ -24,9 +24,12 @@ impl Session {
         match control {
             Control::Ping => _ = reply.status("PONG"),
             Control::Echo(message) => _ = reply.bulk(message),
-            Control::Auth(_) | Control::NoOp | Control::Tickets | Control::Absences | Control::Quit => {
-                _ = reply.status("OK")
-            }
+            Control::Auth(_)
+            | Control::NoOp
+            | Control::Tickets
+            | Control::Absences
+            | Control::Unordered
+            | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Caching => _ = reply.error(&Code::Err.because(NO_CLIENT_CACHING)),
             Control::Command(request) => cluster::answer_command(reply, request),
@@ -55,7 +58,7 @@ impl Session {
         }
     }
 
-    /// Applies `HELLO`, `TICKETS`, `ABSENCES` and `QUIT`. A combination that is not allowed changes nothing.
+    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
@@ -63,6 +66,7 @@ impl Session {
             Control::Hello(Some(wanted), ..) => protocol = wanted,
             Control::Tickets => tickets = true,
             Control::Absences => self.dates_absences = true,
+            Control::Unordered => self.orders_writes = false,
             Control::Quit | Control::Caching => self.ended = true,
             _ => {}
         }

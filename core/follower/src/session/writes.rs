@@ -99,6 +99,9 @@ impl Session {
             },
         };
         job.propose_if_away(view.topology());
+        if !self.orders_writes {
+            return thread.jobs.push(PartitionJob(JobKind::Write(job)));
+        }
         let has_no_outage = |shard| view.shared.route_status(shard).outage.is_none();
         let cluster = Cluster {
             topology: view.topology(),

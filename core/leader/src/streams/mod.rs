@@ -58,6 +58,8 @@ pub struct Streams {
     /// The throttled streams that have updates to send when their interval is over.
     deferred: BTreeSet<ShardId>,
     replay_pacer: ReplayPacer,
+    /// The followers whose streams a shutdown has closed, and that have not yet unsubscribed.
+    leaving: BTreeSet<(NodeId, ShardId)>,
 }
 
 impl Streams {
@@ -67,6 +69,7 @@ impl Streams {
             streams: BTreeMap::new(),
             deferred: BTreeSet::new(),
             replay_pacer: ReplayPacer::new(settings.largest_replay_bytes),
+            leaving: BTreeSet::new(),
         };
         streams.add_new_replicas(store);
         streams
@@ -102,10 +105,12 @@ impl Streams {
     }
 
     pub fn unsubscribe(&mut self, shard: ShardId, follower: NodeId) {
+        self.leaving.remove(&(follower, shard));
         self.with_stream(shard, |stream| stream.unsubscribe(follower));
     }
 
     pub fn unsubscribe_from_all(&mut self, follower: NodeId) {
+        self.leaving.retain(|&(leaving, _)| leaving != follower);
         for stream in self.streams.values_mut() {
             stream.unsubscribe(follower);
         }
@@ -185,6 +190,18 @@ impl Streams {
     /// Closes the replica's stream to all its followers, and begins a new one at the replica's present watermark.
     pub fn restart(&mut self, replica: &Replica, connections: &mut Connections) {
         self.with_stream(replica.shard(), |stream| stream.restart(replica, connections));
+    }
+
+    /// The same, for a shutdown.
+    pub fn close(&mut self, replica: &Replica, connections: &mut Connections) {
+        let followers = self.streams.get(&replica.shard()).into_iter().flat_map(Stream::followers);
+        self.leaving.extend(followers.map(|follower| (follower, replica.shard())));
+        self.restart(replica, connections);
+    }
+
+    /// Whether some follower may not have heard that [`Streams::close`] has ended its stream.
+    pub fn awaits_followers(&self) -> bool {
+        !self.leaving.is_empty()
     }
 
     /// Tells the shard's followers where its primary is, if that has changed.

@@ -87,6 +87,10 @@ impl Stream {
         self.subscribers.contains(follower)
     }
 
+    pub fn followers(&self) -> impl Iterator<Item = NodeId> {
+        self.subscribers.followers()
+    }
+
     pub fn has_pending_subscribers(&self) -> bool {
         !self.pending_subscribers.is_empty()
     }

@@ -1,7 +1,7 @@
 use liana_model::NodeId;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{ObjectEdit, Operation, Outcome, Refusal};
-use liana_protocol::peer::{ConnectionEvent, Message, Proposal};
+use liana_protocol::peer::{ConnectionEvent, Message, Proposal, StreamEvent};
 
 use super::cluster::*;
 
@@ -69,4 +69,22 @@ fn a_faulty_leaders_block_that_names_no_shard_stops_nothing() {
     ]));
     cluster.send(REMOTE_LEADER, LEADER, Message::Propose(cluster.proposal(REMOTE_FOLLOWER, block)));
     cluster.write(put(id, "after"));
+}
+
+#[test]
+fn a_stopping_leader_stays_to_refuse_the_writes_that_a_follower_has_sent_before_it_left_the_stream() {
+    let mut cluster = Cluster::three_regions();
+    cluster.open_stream(FOLLOWER);
+    cluster.begin_stopping(LEADER);
+    while !cluster.take_events(FOLLOWER).contains(&StreamEvent::Closed) {
+        cluster.wait(100);
+    }
+    cluster.wait(300);
+    assert!(!cluster.leader(LEADER).is_ready_to_stop());
+
+    cluster.propose(FOLLOWER, LEADER, put(cluster.an_id(), "late"));
+    assert_eq!(cluster.take_outcome(FOLLOWER), NO_PRIMARY);
+    cluster.send(FOLLOWER, LEADER, Message::Unsubscribe { shard: 0 });
+    cluster.wait(100);
+    assert!(cluster.leader(LEADER).is_ready_to_stop());
 }

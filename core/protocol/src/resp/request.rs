@@ -53,6 +53,8 @@ pub enum Control<'w> {
     Tickets,
     /// `CLIENT ABSENCES`: from now on, an absent object's reply has a version at which it was absent.
     Absences,
+    /// `CLIENT UNORDERED`: from now on, writes that are unanswered together may take effect in any order.
+    Unordered,
     /// The other subcommands of `CLIENT`.
     Client(ClientRequest<'w>),
     /// `SLOWLOG`: the follower's recent slow commands.
@@ -152,9 +154,9 @@ impl<'w> Request<'w> {
         match self {
             Request::Read
             | Request::Feed(_)
-            | Request::Control(Tickets | Absences | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
-                Access::Read
-            }
+            | Request::Control(
+                Tickets | Absences | Unordered | LinkTypes | Topology | Cluster(_) | Locate(_) | Info,
+            ) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | MergeTokens(_) | Caching) => Access::Read,
             Request::Control(Client(request)) if !matches!(request, ClientRequest::List(_)) => Access::Read,
@@ -238,6 +240,7 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
     match Keyword::new(word).as_bytes() {
         b"TICKETS" => Ok(Control::Tickets),
         b"ABSENCES" => Ok(Control::Absences),
+        b"UNORDERED" => Ok(Control::Unordered),
         b"TRACKING" => tracking(std::mem::take(&mut arguments.words)),
         b"CACHING" => arguments.word("YES or NO").map(|_| Control::Caching),
         _ => diagnostics::client(word, arguments).map(Control::Client),

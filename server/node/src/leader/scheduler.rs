@@ -44,6 +44,8 @@ impl<'a> Scheduler<'a> {
             }
             timeout = self.network.lock().run_iteration(&events, &self.workers)?;
         }
+        // A worker is ready to stop once it has made its last replies, which may not have left yet.
+        self.network.lock().send_while_asleep(&self.workers);
         Ok(())
     }
 

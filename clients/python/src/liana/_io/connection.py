@@ -23,7 +23,8 @@ HANDSHAKE_SECONDS = 20
 RENEW_LEASE_SECONDS = 15
 LEASE = ("CLIENT", "LEASE")
 # An older follower replies with an error, and then answers nil for an absent object.
-ABSENCES = ("CLIENT", "ABSENCES")
+# An older follower refuses these. It then says nil for an absent object, and orders all sessions' writes.
+OPTIONS = (("CLIENT", "ABSENCES"), ("CLIENT", "UNORDERED"))
 
 
 def encode(words: Words) -> bytes:
@@ -96,7 +97,7 @@ class Connection:
         self._parser = hiredis.Reader(replyError=_refusal)
         self._transport: Transport | None = None
         self._region = region
-        self._handshake = [*settings.handshake(), ABSENCES, *([("INFO",)] if region else [])]
+        self._handshake = [*settings.handshake(), *OPTIONS, *([("INFO",)] if region else [])]
         # No command leaves until the handshake is answered, so any that fail before then were not sent.
         self._handshake_replies_left = len(self._handshake)
         self._unsent: list[bytes] = []
@@ -167,7 +168,7 @@ class Connection:
                 self._take_reply(self._waiting.popleft(), reply)
 
     def _take_handshake(self, reply: Any) -> None:
-        if isinstance(reply, LianaError) and self._handshake[-self._handshake_replies_left] != ABSENCES:
+        if isinstance(reply, LianaError) and self._handshake[-self._handshake_replies_left] not in OPTIONS:
             return self.close(reply, refusal=reply)
         if self._opened.elapsed() > HANDSHAKE_SECONDS:
             return self.close("it took too long to connect")

@@ -19,7 +19,8 @@
 //! before it, and spares those that the connection adds after it, even in a pipeline. Purges form chains only with each
 //! other, because a block's links may reach their lists long after its own entry.
 //!
-//! Nothing else waits, since a client library shares one connection among many users.
+//! Nothing else waits, since a client library shares one connection among many users. Liana's own clients order each session's
+//! writes themselves, and send `CLIENT UNORDERED`, after which no write comes here.
 
 mod pace;
 mod reroute;

@@ -140,7 +140,7 @@ disk-trials: build ## Damage the files of real nodes 1,000 times, and cut their 
 	target/release/liana-disk-trials power --trials 100
 
 model-check: build ## Explore the model of our changes to Raft
-	for check in counterexamples explore sample moves; do target/release/liana-model-check $$check || exit; done
+	for check in counterexamples explore sample moves announcements; do target/release/liana-model-check $$check || exit; done
 
 ##@ Benchmarks
 

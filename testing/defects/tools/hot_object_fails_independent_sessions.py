@@ -2,7 +2,9 @@
 So users who pipeline nothing fail with no fault, at 30 writes a second to one object in a distant region."""
 
 import asyncio
+
 from clienttools import *
+
 from liana.asyncio import Client
 
 RATE = 30

@@ -25,7 +25,8 @@ def write(region: str, id: int) -> None:
 
 await_health()
 writers = [
-    threading.Thread(target=write, args=(region, n * 10**6), daemon=True) for n, region in enumerate(REGIONS * 40)
+    threading.Thread(target=write, args=(region, n * 10**6), daemon=True)
+    for n, region in enumerate(REGIONS * 40)
 ]
 [writer.start() for writer in writers]
 time.sleep(3)

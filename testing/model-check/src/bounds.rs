@@ -30,6 +30,8 @@ pub struct Bounds {
     pub recovery: bool,
     /// Whether a process may find the proof that its predecessor has left in the machine's memory.
     pub proofs: bool,
+    /// Whether voters announce their entries to the secondaries.
+    pub announcements: bool,
 }
 
 /// The initial state of a scenario.

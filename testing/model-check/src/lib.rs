@@ -9,6 +9,8 @@
 //! - It need not recover if its disk has all that the *proof* of its predecessor lists. It then *resumes*.
 //! - A replica that knows that it has lost data is also *rebuilding*, and records that on its disk. Even a
 //!   unanimous decision counts only if the voters that are not rebuilding are a majority.
+//! - A voter that is not recovering *announces* its last entry of the present term to the secondaries, and each of them
+//!   commits what a majority has announced.
 //! - Only an operator starts a *history*, either by bootstrapping a new cluster or by recovering from one
 //!   copy.
 //!
@@ -24,10 +26,12 @@
 //!   a change through its logs and terms, and then restores whole machines.
 //! - [`confirmation`] is a model of how the catalog speaks for an absent leader that may know of a move.
 //! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
+//! - [`announcements`] follows the commits of secondaries through many terms, and through a change of voters.
 //! - [`siblings`] is a model of recoveries that know nothing of each other.
 //!
 //! The server implements these rules in `core/consensus` and `core/store`. A change to either must be made in both.
 
+pub mod announcements;
 pub mod bounds;
 pub mod check;
 pub mod cluster;

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, ValueEnum};
+use liana_model_check::announcements::Announcements;
 use liana_model_check::bounds::Bounds;
 use liana_model_check::check::{Goal, Outcome, search};
 use liana_model_check::moves::Move;
@@ -34,6 +35,8 @@ enum Command {
     Counterexamples,
     /// Visits every state of the larger moves to other voters, with and without their rules
     Moves,
+    /// Visits every state of the larger scenarios in which secondaries commit by the voters' announcements
+    Announcements,
 }
 
 #[derive(clap::Args)]
@@ -58,6 +61,11 @@ fn main() -> ExitCode {
         }
         Command::Moves => Move::large().into_iter().all(|scenario| {
             let result = scenario.check();
+            println!("{scenario:?}: {result:?}");
+            result.is_ok()
+        }),
+        Command::Announcements => Announcements::large().into_iter().all(|scenario| {
+            let result = scenario.explore();
             println!("{scenario:?}: {result:?}");
             result.is_ok()
         }),

@@ -41,6 +41,8 @@ pub enum Rule {
     ProofOfLog,
     /// A process that resumes has a new incarnation, which no peer has fenced.
     ResumeKeepsIncarnation,
+    /// A recovering voter announces its entries too.
+    AnnouncementFilter,
 }
 
 /// The whole protocol, or all of it but one rule.

@@ -25,6 +25,7 @@ pub const ONE_FAULT: Bounds = Bounds {
     total_faults: Some(1),
     recovery: false,
     proofs: false,
+    announcements: false,
 };
 
 /// One fault, and any number of restarts.
@@ -60,12 +61,17 @@ pub const PROOFS: Bounds =
 pub const REPLACEMENT_WITH_PROOFS: Bounds =
     Bounds { name: "replacement-with-proofs", proofs: true, ..REPLACEMENT };
 
+/// Secondaries commit by the voters' announcements, through one fault.
+pub const ANNOUNCEMENTS: Bounds =
+    Bounds { name: "announcements", announcements: true, entries: 1, ..ONE_FAULT };
+
 const RECOVERY_IN_TWO_TERMS: Bounds =
     Bounds { name: "recovery-in-two-terms", terms: 2, faults: &[OldDisk], ..RECOVERY };
 
 /// The scenarios that `cargo test` explores.
-pub const SMALL: [Bounds; 9] = [
+pub const SMALL: [Bounds; 10] = [
     ONE_FAULT,
+    ANNOUNCEMENTS,
     RESTARTS,
     DELAYS,
     DETECTED_LOSSES,
@@ -77,7 +83,12 @@ pub const SMALL: [Bounds; 9] = [
 ];
 
 /// The scenarios that `make model-check` explores as well.
-pub const LARGE: [Bounds; 12] = [
+pub const LARGE: [Bounds; 17] = [
+    Bounds { name: "announcements-of-two-entries", announcements: true, ..ONE_FAULT },
+    Bounds { name: "announcements-and-restarts", announcements: true, ..RESTARTS },
+    Bounds { name: "announcements-with-delays", announcements: true, ..DELAYS },
+    Bounds { name: "announcements-of-two-processes", announcements: true, ..REPLACEMENT_WITH_PROOFS },
+    Bounds { name: "announcements-with-proofs", announcements: true, ..PROOFS },
     RECOVERY_IN_TWO_TERMS,
     Bounds { name: "one-fault-at-a-time", total_faults: None, ..RESTARTS },
     Bounds { name: "two-faults-in-turn", total_faults: Some(2), ..ONE_FAULT },
@@ -108,7 +119,28 @@ const WIDE_PROOFS: Bounds =
 const WIDE_LOSSES: Bounds = Bounds { start: Start::Empty, faults: DETECTED_FAULTS, recovery: true, ..WIDE };
 
 /// The scenarios that have too many states to visit, and are sampled by random walks.
-pub const SAMPLED: [Bounds; 9] = [
+pub const SAMPLED: [Bounds; 13] = [
+    Bounds { name: "sampled-announcements-among-three", announcements: true, recovery: true, ..WIDE_PROOFS },
+    Bounds {
+        name: "sampled-announcements-among-five",
+        announcements: true,
+        voters: 5,
+        faulty_at_once: 2,
+        ..WIDE_PROOFS
+    },
+    Bounds {
+        name: "sampled-announcements-of-two-processes",
+        announcements: true,
+        voters: 5,
+        ..WIDE_REPLACEMENT
+    },
+    Bounds {
+        name: "sampled-announcements-and-losses",
+        announcements: true,
+        voters: 5,
+        faulty_at_once: 5,
+        ..WIDE_LOSSES
+    },
     Bounds { name: "sampled-proofs-among-five", voters: 5, faulty_at_once: 2, ..WIDE_PROOFS },
     Bounds { name: "sampled-proofs-and-recovery", recovery: true, ..WIDE_PROOFS },
     Bounds { name: "sampled-replacement-among-three", ..WIDE_REPLACEMENT },
@@ -137,6 +169,7 @@ impl Rule {
             Rule::BootstrapRequestExpiresAtRestart | Rule::BootstrapOnlyBeforeElection => {
                 (Bounds { faults: &[Wipe], ..BOOTSTRAP }, Invariant::NoSilentLoss)
             }
+            Rule::AnnouncementFilter => (ANNOUNCEMENTS, Invariant::NoContradiction),
             Rule::Fence => (REPLACEMENT, Invariant::NoSilentLoss),
             Rule::ProofOnlyWhenCaughtUp | Rule::ProofOfLog => (PROOFS, Invariant::NoSilentLoss),
             Rule::ProofOfVote => (PROOFS, Invariant::OnePrimaryPerTerm),

@@ -57,6 +57,11 @@ mod every_invariant_holds {
     }
 
     #[test]
+    fn when_secondaries_commit_by_the_voters_announcements() {
+        explore(scenarios::ANNOUNCEMENTS);
+    }
+
+    #[test]
     fn along_random_walks_through_wider_bounds() {
         for bounds in scenarios::SAMPLED {
             let outcome = walk(Rules::default(), bounds, 0..1000);
@@ -119,6 +124,11 @@ mod the_checker_finds_a_counterexample_without {
     #[test]
     fn the_filter_on_acknowledgments() {
         switch_off(Rule::AcknowledgmentFilter);
+    }
+
+    #[test]
+    fn the_filter_on_announcements() {
+        switch_off(Rule::AnnouncementFilter);
     }
 
     #[test]

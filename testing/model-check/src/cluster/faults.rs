@@ -8,7 +8,7 @@ use crate::replica::{Body, Disk, History, Index, Log, Membership, Nonce, Replica
 
 impl ShardModel {
     pub(super) fn fault_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {
-        let Replica { disk, role, .. } = cluster.replica(node);
+        let Replica { disk, role, announced, .. } = cluster.replica(node);
         if self.bounds.proofs && self.leaves_proof(cluster.replica(node)) {
             actions.push(Action::Resume(node));
         }
@@ -17,7 +17,8 @@ impl ShardModel {
         }
         if self.bounds.restarts.is_none_or(|limit| cluster.restarts_so_far < limit) {
             actions.push(Action::Restart(node));
-            if *role == Role::Primary && disk.last().0 == disk.term && disk.commit < disk.last_index() {
+            let synced = disk.commit.max(announced[node.index()]);
+            if *role == Role::Primary && disk.last().0 == disk.term && synced < disk.last_index() {
                 actions.push(Action::PowerCut(node));
             }
         }

@@ -123,7 +123,7 @@ impl ShardModel {
 
     /// The configuration of the replica on node `me`.
     pub fn config(&self, me: Node) -> Config {
-        Config { me, nodes: self.nodes(), rules: self.rules }
+        Config { me, nodes: self.nodes(), rules: self.rules, announcements: self.bounds.announcements }
     }
 
     /// The state from which every trace starts.
@@ -160,7 +160,7 @@ impl ShardModel {
         let config = self.config(node);
         if replica.may_campaign(config) && replica.disk.term < self.bounds.terms {
             actions.push(Action::TimeOut(node));
-            if replica.possible_requests(config) == [Request::PreVote] {
+            if replica.possible_requests(config).contains(&Request::PreVote) {
                 actions.push(Action::AskAllForPreVotes(node));
             }
         }

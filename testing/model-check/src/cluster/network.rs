@@ -95,6 +95,10 @@ impl ShardModel {
         }
         cluster.notice_restart(from, to);
         cluster.notice_restart(to, from);
+        let sender = &mut cluster.replicas[from.index()];
+        if request == Request::Announce && sender.role == Role::Primary {
+            sender.announced[from.index()] = sender.disk.last_index();
+        }
         let message = cluster.replica(from).request(self.config(from), to, request);
         self.transmit(cluster, message, delivery);
     }
@@ -152,6 +156,7 @@ impl Cluster {
             // Only a peer with progress for this node, or with a message in flight from it, behaves
             // differently by noticing late.
             let is_affected = replica.progress[node.index()] != Default::default()
+                || replica.announced[node.index()] > 0
                 || self.delayed.iter().any(|message| (message.from, message.to) == (node, peer));
             self.broken_connections[peer.index()].set(node, is_affected);
         }

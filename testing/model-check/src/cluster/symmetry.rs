@@ -31,10 +31,13 @@ impl Hash for Cluster {
         let renaming = Renaming::new(order);
 
         let in_place = order.iter().map(|node| replicas[node.index()]);
-        for Replica { disk, recovering, role, votes, progress } in
+        for Replica { disk, recovering, role, votes, progress, announced } in
             in_place.chain(replacement.map(|it| it.other))
         {
             (renaming.disk(disk), recovering, role, renaming.votes(votes)).hash(hasher);
+            if announced != [0; MAX_NODES] {
+                order.iter().for_each(|peer| announced[peer.index()].hash(hasher));
+            }
             if role == crate::replica::Role::Primary {
                 order.iter().for_each(|peer| progress[peer.index()].hash(hasher));
             }

@@ -93,6 +93,7 @@ impl Replica {
 
     fn become_candidate(&mut self, config: Config) {
         self.disk.term += 1;
+        self.announced = Default::default();
         self.disk.vote = Some(config.me);
         self.role = Role::Candidate;
         self.votes = VoteTally::default();

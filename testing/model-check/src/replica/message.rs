@@ -74,6 +74,11 @@ pub enum Body {
         /// The index up to which the sender's log matches. The reply to a heartbeat acknowledges index 0.
         index: Index,
     },
+    /// Announces that the sender has synced an entry of the message's term. It gets no reply.
+    Synced {
+        /// The entry's index.
+        index: Index,
+    },
     /// The negative reply to any request.
     #[default]
     Refused,
@@ -82,7 +87,14 @@ pub enum Body {
 impl Body {
     /// Whether the message expects a reply.
     pub fn is_request(&self) -> bool {
-        !matches!(self, Body::PreVoteGranted | Body::VoteGranted | Body::Acknowledged { .. } | Body::Refused)
+        !matches!(
+            self,
+            Body::PreVoteGranted
+                | Body::VoteGranted
+                | Body::Acknowledged { .. }
+                | Body::Refused
+                | Body::Synced { .. }
+        )
     }
 }
 
@@ -102,11 +114,19 @@ pub enum Request {
     Snapshot,
     /// Sends [`Body::Heartbeat`].
     Heartbeat,
+    /// Sends [`Body::Synced`].
+    Announce,
 }
 
 impl Replica {
     /// The requests that the replica may send in its current role.
     pub fn possible_requests(&self, config: Config) -> Vec<Request> {
+        let mut requests = self.raft_requests(config);
+        requests.extend(self.may_announce(config).then_some(Request::Announce));
+        requests
+    }
+
+    fn raft_requests(&self, config: Config) -> Vec<Request> {
         match self.role {
             Role::Secondary if self.disk.membership == Membership::SoleVoter => vec![],
             Role::Secondary if self.recovering && self.may_campaign(config) => vec![Request::PreVote],
@@ -132,6 +152,7 @@ impl Replica {
             Request::Append { up_to } => {
                 Body::Append { entries: disk.prefix(up_to), commit: disk.commit.min(up_to) }
             }
+            Request::Announce => Body::Synced { index: disk.last_index() },
             Request::Snapshot => {
                 // A snapshot holds only the effects of entries, and a nonce has no effect on the data.
                 let mut entries = disk.prefix(disk.commit);

@@ -22,6 +22,8 @@ pub struct Config {
     pub nodes: NodeSet,
     /// The protocol rules that are switched on.
     pub rules: Rules,
+    /// Whether voters announce their entries to the secondaries.
+    pub announcements: bool,
 }
 
 /// A replica's role in Raft.
@@ -49,6 +51,8 @@ pub struct Replica {
     pub votes: VoteTally,
     /// What a primary knows of each peer.
     pub progress: [Progress; MAX_NODES],
+    /// The last entry that each peer has announced in the present term. A primary notes only its own, which it has synced.
+    pub announced: [Index; MAX_NODES],
 }
 
 impl Replica {
@@ -71,12 +75,17 @@ impl Replica {
         if message.history != self.disk.history || !self.is_plausible(config, &message) {
             return None;
         }
+        if let Body::Synced { index } = message.body {
+            self.count_announcement(config, &message, index);
+            return None;
+        }
         // A pre-vote and its grant carry a term that has not begun, so they do not advance the receiver's
         // term.
         let is_pre_vote = matches!(message.body, Body::PreVote { .. } | Body::PreVoteGranted);
         if message.term > self.disk.term && !is_pre_vote {
             self.disk.term = message.term;
             self.disk.vote = None;
+            self.announced = Default::default();
             self.become_secondary();
         }
         let reply = if message.term >= self.disk.term {
@@ -99,7 +108,7 @@ impl Replica {
             Body::Heartbeat { commit } => return Some(self.answer_heartbeat(config, commit)),
             Body::PreVoteGranted | Body::VoteGranted => self.count_grant(config, message),
             Body::Acknowledged { index } => self.count_acknowledgment(config, message, index),
-            Body::Refused => {}
+            Body::Refused | Body::Synced { .. } => {}
         }
         None
     }
@@ -119,7 +128,12 @@ impl Replica {
     }
 
     fn become_secondary(&mut self) {
-        *self = Replica { disk: self.disk, recovering: self.recovering, ..Replica::default() };
+        *self = Replica {
+            disk: self.disk,
+            recovering: self.recovering,
+            announced: self.announced,
+            ..Replica::default()
+        };
     }
 
     /// Commits and applies the log up to `index`.

@@ -40,6 +40,7 @@ impl Replica {
     /// Forgets what the peer acknowledged, because the peer has restarted and may have lost it.
     pub fn forget_progress(&mut self, peer: Node) {
         self.progress[peer.index()] = Progress::default();
+        self.announced[peer.index()] = 0;
     }
 
     pub(super) fn count_acknowledgment(&mut self, config: Config, message: &Message, index: Index) {
@@ -95,6 +96,33 @@ impl Replica {
 
 /// The secondary's side.
 impl Replica {
+    pub(super) fn may_announce(&self, config: Config) -> bool {
+        config.announcements
+            && self.disk.membership == Membership::Voter
+            && self.disk.last_index() > 0
+            && self.disk.last().0 == self.disk.term
+            && (!self.recovering || !config.rules.has(Rule::AnnouncementFilter))
+    }
+
+    /// An announcement that comes before its entry waits for it, which is the same as a delay.
+    pub(super) fn count_announcement(&mut self, config: Config, message: &Message, index: Index) {
+        let has_entry =
+            self.disk.log.get(usize::from(index - 1)).is_some_and(|entry| entry.term == message.term);
+        if message.term != self.disk.term
+            || self.role == Role::Primary
+            || !has_entry
+            || index <= self.disk.commit
+        {
+            return;
+        }
+        self.announced[message.from.index()] = index;
+        let mut holders = config.nodes.filter(|peer| self.announced[peer.index()] >= index);
+        holders.set(config.me, self.may_announce(config));
+        if self.disk.membership == Membership::Voter && holders.is_majority_of(config.nodes) {
+            self.commit(config, index);
+        }
+    }
+
     pub(super) fn append(&mut self, config: Config, entries: Log, commit: Index) -> Body {
         self.become_secondary();
         let committed = usize::from(self.disk.commit);

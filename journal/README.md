@@ -206,13 +206,12 @@ They are grouped by why they were open then. The known issues say which still ar
 - [A bulk load waits in its socket for longer than five seconds](bugs/bulk-load-waits-in-socket.md)
 - [On slow disks, changes reach a waiting consumer many seconds late](bugs/slow-streams-are-left-out.md)
 
-#### No time to try (15)
+#### No time to try (14)
 
 - [A snapshot stalls for ten seconds if its receiver was briefly unheard](bugs/dropped-chunk-answers-stall-snapshot.md)
 - [A late stream from the local leader makes a region that is cut off hold its reads](bugs/late-local-stream-holds-reads.md)
 - [A follower that has just started holds its reads again when its first stream opens](bugs/first-stream-leaves-reads-held.md)
 - [One slow turn makes the follower shed writes that could have finished](bugs/slow-turn-sheds-writes-that-could-finish.md)
-- [A new connection makes a primary lose the election that begins its era](bugs/new-connection-delays-new-era.md)
 - [A fork that a learner has followed stops the present voters if that learner has restarted](bugs/fork-in-learner-stops-present-voters.md)
 - [On slow disks, writes and elections waited for more syncs than they need](bugs/serial-syncs.md)
 - [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bugs/two-cut-regions-refuse.md). Its case without a working replica is impossible to fix.
@@ -264,7 +263,7 @@ These have ended, since [no node serves in those formats](retired-formats.md).
 - [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
 - [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
 
-### Fixed (312)
+### Fixed (315)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
@@ -296,6 +295,9 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [The simulator blames a block that a fork has coordinated](bugs/checker-misses-forked-coordinator.md)
 - [A client returns a deleted object that it had only ever seen absent](bugs/client-forgets-absence.md)
 - [A client returned an older value after a `FRESH` read](bugs/client-goes-back-after-fresh-read.md)
+- [A new connection makes a primary lose the election that begins its era](bugs/new-connection-delays-new-era.md)
+- [A graceful stop left a few writes `UNKNOWN`](bugs/graceful-stop-leaves-writes-unknown.md)
+- [The sessions of one client took turns on a hot object](bugs/sessions-take-turns.md)
 - [A client could send a write again in another region, where it took effect twice](bugs/client-writes-twice-in-another-region.md)
 - [Clients accepted a revoked certificate](bugs/clients-accept-revoked-certificates.md)
 - [A reading of a leader's clock from before a stop set a follower's time back](bugs/clock-reply-from-before-stop.md)

@@ -12,7 +12,7 @@
 //! A proposal is forwarded at most once and is never sent twice. So it cannot loop between two leaders that
 //! disagree about the primary, and a refusal proves that it did not take effect, which lets the origin retry.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
@@ -64,10 +64,9 @@ pub struct Router {
     pub outbox_outcomes: Vec<(ShardId, u64, Outcome)>,
     /// The receipts for which this worker's blocks have been waiting.
     pub block_progress: Vec<BlockProgress>,
-    /// The leaders to which a proposal has been forwarded on the present connection.
-    forwarded_to: BTreeSet<NodeId>,
-    /// How many proposals from other nodes await an outcome. Only a shutdown uses this count. It is reset when a
-    /// connection breaks, since some outcomes may then never come.
+    /// The leaders to which a proposal has been forwarded on the present connection, and how many outcomes each still owes.
+    forwarded_to: BTreeMap<NodeId, u64>,
+    /// How many proposals from other nodes await an outcome that can still come. Only a shutdown uses this count.
     pub unanswered: u64,
     /// The node is about to stop, so it forwards no more writes. Their followers will retry through another leader.
     pub draining: bool,
@@ -83,7 +82,7 @@ impl Router {
             local: Vec::new(),
             outbox_outcomes: Vec::new(),
             block_progress: Vec::new(),
-            forwarded_to: BTreeSet::new(),
+            forwarded_to: BTreeMap::new(),
             unanswered: 0,
             draining: false,
         }
@@ -131,7 +130,7 @@ impl Router {
         if self.connections.is_congested(primary.node) {
             return Err(Refusal::Overloaded);
         }
-        self.forwarded_to.insert(primary.node);
+        *self.forwarded_to.entry(primary.node).or_default() += u64::from(reply_to.via != self.me);
         self.connections.send(primary.node, &Message::Propose(proposal));
         Ok(())
     }
@@ -193,8 +192,7 @@ impl Router {
     pub fn reply(&mut self, shard: ShardId, reply_to: ReplyAddress, outcome: Outcome) {
         let ReplyAddress { via, origin, request } = reply_to;
         if via != self.me {
-            // A part's outcome is an extra one, which follows the outcome of its proposal.
-            if !matches!(outcome, Outcome::PartApplied { .. } | Outcome::PartRejected { .. }) {
+            if ends_proposal(&outcome) {
                 self.unanswered = self.unanswered.saturating_sub(1);
             }
             if self.connections.is_up(via) {
@@ -205,6 +203,21 @@ impl Router {
         } else {
             self.local.push(Message::Outcome { shard, origin: via, request, outcome });
         }
+    }
+
+    /// Takes an outcome that `leader` has sent, for this node or for one whose proposal it has forwarded.
+    pub fn receive_outcome(
+        &mut self,
+        leader: NodeId,
+        shard: ShardId,
+        (origin, request): (NodeId, u64),
+        outcome: Outcome,
+    ) {
+        let was_owed = origin != self.me && ends_proposal(&outcome);
+        if let Some(owed) = self.forwarded_to.get_mut(&leader).filter(|_| was_owed) {
+            *owed = owed.saturating_sub(1);
+        }
+        self.reply_to_origin(shard, origin, request, outcome);
     }
 
     /// Sends an outcome on the last hop of its way back.
@@ -225,10 +238,8 @@ impl Router {
     ///
     /// The router does not remember who sent those proposals, so it tells every connected follower.
     pub fn connection_changed(&mut self, leader: NodeId) {
-        if !self.forwarded_to.remove(&leader) {
-            return;
-        }
-        self.unanswered = 0;
+        let Some(lost) = self.forwarded_to.remove(&leader) else { return };
+        self.unanswered = self.unanswered.saturating_sub(lost);
         let followers: Vec<_> = (0..self.topology.nodes().len() as NodeId)
             .filter(|&node| self.connections.is_up(node) && self.topology.node(node).role == Role::Follower)
             .collect();
@@ -248,4 +259,9 @@ impl Router {
         let shards = write.operation.access().shards(&self.topology);
         shards.into_iter().any(|shard| shard != proposal.shard && is_full(shard))
     }
+}
+
+/// A part's outcome is an extra one, which follows the outcome of its proposal.
+fn ends_proposal(outcome: &Outcome) -> bool {
+    !matches!(outcome, Outcome::PartApplied { .. } | Outcome::PartRejected { .. })
 }

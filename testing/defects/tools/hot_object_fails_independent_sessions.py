@@ -1,13 +1,16 @@
-"""The Python client sends all sessions' writes on one connection, where a merge must wait for another shard's block that names its object.
-So users who pipeline nothing fail with no fault, at 30 writes a second to one object in a distant region."""
+"""The Python client sends all sessions' writes on one connection, where a merge must wait for
+another shard's block that names its object. So users who pipeline nothing fail with no fault,
+at 30 writes a second to one object in a distant region."""
 
 import asyncio
+import collections
+import importlib
 
-from clienttools import *
-
-from liana.asyncio import Client
+from clienttools import ADDRESS, client
+from harness import C, Err, dev, verdict
 
 RATE = 30
+Client = importlib.import_module("liana.asyncio").Client
 dev("--regions", "virginia,oregon,frankfurt,singapore,sao-paulo")
 c = C()
 post = next(id for id in range(400) if c("LOCATE", id)[1] == b"singapore")

@@ -1,7 +1,14 @@
-"""On SIGTERM a leader hands its primaries over and finishes its writes. But a write that its follower sends just before the leader
-exits ends in `UNKNOWN`. It is a race, which shows on busy cores."""
+"""On SIGTERM a leader hands its primaries over and finishes its writes. But a write that
+its follower sends just before the leader exits ends in `UNKNOWN`.
+It is a race, which shows on busy cores."""
 
-from common import *
+import os
+import signal
+import threading
+import time
+
+from common import codes
+from harness import PORT, C, dev, fault, liana, pid, verdict
 
 REGIONS = ["virginia", "oregon", "frankfurt"]
 dev("--regions", ",".join(REGIONS))
@@ -12,7 +19,7 @@ stop = threading.Event()
 
 def await_health() -> None:
     end = time.time() + 60
-    while liana("status")[0] != 0:
+    while liana("status", "--connect", f"127.0.0.1:{PORT}")[0] != 0:
         assert time.time() < end, "the cluster is not healthy"
         time.sleep(0.2)
 

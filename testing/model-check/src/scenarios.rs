@@ -87,8 +87,13 @@ pub const LARGE: [Bounds; 17] = [
     Bounds { name: "announcements-of-two-entries", announcements: true, ..ONE_FAULT },
     Bounds { name: "announcements-and-restarts", announcements: true, ..RESTARTS },
     Bounds { name: "announcements-with-delays", announcements: true, ..DELAYS },
-    Bounds { name: "announcements-of-two-processes", announcements: true, ..REPLACEMENT_WITH_PROOFS },
-    Bounds { name: "announcements-with-proofs", announcements: true, ..PROOFS },
+    Bounds {
+        name: "announcements-of-two-processes",
+        announcements: true,
+        entries: 1,
+        ..REPLACEMENT_WITH_PROOFS
+    },
+    Bounds { name: "announcements-with-proofs", announcements: true, entries: 1, ..PROOFS },
     RECOVERY_IN_TWO_TERMS,
     Bounds { name: "one-fault-at-a-time", total_faults: None, ..RESTARTS },
     Bounds { name: "two-faults-in-turn", total_faults: Some(2), ..ONE_FAULT },

@@ -134,7 +134,10 @@ impl Consensus {
         let new_era = self.era_to_begin().filter(|_| successor == self.node.id);
         let has_fallen_behind =
             new_era.is_none() && (successor == self.node.id || !self.is_caught_up(successor));
+        // A candidate that doubts an uncommitted entry would drop its votes.
+        let must_commit_log = new_era.is_some() && self.raft.commit_index() < self.raft.last_index();
         let is_drained = !(workload.has_undecided_commands
+            || must_commit_log
             || (self.must_finish_replies() && workload.awaits_other_shards));
         let is_stalled = self.is_stalled_primary(workload.can_apply);
         let patience = SUCCESSOR_CAMPAIGNS_WITHIN + self.round_trip_to(successor);

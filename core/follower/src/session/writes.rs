@@ -99,6 +99,10 @@ impl Session {
             },
         };
         job.propose_if_away(view.topology());
+        self.start_in_order(job, view, thread);
+    }
+
+    fn start_in_order(&mut self, job: WriteJob, view: &NodeView, thread: &mut ThreadState) {
         if !self.orders_writes {
             return thread.jobs.push(PartitionJob(JobKind::Write(job)));
         }

@@ -88,3 +88,22 @@ fn a_stopping_leader_stays_to_refuse_the_writes_that_a_follower_has_sent_before_
     cluster.wait(100);
     assert!(cluster.leader(LEADER).is_ready_to_stop());
 }
+
+#[test]
+fn a_stopping_leader_waits_for_one_primarys_outcome_although_it_has_lost_another_primary() {
+    const THIRD_LEADER: NodeId = 6;
+    let mut cluster = Cluster::three_regions();
+    let id = cluster.ids_on(2).next().unwrap();
+    cluster.propose(REMOTE_FOLLOWER, REMOTE_LEADER, put(id, "answered"));
+    cluster.take_receipt(REMOTE_FOLLOWER);
+    cluster.loses = |message| matches!(message, Message::Outcome { .. });
+    cluster.propose(REMOTE_FOLLOWER, REMOTE_LEADER, put(cluster.an_id(), "in flight"));
+    cluster.handle(REMOTE_LEADER, THIRD_LEADER, ConnectionEvent::Down);
+    cluster.handle(REMOTE_LEADER, THIRD_LEADER, ConnectionEvent::Up(cluster.topology.format()));
+
+    cluster.begin_stopping(REMOTE_LEADER);
+    cluster.wait(1900);
+    assert!(!cluster.leader(REMOTE_LEADER).is_ready_to_stop());
+    cluster.wait(1000);
+    assert!(cluster.leader(REMOTE_LEADER).is_ready_to_stop());
+}

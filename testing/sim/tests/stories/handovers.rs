@@ -1,6 +1,6 @@
 //! A move pauses a shard's writes so briefly that even blocks with links keep their time.
 
-use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, TERMS_PER_ERA};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, FRIEND};
@@ -46,6 +46,44 @@ fn no_block_fails_while_a_distant_leader_stops() -> Checked {
         sent.push(send_triangle(&mut cluster, FAR.follower, 1 + 3 * round)?);
     }
     assert_all_succeed(&mut cluster, sent)
+}
+
+/// A new connection makes a primary doubt its uncommitted entries, and it would then drop the votes that begin its era.
+#[test]
+fn a_learner_that_keeps_reconnecting_does_not_make_a_primary_lose_the_election_that_begins_its_era() -> Checked
+{
+    (15..25).try_for_each(move_voters_while_a_learner_reconnects)
+}
+
+/// The learner's connections break once in `period` steps of 20 ms.
+fn move_voters_while_a_learner_reconnects(period: u32) -> Checked {
+    let mut spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(3, 3, 1, Survive::Node) };
+    spec.rtt_ms = vec![vec![0.0, 250.0, 2.0], vec![250.0, 0.0, 2.0], vec![2.0, 2.0, 0.0]];
+    let mut cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
+    let topology = cluster.world.topology().clone();
+    let learner = topology
+        .group(0)
+        .replicas()
+        .find(|&node| topology.region_of(node) == 2)
+        .expect("every region has one");
+    let began = cluster.world.now();
+    let mut operator = Operator::new(began, &cluster);
+    operator.edits = [Edit::Home(0, 1)].into();
+    let (mut led_at, mut longest_pause) = (began, 0);
+    for step in 0..750 {
+        operator.act(&mut cluster)?;
+        if step % period == 0 {
+            cluster.world.break_all_connections(learner);
+        }
+        cluster.run_for(20 * MS)?;
+        longest_pause = longest_pause.max(cluster.world.now() - led_at);
+        led_at = cluster.world.primary_of(0).map_or(led_at, |_| cluster.world.now());
+    }
+    let primary = cluster.world.primary_of(0).expect("the shard has a primary");
+    let term = cluster.world.store(primary).and_then(|stores| stores.replica(0)).expect("it runs").term();
+    assert!(term >= TERMS_PER_ERA, "no era has begun");
+    assert!(longest_pause < 600 * MS, "the shard had no primary for {longest_pause} µs");
+    Ok(())
 }
 
 fn regions_apart(round_trip_ms: f64) -> Checked<Cluster> {

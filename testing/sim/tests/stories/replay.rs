@@ -69,14 +69,6 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
 }
 
-/// No story has yet met the moment. If this seed's run shifts, the bug needs another, and is not thereby fixed.
-#[test]
-#[ignore = "a known issue"]
-fn a_new_connection_does_not_make_a_primary_lose_the_election_that_begins_its_era() {
-    let result = simulate(171_020_518, false).map(drop);
-    assert!(result.is_ok(), "the defect: {result:?}");
-}
-
 /// This has no story yet. If this seed's run shifts, the bug needs another, and is not thereby fixed.
 #[test]
 #[ignore = "a known issue"]

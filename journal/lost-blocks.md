@@ -21,5 +21,16 @@ key's row held. Meanwhile a retry is refused, which promise 9 demands of a lost 
 **What we had wrong.** The time was counted from when the node learnt of the loss, until it was current again. But a node that is cut off keeps that belief while the other voters get their disks back and serve.
 So the count now starts again on each new connection to a voter, and when the node sees the loss end. A leader that stays out of reach can still be serving, which only the operator can rule out.
 
-**Tests.** [The stories](../testing/sim/tests/stories/lost_blocks.rs) stage the plain case and both of the above, in both formats, and the node that was cut off. The planted defects are *lost-block-passes-for-new* and *unseen-service-counts-as-stop*.
+**Attempts that outlast the wait.** An attempt expires by its shard's age, and we took that for granted. But the age stands still while a shard is lost, and a recovery sets it back. It cannot be raised, since objects would expire early.
+A proposal on its way names its term, so the new history refuses it. That leaves two places where an old attempt can wait:
+
+| Where | What happened | Rule |
+|---|---|---|
+| Another shard's outbox, as a relayed write | It was decided a second time, with no retry at all. A write that had got `CONFLICT` was made. | A sender lets it expire unless its own client still waits for it. A successor so expires the relayed writes that it inherits, which a handover first tries to drain. |
+| A follower whose clocks were stopped | It was sent to the new history, which had lost the key of the retry that had overtaken it. | The follower refuses a write that it dated in an earlier history. |
+
+To put the history in the write would cover both, but format 10 cannot carry it.
+
+**Tests.** [The stories](../testing/sim/tests/stories/lost_blocks.rs) stage each case. The planted defects are *lost-block-passes-for-new*, *unseen-service-counts-as-stop*, *relayed-write-decided-again* and *write-outlasts-its-history*.
+The reproduction used to retry only once the recovery had returned, which is now after the five minutes. It retries throughout them.
 The simulator's random clients retry no block across a recovery.

@@ -97,6 +97,11 @@ impl BlockCollector {
         }
     }
 
+    /// Whether a reply still waits for that row of an outbox.
+    pub fn awaits(&self, (source, destination): (ShardId, ShardId), sequence: u64) -> bool {
+        self.awaited_parts.contains_key(&(source, destination, sequence))
+    }
+
     /// Takes in the receipts that have arrived, and sends the replies that they complete.
     pub fn flush(&mut self, router: &mut Router, now: Now) {
         for progress in std::mem::take(&mut router.block_progress) {

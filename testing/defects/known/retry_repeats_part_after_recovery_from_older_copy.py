@@ -5,9 +5,10 @@ That copy lacks the block's ONCE key. A retry within five minutes must not add a
 
 import os
 import shutil
+import time
 
-from harness import PORT, C, Err, liana, verdict
-from nodes import TwoLeaders, connect, healthy, run, until
+from harness import PORT, C, Err, liana, spawn, verdict
+from nodes import TwoLeaders, connect, healthy, until
 
 del os.environ["LIANA_ALLOW_DUPLICATES"]
 cluster = TwoLeaders()
@@ -27,10 +28,14 @@ def send_block():
     return not isinstance(reply, Err) and reply[1][0]
 
 
-first = until("the block is saved", send_block)
+last_retry = time.monotonic() + 300
+ids = {until("the block is saved", send_block)}
 cluster.restore_source("older")
 until("the loss shows", lambda: "Lost:" in liana("recover", *connect(PORT))[1], every=0.5)
-run("recover", "--all", "--accept-loss", *connect(PORT), timeout=420)
-second = until("the retry is answered", send_block)
-posts = [id for id in {first, second} if C()("OBJ.GET", id, "FRESH")]
+recovery = spawn(["recover", "--all", "--accept-loss", *connect(PORT)], "recover.log")
+while time.monotonic() < last_retry and len(ids) == 1:
+    ids |= {send_block()} - {False}
+    time.sleep(0.5)
+assert recovery.wait(420) == 0, f"set-up: {recovery.log()}"
+posts = [id for id in ids if C()("OBJ.GET", id, "FRESH")]
 verdict(len(posts) != 1, f"the block and its retry have added {posts}")

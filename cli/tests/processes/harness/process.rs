@@ -37,7 +37,7 @@ impl Process {
     fn run(mut command: Command, folder: &Path, arguments: &str, environment: &[(&str, &str)]) -> Process {
         let output = NamedTempFile::new().unwrap();
         let share = || output.as_file().try_clone().unwrap();
-        // A recovery from a damaged copy would otherwise wait for six minutes.
+        // A recovery would otherwise wait for six minutes.
         command.env("LIANA_ALLOW_DUPLICATES", "true");
         command.args(arguments.split_whitespace()).current_dir(folder).envs(environment.iter().copied());
         let library = folder.join(fault_injection::LIBRARY);

@@ -14,7 +14,8 @@
 //! takes the same path:
 //!
 //! - A single write is *relayed*. The coordinator only puts it in its outbox. The write's own shard checks its condition,
-//!   its `ONCE` key and its expiry, as if it had come straight from the follower.
+//!   its `ONCE` key and its expiry, as if it had come straight from the follower. It also expires once the coordinator's primary
+//!   no longer waits for its result.
 //! - A block without conditions is *delegated*: the earlier block's coordinator decides it in place of its own.
 //!
 //! Every attempt of a block with a `ONCE` key must be decided by one shard. So the follower first asks the block's own

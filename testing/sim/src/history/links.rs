@@ -142,6 +142,7 @@ impl Model {
                 {
                     self.track_once_keys(to, part);
                 }
+                follow_early_expiry(&mut pending, &logged.payload);
                 self.follow_superseded_move(&mut pending, &logged.payload);
                 self.apply_pending((from, to), pending)?;
             } else {
@@ -246,4 +247,11 @@ pub(super) fn list_edits(
         link: link.map(|link| Link { id2, ..link }),
         applies: true,
     })
+}
+
+/// A sender may let a relayed write expire early.
+fn follow_early_expiry(pending: &mut Pending, sent: &OutboxPayload) {
+    if let (Pending::Relayed(write), OutboxPayload::Relayed(sent)) = (pending, sent) {
+        write.expires = write.expires.min(sent.expires);
+    }
 }

@@ -2,12 +2,13 @@
 //! The operator asks for the recovery at once, and the client retries for as long as it may.
 
 use liana_model::cluster::{Edit, Survive};
+use liana_model::command::{ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::Reply;
 use liana_sim::history::WriteId;
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::block;
 use crate::damage_fixtures::*;
@@ -148,6 +149,77 @@ fn the_retry_of_a_block_whose_delegation_was_lost_does_not_repeat_a_part_that_is
         assert_eq!(data_or_error(after), "block");
         Ok(())
     })
+}
+
+/// The home shard refuses a write that the near shard has relayed, and whose confirmation is lost. The old disk would accept it.
+#[test]
+fn a_relayed_write_whose_refusal_a_recovery_has_lost_is_not_decided_again() -> Checked {
+    in_each_format(|format| {
+        let (mut cluster, home) = start_cluster(in_format(format, three_voters_apart()))?;
+        let (near, nodes) = (cluster.ids_on(1).next().expect("ids do not run out"), cluster.world.nodes());
+        cluster.run_for(SECOND)?;
+        let old_disk = back_up(&cluster, &[HOME.leader]);
+        save(&mut cluster, HOME.follower, put(home, "lost"))?;
+        let update =
+            Operation::Object { id: home, edit: ObjectEdit::Update("ahead".into()), if_version: None };
+        let create = Operation::Object {
+            id: home,
+            edit: ObjectEdit::Put { kind: "user".into(), data: "refused".into(), keep_type: false },
+            if_version: Some(0),
+        };
+        let writes = register(&mut cluster, [block([put(near, "ahead"), update]), create], false);
+        let first_sent = cluster.world.now();
+        cluster.clients.allow_failures();
+        let commands = send(&mut cluster, NEAR.follower, &writes);
+        assert_eq!(cluster.reply(commands[1])?.code(), Some("CONFLICT"));
+        let source = cluster.world.store(NEAR.leader).and_then(|store| store.replica(1)).expect("it runs");
+        assert!(source.outbox_backlogs().contains_key(&SHARD), "the relayed write must not be trimmed yet");
+        cluster.world.cut_power(NEAR.leader);
+        cluster.run_for(SECOND)?;
+
+        restore_old_disks(&mut cluster, old_disk)?;
+        cluster.world.start(NEAR.leader)?;
+        assert_refuses(&mut cluster, home)?;
+        retry_through_recovery(&mut cluster, (&[], first_sent), (HOME.leader, &nodes))?;
+        assert_ne!(
+            data_or_error(fresh(&mut cluster, home)?),
+            "refused",
+            "the defect: a refused write appears"
+        );
+        Ok(())
+    })
+}
+
+/// The client gives the stopped follower up, and makes its write through another.
+#[test]
+fn an_attempt_in_a_follower_whose_clocks_were_stopped_does_not_outlast_a_recovery() -> Checked {
+    let (mut cluster, home) = start_cluster(three_voters_apart())?;
+    let near = cluster.ids_on(1).next().expect("ids do not run out");
+    save(&mut cluster, FAR.follower, put(home, "old"))?;
+    cluster.run_for(SECOND)?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.run_for(2500 * MS)?;
+    let writes = register(&mut cluster, [block([home, near].map(|id| put(id, "block")))], true);
+    send(&mut cluster, FAR.follower, &writes);
+    cluster.run_for(10 * MS)?;
+    cluster.world.pause(FAR.follower);
+    let paused_at = cluster.world.now();
+    cluster.world.reconnect_all();
+    assert_eq!(attempt(&mut cluster, writes[0])?.code(), None);
+    save(&mut cluster, HOME.follower, put(near, "later"))?;
+
+    restore_old_disks(&mut cluster, old_disk)?;
+    cluster.run_for(5 * SECOND)?;
+    cluster.model.registry.lose_effect(writes[0]);
+    let reachable = [&HOME.nodes()[..], &NEAR.nodes(), &[FAR.leader]].concat();
+    retry_through_recovery(&mut cluster, (&[], paused_at), (HOME.leader, &reachable))?;
+    cluster.world.stop_steady_clock(FAR.follower, cluster.world.now() - paused_at);
+    cluster.world.resume(FAR.follower);
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(fresh(&mut cluster, near)?), "later", "the defect: a part was made twice");
+    Ok(())
 }
 
 /// The far leader has known of a loss for long, but cannot tell whether the other voters have served without it since.

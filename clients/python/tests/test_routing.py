@@ -14,3 +14,21 @@ def test_many_clients_spread_a_hot_id():
         return [router.choose(1, NAMES) for _ in range(800)][-1]
 
     assert {settled(Router(NAMES, {})) for _ in range(60)} == set(NAMES)
+
+
+def test_substitutes_and_warm_ids_stay_in_the_owners_cell_and_a_celebrity_does_not():
+    names = {str(number): f"f{number}" for number in range(12)}
+    owners = {slot: f"f{slot * 12 // 16384}" for slot in range(16384)}
+    cells = [[f"f{number}" for number in range(first, first + 4)] for first in (0, 4, 8)]
+    # The id 1 is in the slot 9842, whose owner is the last of the second cell.
+    assert Router(names, owners, cells).choose(1, set(names) - {"7"}) in {"4", "5", "6"}
+    assert Router(names, owners, cells).choose(1, {"0"}) == "0"
+
+    def settled(one_in):
+        router = Router(names, owners, cells)
+        for step in range(800):
+            router.choose(step if step % one_in else 1, names)
+        return router.choose(1, names)
+
+    assert {settled(10) for _ in range(80)} == {"7", "4", "5"}
+    assert len({settled(1) for _ in range(80)}) > 8

@@ -3,6 +3,9 @@
 //!
 //! An id normally goes to the owner of its slot. If the owner is down, rendezvous hashing picks the substitute. A
 //! small table of decaying counters detects hot ids, whose reads are spread over several followers.
+//!
+//! A large region is divided into *cells*, whose followers are connected to the same leaders. The substitute and the first
+//! followers of a hot id are of the owner's cell, so they need no new connection.
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -35,6 +38,8 @@ pub struct Routes {
     names: Vec<u64>,
     /// The owner of each slot.
     owners: Vec<u16>,
+    /// The followers in each follower's cell, beginning with itself. It is empty if the region has no cells.
+    cells: Vec<Vec<u16>>,
     /// How often ids were read recently, indexed by their hash. A lost update does no harm.
     counts: Vec<AtomicU16>,
     reads_since_decay: AtomicUsize,
@@ -69,10 +74,23 @@ impl Routes {
             .collect();
         Routes {
             owners: (0..).zip(given).map(owner).collect(),
+            cells: vec![Vec::new(); names.len()],
             names,
             counts,
             reads_since_decay: AtomicUsize::new(0),
         }
+    }
+
+    /// Keeps substitutes and warm ids inside the `cells`, which are the reply to `CLUSTER CELLS`.
+    pub fn in_cells(mut self, cells: &[Vec<String>]) -> Routes {
+        let index = |name: &String| Some(self.names.iter().position(|&hash| hash == fnv(name))? as u16);
+        for cell in cells {
+            let known = Vec::from_iter(cell.iter().filter_map(index));
+            for (at, &follower) in known.iter().enumerate() {
+                self.cells[usize::from(follower)] = [&known[at..], &known[..at]].concat();
+            }
+        }
+        self
     }
 
     /// The follower that owns the id's slot.
@@ -81,9 +99,15 @@ impl Routes {
     }
 
     /// The follower's rendezvous weight for the id. The owner has the highest weight, and when the owner is down, the
-    /// follower with the next highest replaces it.
+    /// follower with the next highest replaces it. That is one of its cell, if any is working.
     pub fn weight(&self, follower: usize, id: Id) -> u64 {
-        if follower == self.owner(id) { u64::MAX } else { mix(self.names[follower] ^ slot(id)) }
+        let owner = self.owner(id);
+        let is_in_cell = self.cells[owner].contains(&(follower as u16));
+        if follower == owner {
+            u64::MAX
+        } else {
+            u64::from(is_in_cell) << 63 | mix(self.names[follower] ^ slot(id)) >> 1
+        }
     }
 
     /// Picks `first` if nothing speaks against it, and otherwise the heaviest of the fittest followers.
@@ -112,7 +136,11 @@ impl Routes {
         match 1 + usize::from(reads / HOT_COUNT) {
             1 => self.owner(id),
             needed if needed >= self.names.len() => random % self.names.len(),
-            needed => self.owners[(slot(id) as usize + random % needed * STRIDE) % self.owners.len()].into(),
+            needed => {
+                let step = random % needed;
+                let elsewhere = || &self.owners[(slot(id) as usize + step * STRIDE) % self.owners.len()];
+                (*self.cells[self.owner(id)].get(step).unwrap_or_else(elsewhere)).into()
+            }
         }
     }
 
@@ -218,6 +246,26 @@ mod tests {
         let asked = (1..100_000).map(|step| (id(step), routes.for_read(id(step), step)));
         let asked: BTreeSet<_> = asked.filter(|&(id, _)| id == 0).collect();
         assert!((3..=6).contains(&asked.len()), "two followers' shares went to {}", asked.len());
+    }
+
+    #[test]
+    fn substitutes_and_warm_ids_stay_in_the_owners_cell_and_a_celebrity_does_not() {
+        let names = Vec::from_iter((1..=120).map(|number| format!("oregon-follower-{number}")));
+        let routes = routes(120).in_cells(&Vec::from_iter(names.chunks(12).map(Vec::from)));
+        for id in 0..500 {
+            let owner = routes.owner(id);
+            let fitness = |at| Fitness { is_trusted: at != owner, is_untried: true, is_prompt: true };
+            assert_eq!(routes.choose(id, None, fitness) / 12, owner / 12);
+        }
+        let followers_of_one_id = |one_in: usize| {
+            let id = |step: usize| if step.is_multiple_of(one_in) { 0 } else { step as Id };
+            let asked =
+                (1..100_000).map(|step| (id(step), routes.for_read(id(step), mix(step as u64) as usize)));
+            BTreeSet::from_iter(asked.filter(|&(id, _)| id == 0).map(|(_, follower)| follower))
+        };
+        let warm = followers_of_one_id(41);
+        assert!(warm.len() > 3 && warm.iter().all(|at| at / 12 == routes.owner(0) / 12), "{warm:?}");
+        assert_eq!(followers_of_one_id(2).len(), 120);
     }
 
     fn shares_count(id: Id) -> bool {

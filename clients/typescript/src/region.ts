@@ -98,6 +98,7 @@ export class Region {
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
     const [topology, owners] = [await ask("TOPOLOGY"), await ask("CLUSTER", "SLOTS", this.name)];
+    const cells = field("cells") ? await ask("CLUSTER", "CELLS", this.name) : [];
     const slots = (name: string) =>
       owners.filter((row: Reply) => String(row[2][2]) === name).flatMap(slotsOf);
     const followers = decodeNodes(topology).flatMap(({ name, region, address }) =>
@@ -109,7 +110,10 @@ export class Region {
       throw new InvalidCommand(`the cluster has no follower in a region called '${this.name}'`);
     this.#rediscoverAt = performance.now() + REDISCOVER_MS;
     this.connections.monitor.watch(followers.map((follower) => follower.address));
-    return new Router(followers);
+    return new Router(
+      followers,
+      cells.map((cell: Reply) => cell.map(String)),
+    );
   }
 }
 

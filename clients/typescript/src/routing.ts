@@ -19,7 +19,19 @@ export class Router {
   /** How many followers each hot id needs, by its CRC. */
   #hot = new Map<number, number>();
 
-  constructor(followers: readonly { name: string; address: string; slots?: readonly number[] }[]) {
+  /** The addresses in each follower's cell, beginning with its own. */
+  readonly #cells = new Map<string | undefined, readonly string[]>();
+
+  /** `cells` has the followers' names. */
+  constructor(
+    followers: readonly { name: string; address: string; slots?: readonly number[] }[],
+    cells: readonly (readonly string[])[] = [],
+  ) {
+    const addresses = new Map(followers.map(({ name, address }) => [name, address]));
+    for (const cell of cells) {
+      const known = cell.flatMap((name) => addresses.get(name) ?? []);
+      known.forEach((address, at) => this.#cells.set(address, [...known.slice(at), ...known.slice(0, at)]));
+    }
     for (const { address, slots } of followers) slots?.forEach((slot) => (this.#owners[slot] = address));
     this.addresses = followers.map((follower) => follower.address);
     this.#hashes = followers.map((follower) => fnv(follower.name));
@@ -31,11 +43,14 @@ export class Router {
     this.#asked.push(crc);
     const needed = this.#hot.get(crc) ?? 1;
     if (needed >= this.addresses.length) return usable[this.#spreadSeed % usable.length]!;
-    const slot = (crc + (this.#spreadSeed % needed) * STRIDE) % SLOTS;
+    const step = this.#spreadSeed % needed;
+    const neighbour = step > 0 ? this.#cells.get(this.#owners[crc % SLOTS])?.[step] : undefined;
+    if (neighbour && usable.includes(neighbour)) return neighbour;
+    const slot = (neighbour ? crc : crc + step * STRIDE) % SLOTS;
     const owner = this.#owners[slot];
-    return owner && (usable === this.addresses || usable.includes(owner))
-      ? owner
-      : this.#heaviest(slot, usable);
+    if (owner && (usable === this.addresses || usable.includes(owner))) return owner;
+    const inCell = this.#cells.get(owner)?.filter((address) => usable.includes(address));
+    return this.#heaviest(slot, inCell?.length ? inCell : usable);
   }
 
   /** To be called between batches, since the reads of one id must go together to be of one version. */

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_health::LagMeter;
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::Topology;
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
@@ -15,11 +15,12 @@ use crate::admission::{Admission, LARGE_ANSWER};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReplyId};
 use crate::kept_items::KeptItems;
 use crate::monitoring::{Activity, Trace};
+use crate::mutex::lock;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
-use crate::source::{HeartbeatRequests, Outage, Source};
+use crate::source::{HeartbeatRequests, LocalLeaders, Outage, Source};
 use crate::subscriptions::ActiveShards;
-use crate::timeouts::INACTIVE_HEARTBEAT_EVERY;
+use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY};
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
@@ -42,9 +43,7 @@ pub struct PartitionContext {
     pub has_new_route: bool,
     /// Outgoing messages for the leaders.
     pub connections: Connections,
-    /// The region's leaders. The follower stays connected to all of them, so that a shard that is activated
-    /// need not wait for a connection.
-    pub local_leaders: Vec<NodeId>,
+    pub local_leaders: LocalLeaders,
     /// Indexed by shard. Only the sources of this partition's shards are used.
     pub sources: Vec<Source>,
     /// Whether any shard has two replicas in this region.
@@ -94,7 +93,7 @@ impl PartitionContext {
         PartitionContext {
             me,
             connections: Connections::new(topology.nodes().len()),
-            local_leaders: topology.present_in(topology.region_of(me), Role::Leader).collect(),
+            local_leaders: LocalLeaders::new(topology, me),
             has_second_copies: sources.iter().any(Source::has_second_copy),
             sources,
             active_shards: ActiveShards::new(stream_policy, topology, owns, now),
@@ -173,15 +172,23 @@ impl PartitionContext {
     /// Schedules a poll of every active shard, and of the inactive ones when that is due. Those are polled together, so
     /// that each leader gets one message, which takes the place of a ping.
     pub fn tick(&mut self) {
-        for &leader in &self.local_leaders {
-            self.connections.want(leader);
-        }
+        self.local_leaders.want(&mut self.connections);
         self.deactivate_unused_shards();
         self.to_poll.extend(self.active_shards.shards());
         let period = self.now.steady / INACTIVE_HEARTBEAT_EVERY;
         if std::mem::replace(&mut self.inactive_polled_in, period) != period {
             let owned = Vec::from_iter((0..self.sources.len() as ShardId).filter(|&shard| self.owns(shard)));
             self.to_poll.extend(owned);
+            self.local_leaders.review(lock(&self.shared.directory).vouched_for(), self.now);
+            self.local_leaders.cell().to_vec().into_iter().for_each(|leader| self.attend(leader));
+        }
+    }
+
+    /// Tells the leader that this follower is working, if the leader is of its cell. One partition speaks for all.
+    pub fn attend(&mut self, leader: NodeId) {
+        if self.partition == 0 && self.local_leaders.takes_attendance(leader) {
+            let keeps_up = self.shared.miss_wait() < HEDGE_AFTER;
+            self.connections.send(leader, &Message::Attendance { keeps_up });
         }
     }
 
@@ -212,6 +219,7 @@ impl PartitionContext {
                 );
             } else {
                 source.request_heartbeats_while_inactive(
+                    &mut self.local_leaders,
                     &mut self.heartbeat_requests,
                     &mut self.connections,
                     self.now,

@@ -86,3 +86,11 @@ pub const SHUTDOWN_CLOSE: Millis = 700;
 
 /// A follower that still wants a page of the change feed asks again every two seconds, so an older request is dropped.
 pub const FEED_REQUEST_EXPIRY: Millis = 2300;
+
+// Cells.
+
+/// A leader repeats its list of followers to the other cells once in this many ticks, which keeps those connections in use.
+pub const TICKS_PER_ROSTER: u64 = 10;
+
+/// A list, or a follower's attendance, that has not been repeated for this many ticks is dropped.
+pub const ROSTER_EXPIRY_TICKS: u64 = 50;

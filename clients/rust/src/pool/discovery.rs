@@ -22,6 +22,7 @@ pub struct Directory {
     /// The region's followers, of which there is at least one.
     pub followers: Vec<Listed>,
     pub(super) slots: Vec<(String, RangeInclusive<u16>)>,
+    pub(super) cells: Vec<Vec<String>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -34,7 +35,7 @@ impl Directory {
     /// Assigns the ids to the followers.
     pub fn routes(&self) -> Routes {
         let names: Vec<_> = self.followers.iter().map(|follower| follower.name.as_str()).collect();
-        Routes::new(&names, &self.slots)
+        Routes::new(&names, &self.slots).in_cells(&self.cells)
     }
 }
 
@@ -76,10 +77,18 @@ pub async fn discover(asked: &Follower, known: Option<&Region>) -> Result<Arc<Re
     let slots = asked.send(ConnectionKind::Reads, &command, ANSWER_WITHIN).await?;
     let slots =
         parse::<Vec<redis::Value>>(slots)?.into_iter().map(owned_range).collect::<Result<Vec<_>>>()?;
+    // Only a cluster that has cells is sure to know the command.
+    let cells = if info_field(&info, "cells").is_ok() {
+        let command = redis::cmd("CLUSTER").arg("CELLS").arg(region).take();
+        parse(asked.send(ConnectionKind::Reads, &command, ANSWER_WITHIN).await?)?
+    } else {
+        Vec::new()
+    };
     let listed = followers.iter().map(|it| Listed { name: it.name.clone(), address: it.dialer.address() });
     let shards =
         info_field(&info, "shards")?.parse().map_err(|_| Error::Protocol("INFO has bad shards".into()))?;
-    let directory = Arc::new(Directory { region: region.into(), shards, followers: listed.collect(), slots });
+    let directory =
+        Arc::new(Directory { region: region.into(), shards, followers: listed.collect(), slots, cells });
     Ok(Arc::new(Region { routes: directory.routes(), directory, followers }))
 }
 

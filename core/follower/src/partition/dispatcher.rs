@@ -76,7 +76,10 @@ impl Dispatcher {
                 )
             }),
             ConnectionEvent::Message(Message::Followers(followers)) => {
-                lock(&self.directory).note(peer, Some(followers))
+                lock(&self.directory).note(peer, peer, Some(followers))
+            }
+            ConnectionEvent::Message(Message::FollowersOf { leader, followers }) => {
+                lock(&self.directory).note(peer, leader, followers)
             }
             ConnectionEvent::Message(reading @ Message::ClockReading { .. }) => {
                 self.mux.handle_gossip(peer, &reading);
@@ -103,7 +106,7 @@ impl Dispatcher {
     }
 
     fn connection_changed(&mut self, peer: NodeId, format: Option<Format>) {
-        lock(&self.directory).note(peer, None);
+        lock(&self.directory).forget_sender(peer);
         self.mux.connection_changed(peer, format);
     }
 

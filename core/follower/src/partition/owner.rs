@@ -11,7 +11,7 @@ use super::{Input, Output};
 use crate::job::{Answer, HitCounts, PartitionJob};
 use crate::monitoring::{Activity, Status};
 use crate::partition::state::PartitionState;
-use crate::shared::{PartitionView, Shared};
+use crate::shared::{PartitionView, Schema, Shared};
 
 /// What more inputs than this need would have left the processor's cache again before it was used.
 const MAX_PRELOADED: usize = 512;
@@ -100,7 +100,7 @@ impl Partition {
         let view = Arc::get_mut(&mut self.view).expect("the view is withdrawn");
         let has_catalog = self.shared.layout.partition_of(view.topology.catalog_shard()) == self.number;
         if std::mem::take(&mut view.has_new_schema) && has_catalog {
-            self.shared.set_schema(self.shared.schema().updated(view.topology.clone(), view.catalog.clone()));
+            self.shared.set_schema(Schema::new(view.topology.clone(), view.catalog.clone()));
         }
         self.shared.views.publish(self.number, &self.view);
         self.is_published = true;

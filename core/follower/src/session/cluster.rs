@@ -75,6 +75,7 @@ impl Session {
                 let node = config.announced(view, follower);
                 (split(node.client.as_ref()), node.name.clone())
             }),
+            ClusterRequest::Cells(region) => cells(reply, view.owners(region), topology),
             ClusterRequest::Shards => shards(reply, view, &config),
             ClusterRequest::Nodes => _ = reply.bulk(nodes(view, &config)),
             ClusterRequest::Info => _ = reply.bulk(info(view)),
@@ -136,6 +137,16 @@ fn slots(reply: &mut Reply, owners: &SlotOwners, describe: impl Fn(NodeId) -> ((
         let ((host, port), id) = describe(*follower);
         reply.array(3).integer((*slots.start()).into()).integer((*slots.end()).into());
         reply.array(3).bulk(host).integer(port.into()).bulk(id);
+    }
+}
+
+/// A region of one cell lists none, since its clients need keep nothing inside it.
+fn cells(reply: &mut Reply, owners: &SlotOwners, topology: &Topology) {
+    let cells = Some(owners.by_cell()).filter(|cells| cells.len() > 1).unwrap_or_default();
+    reply.array(cells.len());
+    for followers in cells {
+        reply.array(followers.len());
+        followers.into_iter().for_each(|follower| _ = reply.bulk(&topology.node(follower).name));
     }
 }
 

@@ -86,6 +86,8 @@ fn info(view: &NodeView, mode: &str) -> String {
     let spec = view.topology().spec();
     let node = view.topology().node(view.me());
     let survive = spec.survive.as_str();
+    let cells = Some(view.topology().most_cells()).filter(|&cells| cells > 1);
+    let cells = cells.map_or(String::new(), |cells| format!("\r\ncells:{cells}"));
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("redis_version:{REDIS_VERSION}\r\nredis_mode:{mode}"),
@@ -93,7 +95,7 @@ fn info(view: &NodeView, mode: &str) -> String {
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
-        format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
+        format!("shards:{}\r\ncopies:{}{cells}", spec.shards, spec.copies),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
             view.total(Gauge::CacheBytes),

@@ -92,7 +92,7 @@ impl<'a> NodeView<'a> {
     }
 
     pub(crate) fn owners(&self, region: RegionId) -> &SlotOwners {
-        self.schema.owners(region)
+        self.topology().slot_owners(region)
     }
 
     /// The owners among the working followers of this follower's region.

@@ -6,7 +6,7 @@ use liana_model::seal::SealedPosition;
 use liana_model::{Millis, NodeId, Now, RegionId, ShardId, Version};
 use liana_protocol::peer::{Health, HeartbeatEntry};
 
-use crate::timeouts::{HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timeouts::{HEARTBEAT_EVERY, OLD_REMINDER_AFTER, SILENT_AFTER};
 
 /// One replica's place in the cluster config, and what it has told this follower.
 #[derive(Clone, Copy)]
@@ -33,6 +33,12 @@ pub struct Replica {
     pub unsaved_evidence: Option<ShardPosition>,
     /// The number of the period in which the replica was last asked for a heartbeat.
     pub asked_in: Option<u64>,
+    /// When the follower asked for the last heartbeat, if that showed that the replica may answer.
+    pub sound_at: Option<Millis>,
+    /// The follower has stopped asking the replica since then, so what it knows may be of any age.
+    pub has_rested: bool,
+    /// The replica gets no reminder before this time.
+    pub reminded_from: Millis,
 }
 
 /// A replica's answer, and how it compares with the previous one.
@@ -73,6 +79,9 @@ impl Replica {
                 sealed: known.and_then(|known| known.sealed),
                 unsaved_evidence: known.and_then(|known| known.unsaved_evidence),
                 asked_in: None,
+                sound_at: known.and_then(|known| known.sound_at),
+                has_rested: known.is_some_and(|known| known.has_rested),
+                reminded_from: known.map_or(0, |known| known.reminded_from),
             }
         };
         topology.replicas_near(shard, me).into_iter().map(replica).collect()
@@ -100,6 +109,10 @@ impl Replica {
         if status.may_answer {
             self.note_position(status.position);
         }
+        self.sound_at = status.may_answer.then_some(asked_at);
+        if std::mem::take(&mut self.has_rested) && !status.may_answer {
+            self.delay_reminders(now);
+        }
         let earlier = self.recent_heartbeat(now);
         let is_current = status.may_answer && status.health == Health::Current;
         let heartbeat = Heartbeat {
@@ -117,6 +130,11 @@ impl Replica {
             is_known_intact: has_restarted && !self.is_local() && self.reported.version > 0 && holds_reported,
         };
         *self.heartbeat.insert(heartbeat)
+    }
+
+    fn delay_reminders(&mut self, now: Now) {
+        fail::fail_point!("old-reminder-comes-first", |_| ());
+        self.reminded_from = now.steady + OLD_REMINDER_AFTER;
     }
 
     pub fn note_position(&mut self, position: ShardPosition) {

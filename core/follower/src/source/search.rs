@@ -62,19 +62,6 @@ impl Source {
         }
     }
 
-    /// An inactive shard still asks its local replicas now and then, so that a replica that has restarted
-    /// gets its [reminder](Source::send_last_reported).
-    pub fn request_heartbeats_while_inactive(
-        &mut self,
-        requests: &mut HeartbeatRequests,
-        connections: &mut Connections,
-        now: Now,
-    ) {
-        for replica in self.replicas.iter_mut().filter(|replica| replica.is_local()) {
-            requests.add(self.shard, replica, connections, now);
-        }
-    }
-
     /// The longest round trip at which a replica is worth asking.
     fn reach(&self, connections: &Connections, now: Now) -> Millis {
         // Local replicas get one period to answer first. Otherwise every activation would connect to every
@@ -83,7 +70,7 @@ impl Source {
         let may_still_answer = |replica: &Replica| {
             replica.is_local()
                 && replica.recent_heartbeat(now).is_none()
-                && (connections.is_up(replica.node) || replica.reported.version == 0)
+                && (connections.is_up(replica.node) || replica.reported.version == 0 || replica.has_rested)
         };
         let is_enough =
             |replica: &&Replica| replica.is_current(now) || (was_just_activated && may_still_answer(replica));

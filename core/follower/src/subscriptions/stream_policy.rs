@@ -40,11 +40,11 @@ impl StreamPolicy {
         self != StreamPolicy::AllShards
     }
 
-    /// Chooses the policy that suits the cluster's number of shards and nodes.
+    /// Chooses the policy that suits the cluster's number of shards, nodes and cells.
     pub fn for_cluster(topology: &Topology) -> StreamPolicy {
         match (topology.shards().len() - 1, topology.nodes().len()) {
             (..=FEW_SHARDS, ..=FEW_NODES) => StreamPolicy::AllShards,
-            (..=FEW_SHARDS, _) => StreamPolicy::AllShardsLazyConnections,
+            (..=FEW_SHARDS, _) if topology.most_cells() <= 1 => StreamPolicy::AllShardsLazyConnections,
             _ => StreamPolicy::OnDemand { linger: STREAM_LINGER },
         }
     }

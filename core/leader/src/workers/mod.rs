@@ -22,6 +22,7 @@ mod dispatcher;
 mod fence;
 mod peer_epochs;
 mod queues;
+mod roster;
 
 pub use self::dispatcher::Dispatcher;
 pub use self::fence::{Fence, Fenced, ProofUpdate};

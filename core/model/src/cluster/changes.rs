@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::cells::Cell;
 use super::group::Group;
 use super::voter_changes::{Arrival, VoterChanges};
 pub use crate::position::LogPosition;
@@ -38,6 +39,9 @@ pub struct ConfigChanges {
     /// The [key shards](super::Topology::key_shards) of each region beyond those for which the cluster was planned.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unplanned_key_shards: Vec<Vec<ShardId>>,
+    /// Each region's [cells](super::cells), as they were in the previous config. Formats before 11 have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cells: Vec<Vec<Cell>>,
     /// The placement of each of the graph's shards, and last that of the catalog.
     #[serde(rename = "shard")]
     pub shards: Vec<Placement>,

@@ -159,7 +159,8 @@ impl Topology {
         if spec == *self.spec() && changes == *self.changes() {
             return Ok(None);
         }
-        let changes = Some(ConfigChanges { epoch: changes.epoch + 1, ..changes });
+        let cells = if self.format() >= Format::FLEET { self.cells.clone() } else { Vec::new() };
+        let changes = Some(ConfigChanges { epoch: changes.epoch + 1, cells, ..changes });
         let next = Topology::new(ClusterSpec { changes, ..spec })?;
         self.check_successor(&next)?;
         Ok(Some(next))

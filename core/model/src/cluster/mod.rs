@@ -18,6 +18,7 @@
 
 mod addresses;
 mod balance;
+pub mod cells;
 mod changes;
 mod edit;
 mod failure_domains;

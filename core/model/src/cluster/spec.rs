@@ -26,6 +26,9 @@ pub struct ClusterSpec {
     pub shards: u16,
     /// How many replicas of each shard each region has: 1 or 2.
     pub copies: usize,
+    /// How many leaders a [cell](super::cells) should have, if not eight.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cell_size: Option<usize>,
     /// Every region that the cluster has ever had. A [`RegionId`](crate::RegionId) is an index into this list.
     pub regions: Vec<String>,
     /// How many regions the shards are divided among, if the cluster is created with fewer. It is fixed for the
@@ -216,6 +219,7 @@ impl ClusterSpec {
             survive,
             shards,
             copies: 1,
+            cell_size: None,
             regions: names,
             planned_regions: None,
             rtt_ms,

@@ -1,11 +1,14 @@
 //! A validated cluster config, with the lookups that the rest of Liana needs.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cells::{self, Cell};
 use super::changes::{ConfigChanges, Placement};
 use super::group::Group;
+use super::owners::SlotOwners;
 use super::placement;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::validation::InvalidCluster;
@@ -28,6 +31,10 @@ pub struct Topology {
     /// For each region, the graph's shards whose home it is. Those that will leave are left out, unless all will.
     homed: Vec<Vec<ShardId>>,
     staying_leaders: Vec<NodeId>,
+    /// Indexed by region.
+    pub(super) cells: Vec<Vec<Cell>>,
+    /// Indexed by region. They take a millisecond to compute, and most nodes need at most one region's.
+    slot_owners: Vec<OnceLock<SlotOwners>>,
 }
 
 impl Topology {
@@ -46,8 +53,19 @@ impl Topology {
         let salt = xxh3_64(spec.id.as_bytes());
         let homed = vec![Vec::new(); spec.regions.len()];
         let staying_leaders = Vec::new();
-        let mut topology =
-            Topology { salt, spec, regions_of_nodes, changes, first_homes, homed, staying_leaders };
+        let cells = cells::arrange(&spec, &changes);
+        let slot_owners = spec.regions.iter().map(|_| OnceLock::new()).collect();
+        let mut topology = Topology {
+            salt,
+            spec,
+            regions_of_nodes,
+            changes,
+            first_homes,
+            homed,
+            staying_leaders,
+            cells,
+            slot_owners,
+        };
         topology.staying_leaders = topology.find_staying_leaders();
         for shard in 0..topology.catalog_shard() {
             let home = topology.home(shard);
@@ -270,6 +288,11 @@ impl Topology {
     pub fn slots_of(&self, shard: ShardId) -> Range<Slot> {
         let start = |shard: usize| (shard * SLOTS).div_ceil(self.spec.shards.into()).min(SLOTS) as Slot;
         start(shard.into())..start(usize::from(shard) + 1)
+    }
+
+    /// Which of the region's followers owns each slot, while all of them are working.
+    pub fn slot_owners(&self, region: RegionId) -> &SlotOwners {
+        self.slot_owners[usize::from(region)].get_or_init(|| SlotOwners::new(self, region))
     }
 
     /// Whether any shard has its home in the region.

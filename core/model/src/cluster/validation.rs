@@ -36,6 +36,11 @@ impl ClusterSpec {
     pub fn validate(&self) -> Result<(), InvalidCluster> {
         require!(name::parse(self.id.as_bytes()).is_some(), "the cluster's id must be {}", name::RULE);
         require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
+        let needed = self.survive.leaders_needed(self.copies);
+        require!(
+            self.cell_size.is_none_or(|size| (needed..=MAX_NODES).contains(&size)),
+            "cell_size must be from {needed}, so that a cell can hold a shard's copies, to {MAX_NODES}"
+        );
         self.validate_regions()?;
         self.validate_nodes()?;
         self.validate_plan()?;
@@ -145,10 +150,12 @@ impl ClusterSpec {
         let planned = self.planned_regions.unwrap_or(changes.first_regions);
         let are_key_shards =
             |shards: &Vec<u16>| !shards.is_empty() && shards.iter().all(|&shard| shard < self.shards);
+        let mut in_cells = BTreeSet::new();
         (1..EPOCH_LIMIT).contains(&changes.epoch)
             && changes.first_nodes <= self.nodes.len()
             && (1..=self.regions.len()).contains(&changes.first_regions)
             && changes.follower_changes.len() <= 2 * self.nodes.len()
+            && changes.cells.iter().flatten().flatten().all(|&id| in_cells.insert(id))
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)

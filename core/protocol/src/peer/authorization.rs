@@ -45,7 +45,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
-        SeenInEarlierEra { .. } => Ok(()),
+        SeenInEarlierEra { .. } | Attendance { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
         Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),
@@ -58,7 +58,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        Heartbeat { .. } | Seals(_) | Followers(_) | TokenKeys(_) | Stream { .. } => {
+        Heartbeat { .. } | Seals(_) | Followers(_) | FollowersOf { .. } | TokenKeys(_) | Stream { .. } => {
             Err(Forbidden::LeadersOnly)
         }
         HedgeAnswer(_) | Scanned { .. } | Introduction(_) | Mark(_) => Err(Forbidden::LeadersOnly),

@@ -5,7 +5,8 @@
 //!
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
-//! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `LastReported`, `Followers` |
+//! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `LastReported` |
+//! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
@@ -195,7 +196,7 @@ pub enum Message {
     /// The reply to a `Hedge`.
     HedgeAnswer(HedgeAnswer),
 
-    /// The followers of the leader's own region that it is connected to. It is sent to them whenever they change.
+    /// The working followers of the leader's cell. It is sent to them, and to its counterparts in other cells.
     Followers(Vec<NodeId>),
 
     /// A follower asks a replica for a page of its change feed. The replica answers at once, and remembers nothing.
@@ -306,6 +307,20 @@ pub enum Message {
         question: ConfigQuestion,
         /// The epoch of the catalog's cluster config.
         epoch: u64,
+    },
+
+    /// A follower tells each leader of its [cell](liana_model::cluster::cells) that it is working, once a second, from
+    /// [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    Attendance {
+        /// Whether its misses are answered promptly, so that it can take more slots.
+        keeps_up: bool,
+    },
+    /// A leader passes on the `Followers` that a leader of another cell has sent it.
+    FollowersOf {
+        /// The leader whose list this is.
+        leader: NodeId,
+        /// `None` withdraws the list. That comes between the lists of two connections, and so of two processes.
+        followers: Option<Vec<NodeId>>,
     },
 }
 

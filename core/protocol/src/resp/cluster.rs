@@ -14,6 +14,8 @@ pub enum ClusterRequest {
     Slots,
     /// `CLUSTER SLOTS region`, which is Liana's own, for clients that watch the followers' health themselves.
     SlotsOfRegion(RegionId),
+    /// `CLUSTER CELLS region`, for the same clients: the followers of each cell.
+    Cells(RegionId),
     /// `CLUSTER SHARDS`: the same ranges, grouped by follower.
     Shards,
     /// `CLUSTER NODES`: the same again, as Redis's lines of text.
@@ -129,6 +131,7 @@ pub(super) fn cluster(arguments: &mut Arguments) -> Parsed<ClusterRequest> {
     Ok(match Keyword::new(word).as_bytes() {
         b"SLOTS" if arguments.words.is_empty() => ClusterRequest::Slots,
         b"SLOTS" => ClusterRequest::SlotsOfRegion(write::region(arguments)?),
+        b"CELLS" => ClusterRequest::Cells(write::region(arguments)?),
         b"SHARDS" => ClusterRequest::Shards,
         b"NODES" => ClusterRequest::Nodes,
         b"INFO" => ClusterRequest::Info,

@@ -111,6 +111,7 @@ fn first_spec(id: String, format: Format, nodes: Vec<NodeSpec>) -> ClusterSpec {
         survive: Survive::Nothing,
         shards: SHARDS,
         copies: 1,
+        cell_size: None,
         regions: vec![REGION.into()],
         planned_regions: Some(ClusterSpec::USUAL_PLAN),
         rtt_ms: vec![vec![0.0]],

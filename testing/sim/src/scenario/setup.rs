@@ -33,7 +33,7 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
     setup.leader.store.log_tail_bytes = log_random.pick(&[0, 256, 4 << 10, 128 << 10]);
     setup.leader.store.log_summary_entries = log_random.pick(&[1, 4, 1024]);
     setup.leader.store.log_age = log_random.pick(&[3000, 3_600_000, 3_600_000]);
-    if random.one_in(3) {
+    if random.one_in(3) || setup.spec.cell_size.is_some() {
         setup.stream_policy = StreamPolicy::OnDemand { linger: 5000 };
     }
     // The remaining settings come from a clone too.
@@ -72,6 +72,11 @@ pub fn spec(random: &mut Random) -> ClusterSpec {
     let spare_leaders = if random.one_in(6) { 1 } else { 0 };
     let leaders = survive.leaders_needed(copies) + spare_leaders;
     let followers = if regions == 1 || random.one_in(5) { 2 } else { 1 };
+    // A clone again. Each of the two cells is as small as it can be, and has a shard of each home.
+    let has_cells = regions * leaders <= 4 && random.clone().fork().one_in(4);
+    let cell_size = has_cells.then_some(leaders);
+    let (leaders, followers, homes) =
+        if has_cells { (2 * leaders, followers + 1, 2) } else { (leaders, followers, 1) };
     let mut spec = ClusterSpec::uniform(regions, leaders, followers, survive);
     let longest = random.pick(&[20, 100, 280]);
     for (one, other) in (0..regions).flat_map(|one| (0..one).map(move |other| (one, other))) {
@@ -80,5 +85,5 @@ pub fn spec(random: &mut Random) -> ClusterSpec {
         spec.rtt_ms[other][one] = trip;
     }
     let extra_shards = if random.one_in(4) { 1 } else { 0 };
-    ClusterSpec { copies, shards: regions.max(2) as u16 + extra_shards, ..spec }
+    ClusterSpec { copies, cell_size, shards: (homes * regions).max(2) as u16 + extra_shards, ..spec }
 }

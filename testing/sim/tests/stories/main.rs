@@ -8,6 +8,7 @@ mod absent_leaders;
 mod blocks;
 mod caches;
 mod catch_up;
+mod cells;
 mod clocks;
 mod crowded_pipelines;
 mod damage;

@@ -72,6 +72,7 @@ impl ReplicationArgs {
             survive: self.survive(regions.len()),
             shards: self.shards.unwrap_or_else(|| default_shards(planned, leaders)),
             copies: self.copies.into(),
+            cell_size: None,
             rtt_ms: match &self.rtt {
                 Some(file) => round_trips::read(file)?,
                 None => round_trips::realistic(&regions),

@@ -94,7 +94,9 @@ class Region:
             self.name = self.name or info["region"]
             nodes = decode_nodes((yield from self._ask(address, "TOPOLOGY")))
             slots = yield from self._ask(address, "CLUSTER", "SLOTS", self.name)
-            self._learn(address, info, nodes, _decode_owners(slots))
+            cells = (yield from self._ask(address, "CLUSTER", "CELLS", self.name)) if "cells" in info else []
+            names = [[name.decode() for name in cell] for cell in cells]
+            self._learn(address, info, nodes, _decode_owners(slots), names)
         except LianaError as error:
             return error
         return None
@@ -105,7 +107,9 @@ class Region:
             raise reply
         return reply
 
-    def _learn(self, address: str, info: dict[str, str], nodes: list[Node], owners: dict[int, str]) -> None:
+    def _learn(
+        self, address: str, info: dict[str, str], nodes: list[Node], owners: dict[int, str], cells: list[list[str]]
+    ) -> None:
         if address in self._seeds:
             self._reached_at[info["node"]] = address
         addresses = {
@@ -116,7 +120,7 @@ class Region:
         if not addresses:
             raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
-        self._router = Router(addresses, owners)
+        self._router = Router(addresses, owners, cells)
         self.monitor.watch(addresses)
 
 

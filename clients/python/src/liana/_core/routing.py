@@ -3,7 +3,7 @@
 import random
 from binascii import crc_hqx
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 _WORD = 2**64 - 1
 _SLOTS = 16384
@@ -15,8 +15,16 @@ _WINDOW = 64
 
 
 class Router:
-    def __init__(self, names: Mapping[str, str], owners: Mapping[int, str]) -> None:
-        """`names` has each follower's name by its address, and `owners` by its slots."""
+    def __init__(
+        self, names: Mapping[str, str], owners: Mapping[int, str], cells: Sequence[Sequence[str]] = ()
+    ) -> None:
+        """`names` has each follower's name by its address, `owners` by its slots, and `cells` by its cell."""
+        addresses = {name: address for address, name in names.items()}
+        # The addresses in each follower's cell, beginning with its own.
+        self._cells: dict[str | None, list[str]] = {}
+        for cell in cells:
+            known = [addresses[name] for name in cell if name in addresses]
+            self._cells.update({names[it]: known[at:] + known[:at] for at, it in enumerate(known)})
         self._names, self._owners = names, owners
         self.addresses = random.sample(list(names), len(names))
         self._hashes = {address: _fnv(name) for address, name in names.items()}
@@ -36,7 +44,12 @@ class Router:
         if needed := self._hot.get(id):
             if needed >= len(self.addresses):
                 return _first_usable(self.addresses, usable)
-            slot += self._spread_seed % needed * _STRIDE
+            step = self._spread_seed % needed
+            cell = self._cell(slot % _SLOTS)
+            if step >= len(cell):
+                slot += step * _STRIDE
+            elif cell[step] in usable:
+                return cell[step]
         slot %= _SLOTS
         ranking = self._rankings.get(slot) or self._rank(slot)
         return ranking[0] if ranking[0] in usable else _first_usable(ranking, usable)
@@ -45,8 +58,12 @@ class Router:
         self._rankings[slot] = sorted(self.addresses, key=lambda it: self._weight(it, slot), reverse=True)
         return self._rankings[slot]
 
-    def _weight(self, address: str, slot: int) -> tuple[bool, int]:
-        return self._names[address] == self._owners.get(slot), _mix(self._hashes[address] ^ slot)
+    def _weight(self, address: str, slot: int) -> tuple[bool, bool, int]:
+        is_owner = self._names[address] == self._owners.get(slot)
+        return is_owner, address in self._cell(slot), _mix(self._hashes[address] ^ slot)
+
+    def _cell(self, slot: int) -> Sequence[str]:
+        return self._cells.get(self._owners.get(slot), ())
 
     def _find_hot_ids(self) -> None:
         asked, self._asked = self._asked, []

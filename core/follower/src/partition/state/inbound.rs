@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::Topology;
 use liana_model::command::Outcome;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{HeartbeatEntry, Message};
@@ -14,6 +14,7 @@ use crate::source::{Source, shard_is_lost};
 impl PartitionState {
     pub(super) fn on_connection_up(&mut self, peer: NodeId) {
         self.context.connections.set_connected(peer, true);
+        self.context.attend(peer);
         self.context.to_poll.extend(self.context.active_shards.shards());
     }
 
@@ -137,7 +138,7 @@ impl PartitionState {
 
     pub(super) fn adopt_config(&mut self, topology: Arc<Topology>, view: &mut PartitionView) {
         self.context.connections.grow(topology.nodes().len());
-        self.context.local_leaders = topology.present_in(topology.region_of(view.me), Role::Leader).collect();
+        self.context.local_leaders.reconfigure(&topology, view.me);
         view.adopt_config(topology);
         self.unsubscriber.reconfigure(&view.topology, view.me);
         for shard in view.topology.shards() {

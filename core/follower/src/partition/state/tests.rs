@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
+use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::{Key, NodeId, Now, Watermark};
@@ -21,9 +22,9 @@ const LEADERS_PER_REGION: NodeId = 20;
 
 /// The leaders that a follower among 1,000 nodes connects to in ten seconds. All are current, except the
 /// `dead` one.
-fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
+fn dialled(format: Format, shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
     let spec = ClusterSpec::uniform(5, LEADERS_PER_REGION.into(), 180, Survive::Region);
-    let topology = Arc::new(Topology::new(ClusterSpec { shards, ..spec }).unwrap());
+    let topology = Arc::new(Topology::new(ClusterSpec { format, shards, ..spec }).unwrap());
     let settings =
         Settings { stream_policy: StreamPolicy::for_cluster(&topology), ..Settings::for_one_thread(1 << 20) };
     let shared = Shared::new(
@@ -87,11 +88,15 @@ fn take_requests(follower: &mut PartitionState, leader: NodeId) -> Vec<Message> 
 #[test]
 fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_holders_of_a_dead_leaders_shards()
  {
-    for shards in [200, 4096] {
-        assert_eq!(dialled(shards, None), (0..LEADERS_PER_REGION).collect());
+    for (shards, holder_of_catalog) in [(200, 0), (4096, 19)] {
+        assert_eq!(dialled(Format::SAFEGUARDS, shards, None), (0..LEADERS_PER_REGION).collect());
+        assert_eq!(dialled(Format::FLEET, shards, None), [0, 1, 2, 3, 4, 5, holder_of_catalog].into());
     }
-    let remote = dialled(200, Some(0)).into_iter().filter(|&leader| leader >= LEADERS_PER_REGION).count();
-    assert!((1..=12).contains(&remote), "it dialled {remote} of the 80 remote leaders");
+    for format in [Format::SAFEGUARDS, Format::FLEET] {
+        let remote =
+            dialled(format, 200, Some(0)).into_iter().filter(|&leader| leader >= LEADERS_PER_REGION).count();
+        assert!((1..=12).contains(&remote), "it dialled {remote} of the 80 remote leaders");
+    }
 }
 
 /// The next advance may create the object, so the absence must not be dated after it.

@@ -1,8 +1,9 @@
 //! Divides a region's slots among its followers, and moves as few as it can when a follower is added or removed.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use super::pools::Pool;
 use crate::NodeId;
 use crate::slot::{SLOTS, Slot};
 
@@ -12,41 +13,40 @@ pub const IMBALANCE_DIVISOR: usize = 4;
 /// Each follower, with the slots that it owns.
 pub type Shares = BTreeMap<NodeId, Vec<Slot>>;
 
-pub struct SlotAssignment {
+/// The shares of one pool's followers.
+pub struct SlotAssignment<'a> {
     pub shares: Shares,
+    slots: &'a [Slot],
     /// For each slot, the region's best-ranked leader among those that hold the slot's shard.
-    leader_of_slot: Vec<Option<NodeId>>,
-    /// Each of the region's leaders, with the followers that are paired with it.
+    leader_of_slot: &'a [Option<NodeId>],
+    /// Each of the pool's leaders, with the followers that are paired with it.
     paired_followers: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
-impl SlotAssignment {
+impl<'a> SlotAssignment<'a> {
     /// Pairs the followers with the leaders in rotation, and divides each leader's slots among its followers. The
     /// slots that exceed their fair shares go to the followers that have fewest.
-    pub fn initial(
-        leader_of_slot: Vec<Option<NodeId>>,
-        leaders: BTreeSet<NodeId>,
-        followers: BTreeSet<NodeId>,
-    ) -> SlotAssignment {
+    pub fn initial(leader_of_slot: &'a [Option<NodeId>], pool: &'a Pool) -> SlotAssignment<'a> {
+        let Pool { slots, leaders, followers } = pool;
         let mut paired_followers: BTreeMap<_, _> =
             leaders.iter().map(|&leader| (leader, Vec::new())).collect();
         for (&follower, leader) in followers.iter().zip(leaders.iter().cycle()) {
             paired_followers.entry(*leader).or_default().push(follower);
         }
         let mut unassigned = BTreeMap::<_, Vec<_>>::new();
-        for slot in all_slots() {
+        for &slot in slots {
             unassigned.entry(leader_of_slot[usize::from(slot)]).or_default().push(slot);
         }
         let mut shares: Shares = followers.iter().map(|&follower| (follower, Vec::new())).collect();
         for (&leader, paired) in &paired_followers {
             let slots = unassigned.entry(Some(leader)).or_default();
             for (index, &follower) in paired.iter().enumerate() {
-                let count = (slots.len() / (paired.len() - index)).min(SLOTS / followers.len());
+                let count = (slots.len() / (paired.len() - index)).min(pool.slots.len() / followers.len());
                 shares.insert(follower, slots.drain(..count).collect());
             }
         }
         distribute(unassigned.into_values().flatten().collect(), &mut shares);
-        SlotAssignment { shares, leader_of_slot, paired_followers }
+        SlotAssignment { shares, slots, leader_of_slot, paired_followers }
     }
 
     /// The new follower takes slots from the followers that have most, and prefers the slots of its own leader.
@@ -61,7 +61,7 @@ impl SlotAssignment {
             share.sort_by_key(is_preferred);
         }
         // A share with no preferred slot left counts as a little smaller than it is.
-        let allowed_imbalance = SLOTS / (self.shares.len() + 1) / IMBALANCE_DIVISOR;
+        let allowed_imbalance = self.slots.len() / (self.shares.len() + 1) / IMBALANCE_DIVISOR;
         let effective_size = |share: &[Slot]| {
             if share.last().is_some_and(is_preferred) {
                 share.len()
@@ -69,7 +69,7 @@ impl SlotAssignment {
                 share.len().saturating_sub(allowed_imbalance)
             }
         };
-        let mut taken = if self.shares.is_empty() { all_slots().collect() } else { Vec::new() };
+        let mut taken = if self.shares.is_empty() { self.slots.to_vec() } else { Vec::new() };
         while let Some(largest) = self.shares.values_mut().max_by_key(|share| effective_size(share))
             && effective_size(largest) > taken.len() + 1
         {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::owners::SlotOwners;
 use crate::token::Token;
 use crate::token_keys::{TokenKey, TokenKeys};
 
@@ -202,7 +201,7 @@ fn a_thousand_nodes_in_zones_are_placed_evenly_and_each_follower_needs_few_leade
         for leader in grown.present_in(region, Role::Leader) {
             assert!((204..=205).contains(&copies.iter().filter(|pair| pair.contains(&leader)).count()));
         }
-        for slots in SlotOwners::new(&grown, region).by_follower().into_values() {
+        for slots in grown.slot_owners(region).by_follower().into_values() {
             let leader_of = |slot| copies[usize::from(grown.shard_of_slot(slot))][0];
             assert!(BTreeSet::from_iter(slots.into_iter().flatten().map(leader_of)).len() <= 4);
         }

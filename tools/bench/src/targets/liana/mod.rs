@@ -41,6 +41,8 @@ pub struct Liana {
     regions: Vec<String>,
     /// The slots of each region's followers.
     slots: BTreeMap<String, Slots>,
+    /// The followers in each region's cells.
+    cells: BTreeMap<String, Vec<Vec<String>>>,
     read_connections: usize,
     /// Whether each read and write goes to the follower that owns its id.
     pub routed: bool,
@@ -69,8 +71,15 @@ impl Liana {
         let slots =
             |region: &String| Ok((region.clone(), call(seed, &["CLUSTER", "SLOTS", region], parse_slots)?));
         let slots = regions.iter().map(slots).collect::<anyhow::Result<_>>()?;
+        let has_cells = call(seed, &["INFO"], text)?.contains("\ncells:");
+        let cells = |region: &String| {
+            let cells = has_cells.then(|| call(seed, &["CLUSTER", "CELLS", region], parse_cells));
+            Ok((region.clone(), cells.transpose()?.unwrap_or_default()))
+        };
+        let cells = regions.iter().map(cells).collect::<anyhow::Result<_>>()?;
         Ok(Liana {
             seed,
+            cells,
             nodes,
             regions,
             slots,
@@ -113,7 +122,8 @@ impl Target for Liana {
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
-        let routes = if self.routed { Some(Routes::new(&names, &self.slots[region])) } else { None };
+        let routes =
+            self.routed.then(|| Routes::new(&names, &self.slots[region]).in_cells(&self.cells[region]));
         // Loading uses tickets, as `liana import` does. With replies in order, every write would take as long as the
         // slowest.
         let takes_tickets = (self.routed || self.is_loading) && !self.in_order;
@@ -156,6 +166,10 @@ fn parse_slots(reply: &mut ReplyReader) -> Parsed<Slots> {
         Ok((text(reply)?, slots))
     });
     rows.collect()
+}
+
+fn parse_cells(reply: &mut ReplyReader) -> Parsed<Vec<Vec<String>>> {
+    (0..reply.array()?).map(|_| (0..reply.array()?).map(|_| text(reply)).collect()).collect()
 }
 
 fn parse_topology(reply: &mut ReplyReader) -> Parsed<Vec<Node>> {

@@ -1,0 +1,101 @@
+//! Which replicas a follower asks about a shard that has no stream.
+//!
+//! A follower is a *witness* of each replica that it has heard from. It reminds a replica that has restarted of what it had
+//! reported (promise 7), and shows it how far the shard had come (promise 9). For that it must notice the restart.
+//!
+//! It asks the replicas in its own [cell](liana_model::cluster::cells) every second. If it did so in other cells too, it would
+//! end up connected to every leader. But a replica that has reached all that the follower has seen is evidence enough itself,
+//! for as long as its process runs. So the follower *rests* while one of its own leaders *vouches* that it has been connected
+//! to that process ever since. As soon as none does, the follower dials the replica and asks again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::cluster::Topology;
+use liana_model::format::Format;
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Connections;
+
+use super::replica::{Replica, reaches};
+use super::{HeartbeatRequests, Source};
+
+/// The leaders of the follower's region, as far as one partition needs them when no command does.
+#[derive(Default)]
+pub struct LocalLeaders {
+    /// The follower stays connected to these, so that its own shards need not wait for a connection.
+    cell: Vec<NodeId>,
+    /// Before format 11, a connection alone shows that a follower is working.
+    takes_attendance: bool,
+    /// The leaders that are vouched for, each with the directory's number, and the time since which that has stood.
+    vouched: BTreeMap<NodeId, (u64, Millis)>,
+    /// The leaders of other cells that some shard has had to ask since the last review.
+    visited: BTreeSet<NodeId>,
+}
+
+impl LocalLeaders {
+    pub fn new(topology: &Topology, me: NodeId) -> LocalLeaders {
+        let mut leaders = LocalLeaders::default();
+        leaders.reconfigure(topology, me);
+        leaders
+    }
+
+    pub fn reconfigure(&mut self, topology: &Topology, me: NodeId) {
+        self.cell = topology.leaders_of_follower(me).to_vec();
+        self.takes_attendance = topology.format() >= Format::FLEET;
+    }
+
+    /// The leaders of the follower's cell.
+    pub fn cell(&self) -> &[NodeId] {
+        &self.cell
+    }
+
+    pub fn takes_attendance(&self, leader: NodeId) -> bool {
+        self.takes_attendance && self.cell.contains(&leader)
+    }
+
+    /// Must be called on every tick, so that a broken connection is dialled again well before the next heartbeat is due.
+    pub fn want(&self, connections: &mut Connections) {
+        self.cell.iter().chain(&self.visited).for_each(|&leader| _ = connections.want(leader));
+    }
+
+    /// Takes the [directory's](crate::shared::directory) word on the other cells. Every inactive shard must be polled next.
+    pub fn review(&mut self, vouched_for: BTreeMap<NodeId, u64>, now: Now) {
+        let since = |(leader, number)| {
+            let unchanged = self.vouched.get(&leader).copied().filter(|known| known.0 == number);
+            (leader, unchanged.unwrap_or((number, now.steady)))
+        };
+        self.vouched = vouched_for.into_iter().map(since).collect();
+        self.visited.clear();
+    }
+
+    /// Whether the process that called the replica sound is still running.
+    fn is_still_sound(&self, replica: &Replica) -> bool {
+        fail::fail_point!("witness-never-returns", |_| true);
+        let since = self.vouched.get(&replica.node).map(|&(_, since)| since);
+        since.zip(replica.sound_at).is_some_and(|(since, sound_at)| sound_at >= since)
+    }
+}
+
+impl Source {
+    /// Asks the local replicas that may need this follower as a witness.
+    pub fn request_heartbeats_while_inactive(
+        &mut self,
+        leaders: &mut LocalLeaders,
+        requests: &mut HeartbeatRequests,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        for replica in self.replicas.iter_mut().filter(|replica| replica.is_local()) {
+            if !leaders.cell.contains(&replica.node) {
+                let holds_all_evidence = reaches(&replica.reported, &self.furthest)
+                    && replica.unsaved_evidence.is_none()
+                    && self.supposed_fork.is_none();
+                if self.furthest.version == 0 || (holds_all_evidence && leaders.is_still_sound(replica)) {
+                    replica.has_rested = true;
+                    continue;
+                }
+                leaders.visited.insert(replica.node);
+            }
+            requests.add(self.shard, replica, connections, now);
+        }
+    }
+}

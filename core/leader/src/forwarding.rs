@@ -9,6 +9,8 @@
 //! [outbox](crate::outbox) holds them. The leader in the middle keeps no state for a proposal, because the outcome
 //! names the origin and its request number.
 //!
+//! A batch may reach the leader in the middle through [relays](crate::relay), which do not count as forwarding it.
+//!
 //! A proposal is forwarded at most once and is never sent twice. So it cannot loop between two leaders that
 //! disagree about the primary, and a refusal proves that it did not take effect, which lets the origin retry.
 
@@ -19,11 +21,12 @@ use std::sync::Arc;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::pipeline::{Handling, Pipelining};
-use liana_model::{NodeId, Now, ShardId};
+use liana_model::{Map, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
 
 use crate::block_progress::BlockProgress;
+use crate::overlay::Overlay;
 
 /// A shard refuses a write if its outbox already has more inverse writes than this for the same destination.
 const MAX_OUTBOX_BACKLOG: u64 = 50_000;
@@ -58,6 +61,10 @@ pub struct Router {
     pub topology: Arc<Topology>,
     pub store: Store,
     pub connections: Connections,
+    pub overlay: Overlay,
+    fully_connected_leaders: usize,
+    /// For an origin whose last delivery to one of this worker's shards was relayed, the route of the outcomes.
+    pub routes_back: Map<(NodeId, ShardId), Vec<NodeId>>,
     /// Messages for this node's other workers.
     pub local: Vec<Message>,
     /// The outcomes of this worker's own inverse writes, each with its destination shard and request number.
@@ -73,10 +80,13 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
+    pub fn new(me: NodeId, topology: Arc<Topology>, store: Store, fully_connected_leaders: usize) -> Router {
         Router {
             me,
             connections: Connections::new(topology.nodes().len()),
+            overlay: Overlay::new(me, &topology, fully_connected_leaders),
+            fully_connected_leaders,
+            routes_back: Map::default(),
             topology,
             store,
             local: Vec::new(),
@@ -85,6 +95,18 @@ impl Router {
             forwarded_to: BTreeMap::new(),
             unanswered: 0,
             draining: false,
+        }
+    }
+
+    pub fn adopt_config(&mut self, topology: Arc<Topology>) {
+        self.overlay = Overlay::new(self.me, &topology, self.fully_connected_leaders);
+        self.topology = topology;
+    }
+
+    /// The workers share their connections, so the first keeps them for all.
+    pub fn keep_links(&mut self) {
+        if self.store.shards().worker() == 0 {
+            self.overlay.links().iter().for_each(|&leader| _ = self.connections.keep(leader));
         }
     }
 
@@ -157,13 +179,8 @@ impl Router {
             self.propose(self.me, proposal);
             return;
         }
-        let was_sent = match self.other_replica(shard, OutboxRequest::decode(request).attempt) {
-            Some(node) if !self.connections.is_congested(node) => {
-                self.connections.send(node, &Message::Propose(proposal))
-            }
-            _ => false,
-        };
-        if !was_sent {
+        let replica = self.other_replica(shard, OutboxRequest::decode(request).attempt);
+        if !replica.is_some_and(|node| self.send_by_route(node, proposal)) {
             self.reply_to_origin(shard, self.me, request, Outcome::Refused(Refusal::NoPrimary));
         }
     }
@@ -171,6 +188,9 @@ impl Router {
     fn other_replica(&self, shard: ShardId, attempt: u16) -> Option<NodeId> {
         let mut others = self.topology.replicas_near(shard, self.me);
         others.retain(|&node| node != self.me);
+        others.sort_by_key(|&node| {
+            (self.topology.distance(self.me, node), !self.overlay.links().contains(&node))
+        });
         if others.is_empty() {
             return None;
         }
@@ -195,9 +215,7 @@ impl Router {
             if ends_proposal(&outcome) {
                 self.unanswered = self.unanswered.saturating_sub(1);
             }
-            if self.connections.is_up(via) {
-                self.connections.send(via, &Message::Outcome { shard, origin, request, outcome });
-            }
+            self.send_outcome(via, shard, (origin, request), outcome);
         } else if self.store.shards().contains(OutboxRequest::decode(request).source) {
             self.outbox_outcomes.push((shard, request, outcome));
         } else {
@@ -218,6 +236,22 @@ impl Router {
             *owed = owed.saturating_sub(1);
         }
         self.reply_to_origin(shard, origin, request, outcome);
+    }
+
+    /// Counts a delivery that this leader has relayed, so that a shutdown waits for its outcome.
+    pub(crate) fn note_relayed(&mut self, to: NodeId) {
+        self.unanswered += 1;
+        *self.forwarded_to.entry(to).or_default() += 1;
+    }
+
+    /// An outcome may take another route than its delivery did, and is then owed by nobody.
+    pub(crate) fn note_relayed_back(&mut self, from: NodeId, outcome: &Outcome) {
+        if let Some(owed) =
+            self.forwarded_to.get_mut(&from).filter(|owed| **owed > 0 && ends_proposal(outcome))
+        {
+            *owed -= 1;
+            self.unanswered = self.unanswered.saturating_sub(1);
+        }
     }
 
     /// Sends an outcome on the last hop of its way back.

@@ -40,8 +40,7 @@ impl Consensus {
     /// The leaders to which the question must be sent now, and whether the group has stopped waiting for one that is out of reach.
     /// It must be called on each tick.
     pub fn take_leaders_to_ask(&mut self, connections: &mut Connections, now: Now) -> (Vec<NodeId>, bool) {
-        let may_lead = matches!(self.raft.role(), Role::Candidate | Role::Primary) || self.is_sole_voter();
-        if !may_lead || self.standing.diverged || !self.makes_inquiries() {
+        if !self.is_inquiring() {
             return (Vec::new(), false);
         }
         let node = &self.node;
@@ -50,7 +49,7 @@ impl Consensus {
         });
         let (mut due, mut has_lost_contact) = (Vec::new(), false);
         for (&leader, UnheardLeader { contact, .. }) in unheard {
-            if leader != node.id && !(connections.want(leader) && connections.knows(leader, Format::FLEET)) {
+            if leader != node.id && !(connections.knows(leader, Format::FLEET) && connections.keep(leader)) {
                 has_lost_contact |= std::mem::replace(contact, Contact::OutOfReach) != Contact::OutOfReach;
             } else if !matches!(contact, Contact::Asked(_)) {
                 *contact = Contact::Asked(now.steady);
@@ -58,6 +57,17 @@ impl Consensus {
             }
         }
         (due, has_lost_contact && self.go_on_if_heard())
+    }
+
+    /// The leaders that cannot be asked until they are connected. The store dials them.
+    pub fn witnesses_out_of_reach(&self) -> impl Iterator<Item = NodeId> {
+        let unheard = self.continuity.inquiry.iter().filter(|_| self.is_inquiring()).flatten();
+        unheard.filter(|(_, it)| it.contact == Contact::OutOfReach).map(|(&leader, _)| leader)
+    }
+
+    fn is_inquiring(&self) -> bool {
+        let may_lead = matches!(self.raft.role(), Role::Candidate | Role::Primary) || self.is_sole_voter();
+        may_lead && !self.standing.diverged && self.makes_inquiries()
     }
 
     /// Whether the group must not go on yet, if these of its voters have restarted.
@@ -147,8 +157,8 @@ impl Consensus {
     }
 }
 
-/// A leader that is leaving may still have copies.
-fn witnesses(topology: &Topology) -> impl Iterator<Item = NodeId> {
+/// The leaders that are asked. One that is leaving may still have copies.
+pub fn witnesses(topology: &Topology) -> impl Iterator<Item = NodeId> {
     let nodes = 0..topology.nodes().len() as NodeId;
     nodes.filter(|&node| topology.node(node).role == Tier::Leader && !topology.is_removed(node))
 }

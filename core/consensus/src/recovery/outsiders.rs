@@ -59,7 +59,8 @@ impl Consensus {
         self.members().all_voters().filter(|&voter| self.node.is_unheard(voter)).chain(outsiders).collect()
     }
 
-    fn may_need_unanimity(&self) -> bool {
+    /// Whether the voters that have not restarted may be too few to go on.
+    pub fn may_need_unanimity(&self) -> bool {
         let members = self.members();
         match &self.as_primary {
             Some(PrimaryState { recovering_peers, .. }) => {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::{
-    ConnectionEvent, ConnectionInput, HeartbeatEntry, Message, Multiplexer, StreamEvent,
+    ConnectionEvent, ConnectionInput, HeartbeatEntry, IdleConnections, Message, Multiplexer, StreamEvent,
 };
 
 use super::{Input, Output};
@@ -22,6 +22,9 @@ pub struct Dispatcher {
     layout: PartitionLayout,
     directory: Arc<Mutex<FollowerDirectory>>,
     is_clock_checked: Arc<AtomicBool>,
+    idle_connections: IdleConnections,
+    /// In a small cluster no connection is closed, because a failover is quicker when it need not dial.
+    connects_lazily: bool,
 }
 
 impl Dispatcher {
@@ -38,12 +41,17 @@ impl Dispatcher {
             layout,
             directory: shared.directory.clone(),
             is_clock_checked: shared.is_clock_checked.clone(),
+            idle_connections: IdleConnections::default(),
+            connects_lazily: shared.settings.stream_policy.connects_lazily(),
         }
     }
 
     /// Queues a message for the partition that it concerns, or a change of connection for all partitions.
     #[inline]
     pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
+        if let ConnectionEvent::Message(message) = &event {
+            self.idle_connections.note(peer, message);
+        }
         match event {
             ConnectionEvent::Message(
                 message @ (Message::Stream { shard, .. }
@@ -94,6 +102,7 @@ impl Dispatcher {
     /// Tells every partition that all the messages which had reached the process by `time` have been handled. Call this on
     /// each tick. Without it, the partitions take no silence for a network partition, and hold their reads.
     pub fn mark_read_through(&mut self, time: Millis) {
+        self.idle_connections.tick(time, |_| !self.connects_lazily, self.mux.connections());
         for partition in 0..self.mux.workers() {
             self.mux.inputs(partition).push(Input::ReadThrough(time));
         }
@@ -107,6 +116,7 @@ impl Dispatcher {
 
     fn connection_changed(&mut self, peer: NodeId, format: Option<Format>) {
         lock(&self.directory).forget_sender(peer);
+        self.idle_connections.connection_changed(peer, format.is_some());
         self.mux.connection_changed(peer, format);
     }
 

@@ -7,7 +7,7 @@ use liana_model::cluster::Topology;
 use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::raft::GroupMessage;
-use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
+use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, Relayed};
 use liana_store::SyncedState;
 
 /// What the dispatcher passes to a worker: a [`ConnectionInput`], or a message from another worker.
@@ -46,6 +46,8 @@ pub struct Output {
     pub(crate) outgoing: Vec<Outgoing>,
     /// The peers to which the worker needs a connection.
     pub(crate) wanted: BTreeSet<NodeId>,
+    /// The leaders whose connections must not be closed as idle.
+    pub(crate) kept: BTreeSet<NodeId>,
     /// The messages for the node's other workers.
     pub(crate) local: Vec<Message>,
 }
@@ -69,6 +71,10 @@ impl Input {
         };
         let payload = match message {
             Message::Propose(proposal) => proposal.command.size(),
+            Message::Relay(relay) => match &relay.message {
+                Relayed::Propose(proposal) => proposal.command.size(),
+                Relayed::Outcome { .. } => 0,
+            },
             Message::Group { message: GroupMessage::Raft(raft), .. } => {
                 raft.entries.iter().map(|(_, data)| data.len()).sum()
             }
@@ -88,6 +94,7 @@ impl Output {
             && self.synced_states.is_empty()
             && self.outgoing.is_empty()
             && self.wanted.is_empty()
+            && self.kept.is_empty()
             && self.local.is_empty()
     }
 }

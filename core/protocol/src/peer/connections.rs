@@ -74,6 +74,10 @@ pub struct Connections {
     unsent: BTreeSet<NodeId>,
     /// The peers that the driver should dial.
     wanted: BTreeSet<NodeId>,
+    /// The peers whose connections must not be closed as idle.
+    kept: BTreeSet<NodeId>,
+    /// The peers whose connections the driver should close.
+    unwanted: BTreeSet<NodeId>,
     /// How many connections are up, and how many bytes are pending on them all.
     up: usize,
     total_pending: usize,
@@ -89,6 +93,8 @@ impl Connections {
             connections,
             unsent: BTreeSet::new(),
             wanted: BTreeSet::new(),
+            kept: BTreeSet::new(),
+            unwanted: BTreeSet::new(),
             up: 0,
             total_pending: 0,
             congestion_limit: CONGESTED_BYTES,
@@ -109,6 +115,7 @@ impl Connections {
         let connection = &mut self.connections[usize::from(peer)];
         *connection = Connection { up, generation: connection.generation + 1, ..Connection::default() };
         self.unsent.remove(&peer);
+        self.unwanted.remove(&peer);
     }
 
     /// Records the newest format that both ends know of the connection that has just come up.
@@ -139,6 +146,17 @@ impl Connections {
             self.wanted.insert(peer);
         }
         self.is_up(peer)
+    }
+
+    /// Like [`Connections::want`], but a leader also keeps the connection from being closed as idle, for a few seconds.
+    pub fn keep(&mut self, peer: NodeId) -> bool {
+        self.kept.insert(peer);
+        self.want(peer)
+    }
+
+    /// Asks the driver to close the peer's connection, because it is idle.
+    pub fn hang_up(&mut self, peer: NodeId) {
+        self.unwanted.insert(peer);
     }
 
     /// Queues the message. If there is no connection, it drops the message, asks for one, and returns false.
@@ -252,6 +270,16 @@ impl Connections {
     /// The peers that the logic has needed, and had no connection to, since the last call.
     pub fn take_wanted(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.wanted)
+    }
+
+    /// The peers that have been [kept](Connections::keep) since the last call.
+    pub fn take_kept(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.kept)
+    }
+
+    /// The peers whose connections the driver must now close.
+    pub fn take_unwanted(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.unwanted)
     }
 
     /// How many bytes the driver has sent to each peer since the last call.

@@ -14,7 +14,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Relay`, `KeepOpen`, `FullDisks`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -31,6 +31,7 @@ use liana_model::token_keys::TokenKey;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::config_delta::ConfigDelta;
 use super::cursors::{CursorAnswer, CursorInquiry};
 use super::introduction::Introduction;
 use super::raft::{GroupMessage, SharedHeartbeat};
@@ -322,13 +323,48 @@ pub enum Message {
         /// `None` withdraws the list. That comes between the lists of two connections, and so of two processes.
         followers: Option<Vec<NodeId>>,
     },
+    /// A delivery or its outcome, on its way between two leaders that stay unconnected. This and the next two are of
+    /// [`Format::FLEET`](liana_model::format::Format::FLEET).
+    Relay(Box<Relay>),
+    /// A leader still needs this connection, although it has no work to send.
+    KeepOpen,
+    /// The leaders whose disks are said to be nearly full, each with the age in ticks of its own last word.
+    FullDisks(Vec<(NodeId, u64)>),
+    /// `ClusterConfig` for a peer whose config the sender has lately had, from [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    ConfigDelta(Box<ConfigDelta>),
 }
 
 impl Message {
     /// Whether the message is sent on every open connection, and so does not show that the connection is needed.
     pub fn is_periodic(&self) -> bool {
-        matches!(self, Message::Ping | Message::ClockRequest { .. } | Message::ClockReading { .. })
+        use Message::*;
+        matches!(self, Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | FullDisks(_))
     }
+}
+
+/// A message that leaders pass on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relay {
+    /// The leaders that the message passes, from its sender to its receiver.
+    pub route: Vec<NodeId>,
+    /// What the receiver is told.
+    pub message: Relayed,
+}
+
+/// The messages that may be relayed. Both may be lost or repeated, and neither takes part in Raft, so no fence is passed by.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relayed {
+    /// [`Message::Propose`], for a delivery or a probe.
+    Propose(Proposal),
+    /// [`Message::Outcome`], whose origin is the receiver.
+    Outcome {
+        /// The proposal's shard.
+        shard: ShardId,
+        /// The origin's number for the proposal.
+        request: u64,
+        /// Whether the command took effect, and its result.
+        outcome: Outcome,
+    },
 }
 
 /// Says which voter wants the cluster config confirmed.

@@ -13,10 +13,12 @@
 mod authorization;
 mod clock_exchange;
 mod codec;
+mod config_delta;
 mod connections;
 mod cursors;
 mod gossip;
 mod hello;
+mod idle_connections;
 mod introduction;
 mod message;
 mod multiplexer;
@@ -28,12 +30,15 @@ mod visitor;
 
 pub use authorization::{Forbidden, authorize_follower};
 pub use codec::{Malformed, decode, decode_from_follower, encode};
+pub use config_delta::ConfigDelta;
 pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use cursors::{CursorAnswer, CursorInquiry, CursorQuestion, SeenCursor};
 pub use hello::Hello;
+pub use idle_connections::IdleConnections;
 pub use introduction::{Introduction, Objection};
 pub use message::{
     AdminProposal, CertificateProof, ConfigQuestion, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal,
+    Relay, Relayed,
 };
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};

@@ -179,6 +179,9 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         if topology.epoch() <= self.topology.epoch() {
             return;
         }
+        if self.is_leader(self.me) {
+            self.gossip.remember(&self.topology);
+        }
         self.gossip.adopted(&topology, &mut self.connections);
         self.tell_all(|| ConnectionInput::ClusterConfig(topology.clone()));
         self.topology = topology;

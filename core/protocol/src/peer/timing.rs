@@ -10,3 +10,7 @@ pub const SILENCE_TIMEOUT: Millis = 2000;
 pub const HANDSHAKE_TIMEOUT: Millis = 800;
 /// The pause before a node dials a peer again.
 pub const REDIAL_AFTER: Millis = 100;
+/// A connection that neither end has needed for this long is closed.
+pub const IDLE_TIMEOUT: Millis = 5000;
+/// A leader that keeps an idle connection says so this often. The rest of [`IDLE_TIMEOUT`] is longer than any silence.
+pub const KEEP_OPEN_EVERY: Millis = 2000;

@@ -6,9 +6,12 @@
 //! one voter is allowed to fail.
 //!
 //! An inverse or a block's part cannot be refused once its write is committed. So the primary that orders a write also
-//! checks the voters of the write's other shards.
+//! checks the voters of the write's other shards. It is seldom connected to those, so the leaders pass on which disks are nearly
+//! full. Only if one of the voters is among them does it dial the others.
 
+use liana_consensus::timeouts::TICKS_PER_HEARTBEAT;
 use liana_model::command::{Command, Refusal};
+use liana_model::format::Format;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
@@ -17,6 +20,8 @@ use crate::TICK;
 
 /// Another shard's voter counts as unreachable if it has not connected within this many ticks.
 const DIAL_TICKS: u64 = 3000 / TICK;
+/// Word of a full disk is dropped at this age. It needs three heartbeats at most to reach every leader.
+const RUMOUR_TICKS: u64 = 2400 / TICK;
 
 impl Store {
     /// Tells the store whether its own disk is nearly full.
@@ -34,6 +39,29 @@ impl Store {
     /// Takes a peer's [`Message::DiskSpace`].
     pub fn receive_disk_space(&mut self, from: NodeId, is_nearly_full: bool) {
         self.disk_space.peers.entry(from).and_modify(|known| *known = is_nearly_full);
+    }
+
+    /// Takes a peer's [`Message::FullDisks`].
+    pub fn receive_full_disks(&mut self, leaders: &[(NodeId, u64)]) {
+        let nodes = self.topology().nodes().len();
+        for &(leader, age) in leaders.iter().filter(|it| it.0 != self.node.id && usize::from(it.0) < nodes) {
+            let known = self.disk_space.rumours.entry(leader).or_insert(RUMOUR_TICKS);
+            *known = age.min(*known);
+        }
+    }
+
+    /// Must be called on each heartbeat tick.
+    pub(super) fn spread_full_disks(&mut self, connections: &mut Connections) {
+        fail::fail_point!("full-disk-not-passed-on", |_| ());
+        let has_format = self.topology().format() >= Format::FLEET;
+        let space = &mut self.disk_space;
+        space.rumours.values_mut().for_each(|age| *age += TICKS_PER_HEARTBEAT);
+        space.rumours.retain(|_, age| *age < RUMOUR_TICKS);
+        let own = space.is_nearly_full.then_some((self.node.id, 0));
+        let leaders = Vec::from_iter(space.rumours.iter().map(|(&leader, &age)| (leader, age)).chain(own));
+        if has_format && self.shards.worker() == 0 && !leaders.is_empty() {
+            connections.broadcast(space.peers.keys().copied(), &Message::FullDisks(leaders));
+        }
     }
 
     pub(super) fn reset_peers_disk_space(
@@ -89,32 +117,39 @@ impl Store {
     /// These voters may share no shard with this node, so one that is not connected is dialled, and is at first assumed to
     /// have room.
     fn check_other_voters(&mut self, voters: &[NodeId]) -> Result<(), Refusal> {
+        let full_voter = voters.iter().find(|&&voter| self.is_nearly_full(voter) == Some(true));
+        if full_voter.is_none() && self.topology().format() >= Format::FLEET {
+            return Ok(());
+        }
         let mut with_room = 0;
         for &voter in voters {
+            if voter != self.node.id && !self.disk_space.rumours.contains_key(&voter) {
+                self.disk_space.to_dial.insert(voter);
+            }
             let has_room =
                 self.is_nearly_full(voter).map(|is_nearly_full| !is_nearly_full).unwrap_or_else(|| {
-                    self.disk_space.to_dial.insert(voter);
                     self.ticks < *self.disk_space.sought_since.entry(voter).or_insert(self.ticks) + DIAL_TICKS
                 });
             with_room += usize::from(has_room);
         }
-        match voters.iter().find(|&&voter| self.is_nearly_full(voter) == Some(true)) {
+        match full_voter {
             Some(&voter) if 2 * with_room <= voters.len() => Err(Refusal::DiskFull(voter)),
             _ => Ok(()),
         }
     }
 
-    /// Returns `None` for a leader that is not connected.
+    /// Returns `None` for a leader that is neither connected nor said to be nearly full.
     fn is_nearly_full(&self, leader: NodeId) -> Option<bool> {
         if leader == self.node.id {
             return Some(self.disk_space.is_nearly_full);
         }
-        self.disk_space.peers.get(&leader).copied()
+        let is_rumoured = || self.disk_space.rumours.contains_key(&leader).then_some(true);
+        self.disk_space.peers.get(&leader).copied().or_else(is_rumoured)
     }
 
     pub(super) fn dial_other_voters(&mut self, connections: &mut Connections) {
         for voter in std::mem::take(&mut self.disk_space.to_dial) {
-            connections.want(voter);
+            connections.keep(voter);
         }
     }
 }

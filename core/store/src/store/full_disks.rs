@@ -10,6 +10,8 @@ pub struct DiskSpace {
     pub(super) is_nearly_full: bool,
     /// Whether the disk of each connected leader is nearly full.
     pub(super) peers: BTreeMap<NodeId, bool>,
+    /// The other leaders that are said to be nearly full, each with the age in ticks of its own last word.
+    pub(super) rumours: BTreeMap<NodeId, u64>,
     /// The voters of other shards that a write has needed while they were not connected, each with the tick of the first
     /// such write.
     pub(super) sought_since: BTreeMap<NodeId, u64>,

@@ -22,10 +22,24 @@ impl Store {
                 questions.entry(leader).or_default().push(replica.consensus().cursor_question());
             }
         }
+        self.dial_witnesses(connections);
         if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) {
             self.warn_of_slow_witnesses(now);
         }
         questions
+    }
+
+    /// After a failover every new primary has a question for every leader, just when the elections need the network. Nothing
+    /// waits for those answers, so the leaders take turns, at about one in a tick. Voters that do wait [dial all at once](Store::seek_outsiders).
+    fn dial_witnesses(&self, connections: &mut Connections) {
+        let leaders =
+            BTreeSet::from_iter(self.replicas().flat_map(|it| it.consensus().witnesses_out_of_reach()));
+        // In a large cluster a dead leader is sought by hundreds, so each dials it only once a second.
+        let fewest_ticks = (self.topology().staying_leaders().len() / 4).clamp(1, 10);
+        let turn = (self.ticks + u64::from(self.node.id)) as usize % leaders.len().max(fewest_ticks);
+        if let Some(&leader) = leaders.iter().nth(turn) {
+            connections.want(leader);
+        }
     }
 
     /// The connected leaders that have long left a replica's question unanswered.

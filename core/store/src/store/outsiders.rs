@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use liana_consensus::recovery::inquiry::witnesses;
 use liana_consensus::timeouts::OUTSIDER_WARNING_TICKS;
 use liana_model::NodeId;
 use liana_protocol::peer::Connections;
@@ -27,15 +28,20 @@ impl Store {
         self.replicas().flat_map(|replica| replica.consensus().awaited_leaders()).collect()
     }
 
-    /// Leaders that share no shard may have no other reason to connect.
+    fn awaits_outsider(&self) -> bool {
+        self.replicas().any(|replica| replica.consensus().awaits_outsider())
+    }
+
+    /// Leaders that share no shard may have no other reason to connect, or to stay connected. Those that are connected must
+    /// remain in reach until the group has gone on, because it waits only for their cursors.
     pub(super) fn seek_outsiders(&self, connections: &mut Connections) {
-        if self.node.unheard_leaders().next().is_none()
-            || !self.replicas().any(|replica| replica.consensus().awaits_outsider())
-        {
+        if !self.replicas().any(|replica| replica.consensus().may_need_unanimity()) {
             return;
         }
-        self.node.unheard_leaders().for_each(|leader| _ = connections.want(leader));
-        if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) {
+        for leader in witnesses(self.topology()).filter(|&leader| leader != self.node.id) {
+            connections.keep(leader);
+        }
+        if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) && self.awaits_outsider() {
             let names = self.node.unheard_leaders().map(|leader| &*self.topology().node(leader).name);
             tracing::warn!(
                 unheard = Vec::from_iter(names).join(", "),

@@ -18,6 +18,9 @@ impl Store {
         self.checks_for_damage = true;
         self.ticks += 1;
         let is_heartbeat = self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT);
+        if is_heartbeat {
+            self.spread_full_disks(connections);
+        }
         if !self.is_writable() {
             if is_heartbeat {
                 self.pass_on_unsaved_evidence(connections);
@@ -28,7 +31,7 @@ impl Store {
         self.dial_other_voters(connections);
         self.seek_outsiders(connections);
         for &peer in &self.peers {
-            connections.want(peer);
+            _ = if is_heartbeat { connections.keep(peer) } else { connections.want(peer) };
         }
         let oldest_connection = self.connected_since.values().min().copied();
         let sync_wait = self.sync_wait.tick(self.synced, self.sync);

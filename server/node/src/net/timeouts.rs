@@ -5,10 +5,6 @@ use std::time::Duration;
 
 use liana_model::Millis;
 
-/// In a large cluster, a follower closes a connection to another region that has carried only pings for this long. In a
-/// small cluster it keeps such connections, because a failover is quicker when it need not dial.
-pub const IDLE_PEER_TIMEOUT: Millis = 5000;
-
 /// How long the HTTP server waits for a TLS handshake, for the headers of the next request, for more of a body, and for
 /// the last response on a connection.
 pub const HTTP_TIMEOUT: Duration = Duration::from_secs(30);

@@ -156,7 +156,7 @@ impl Environment {
         }
         if let Some(withheld) = self.withheld_configs.get_mut(&to) {
             match &message {
-                Message::ClusterConfig(_) => {
+                Message::ClusterConfig(_) | Message::ConfigDelta(_) => {
                     withheld.push((from, ConnectionEvent::Message(message)));
                     return;
                 }

@@ -199,6 +199,11 @@ impl World {
         self.nodes().into_iter().filter(|&node| self.topology().region_of(node) == region).collect()
     }
 
+    /// The nodes to which this one is connected, or which it is dialling.
+    pub fn peers_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.machine(node).transport.connections().map(|(peer, _)| peer)
+    }
+
     /// A counter that rises whenever the node's process starts or ends.
     pub fn incarnation(&self, node: NodeId) -> u32 {
         self.machine(node).incarnation

@@ -208,6 +208,9 @@ impl Transport {
         for peer in connections.take_unsent() {
             self.send_to(peer, connections, environment);
         }
+        for peer in connections.take_unwanted() {
+            self.close(peer, environment);
+        }
         for peer in connections.take_wanted() {
             self.dial(peer, environment);
         }
@@ -340,6 +343,10 @@ fn first_format(message: &Message) -> Format {
         | Message::CursorAnswer(_)
         | Message::ConfigQuestion(_)
         | Message::ConfigAnswer { .. }
+        | Message::Relay(_)
+        | Message::KeepOpen
+        | Message::FullDisks(_)
+        | Message::ConfigDelta(_)
         | Message::Group { message: peer::raft::GroupMessage::HistoryRefused(_), .. } => Format::FLEET,
         _ => Format::SAFEGUARDS,
     }

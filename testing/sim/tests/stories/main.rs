@@ -33,6 +33,7 @@ mod lost_blocks;
 mod lost_config;
 mod lost_writes;
 mod membership_changes;
+mod mesh;
 mod moves;
 mod outbox_numbers;
 mod outdated_configs;

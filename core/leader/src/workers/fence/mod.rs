@@ -32,7 +32,7 @@ mod resume;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::Topology;
 use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting, Trail};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::raft::GroupMessage;
@@ -43,6 +43,7 @@ use self::peer::Peer;
 pub use self::proof::ProofUpdate;
 use self::proof::{ProofLog, Record};
 use super::queues::Input;
+use crate::overlay::neighbours_of;
 use crate::timeouts::TICKS_PER_INTRODUCTION;
 
 /// Why the driver must close the leader's store and connections.
@@ -113,6 +114,15 @@ impl Fence {
     pub(super) fn fenced(&self) -> Option<Fenced> {
         fail::fail_point!("replaced-process-counts", |_| None);
         self.fenced
+    }
+
+    /// How long the process has run, without its pauses.
+    pub(super) fn uptime(&self) -> Millis {
+        self.ticks * liana_store::TICK
+    }
+
+    pub(super) fn is_neighbour(&self, leader: NodeId) -> bool {
+        self.neighbours.contains(&leader)
     }
 
     /// Whether a leader's message may go on to the workers. A status is only evidence, which is true whoever has it.
@@ -310,12 +320,6 @@ impl Fence {
         mux.connections().send(to, &Message::Introduction(Box::new(introduction)));
         self.peers.entry(to).or_default().is_introduced = true;
     }
-}
-
-fn neighbours_of(me: NodeId, topology: &Topology) -> BTreeSet<NodeId> {
-    let holders = |shard| topology.placement(shard).holders();
-    let held = topology.shards().filter(|&shard| holders(shard).any(|node| node == me));
-    held.flat_map(holders).filter(|&node| node != me && topology.node(node).role == Role::Leader).collect()
 }
 
 #[cfg(test)]

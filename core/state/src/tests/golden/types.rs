@@ -32,7 +32,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         liana_model::incarnation::Incarnations, liana_model::seal::SealKey,
         liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
         // Messages.
-        peer::Objection, liana_model::pipeline::Rejection,
+        peer::Objection, peer::Relayed, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,
         feed::FeedQuery, scan::ScanError, Result<scan::Page, scan::ScanError>, subscriptions::Subscription, subscriptions::SlotEntry,
         raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress, raft::Comparison,

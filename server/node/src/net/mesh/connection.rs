@@ -32,8 +32,6 @@ pub struct Connection {
     pub input: Vec<u8>,
     pub opened_at: Millis,
     pub heard_at: Millis,
-    /// When a message other than a ping last arrived.
-    pub used_at: Millis,
     /// Present while the socket has unread bytes. All that had arrived by this time has been read.
     pub read_through: Option<Millis>,
     pub sent_at: Millis,
@@ -63,7 +61,6 @@ impl Connection {
             input: Vec::new(),
             opened_at: now.steady,
             heard_at: now.steady,
-            used_at: now.steady,
             read_through: None,
             sent_at: now.steady,
             pacer: Pacer::default(),
@@ -96,7 +93,6 @@ impl Connection {
         &mut self,
         topology: &Topology,
         events: &mut Vec<(NodeId, ConnectionEvent)>,
-        now: Now,
     ) -> io::Result<()> {
         let Some(peer) = self.established_peer() else { return Ok(()) };
         let mut rest = &self.input[..];
@@ -105,9 +101,6 @@ impl Connection {
             Role::Follower => peer::decode_from_follower,
         };
         while let Some(message) = decode(&mut rest).map_err(io::Error::other)? {
-            if !message.is_periodic() {
-                self.used_at = now.steady;
-            }
             // A busy socket may never be empty, but a heartbeat comes after all that had arrived when it was asked for.
             if let Message::Heartbeat { stamp, .. } = message {
                 self.read_through = self.read_through.map(|time| time.max(stamp));

@@ -1,0 +1,85 @@
+//! Carries a delivery over the [links](crate::overlay) to a leader that is not linked to its origin, and the outcomes back.
+//!
+//! The origin chooses the whole route, so a relay decides and remembers nothing, and leaders with different configs cannot make a
+//! loop. The last leader treats the delivery as if the origin had sent it directly. A relay that cannot pass a delivery on refuses
+//! it. If one is lost with a relay, the [outbox](crate::outbox) sends it again, as it does after any other loss.
+
+use liana_model::command::{Outcome, Refusal};
+use liana_model::{NodeId, ShardId};
+use liana_protocol::peer::{Message, Proposal, Relay, Relayed};
+
+use crate::forwarding::{OutboxRequest, Router};
+
+impl Router {
+    /// Sends a delivery towards another leader. Returns false if the first link is down or congested.
+    pub fn send_by_route(&mut self, to: NodeId, proposal: Proposal) -> bool {
+        let attempt = OutboxRequest::decode(proposal.request).attempt;
+        let route = self.overlay.route(to, attempt, &self.topology, |node| self.connections.is_up(node));
+        let (next, message) = match route {
+            Some(route) => {
+                (route[1], Message::Relay(Box::new(Relay { route, message: Relayed::Propose(proposal) })))
+            }
+            None => (to, Message::Propose(proposal)),
+        };
+        !self.connections.is_congested(next) && self.connections.send(next, &message)
+    }
+
+    /// Takes a proposal that `via` has sent on its own connection.
+    pub fn receive_proposal(&mut self, via: NodeId, proposal: Proposal) {
+        if via == proposal.origin {
+            self.routes_back.remove(&(via, proposal.shard));
+        }
+        self.propose(via, proposal);
+    }
+
+    /// Passes the message on to the next leader of its route, or acts on it if this is the last.
+    pub fn receive_relay(&mut self, from: NodeId, relay: Relay) {
+        let Some(index) = relay.route.windows(2).position(|link| link == [from, self.me]) else { return };
+        // The origin may have a later config. It tries again.
+        if relay.route.iter().any(|&node| usize::from(node) >= self.topology.nodes().len()) {
+            return;
+        }
+        let way_back = || Vec::from_iter(relay.route[..index + 2].iter().copied().rev());
+        match (relay.route.get(index + 2).copied(), relay.message) {
+            (None, Relayed::Propose(proposal)) => {
+                self.routes_back.insert((proposal.origin, proposal.shard), way_back());
+                self.propose(relay.route[0], proposal);
+            }
+            (None, Relayed::Outcome { shard, request, outcome }) => {
+                self.reply_to_origin(shard, self.me, request, outcome)
+            }
+            (Some(next), Relayed::Propose(Proposal { shard, request, .. }))
+                if self.draining || self.connections.is_congested(next) || !self.connections.want(next) =>
+            {
+                self.send_back(way_back(), shard, request, Outcome::Refused(Refusal::NoPrimary))
+            }
+            (Some(next), message) => {
+                match &message {
+                    Relayed::Propose(_) => self.note_relayed(next),
+                    Relayed::Outcome { outcome, .. } => self.note_relayed_back(from, outcome),
+                }
+                self.connections.send(next, &Message::Relay(Box::new(Relay { route: relay.route, message })));
+            }
+        }
+    }
+
+    /// Sends an outcome to `via`, which delivered the proposal. It goes by the route on which that node's last delivery to the shard came.
+    pub(crate) fn send_outcome(
+        &mut self,
+        via: NodeId,
+        shard: ShardId,
+        (origin, request): (NodeId, u64),
+        outcome: Outcome,
+    ) {
+        if let Some(route) = self.routes_back.get(&(origin, shard)).filter(|_| via == origin) {
+            self.send_back(route.clone(), shard, request, outcome);
+        } else if self.connections.is_up(via) {
+            self.connections.send(via, &Message::Outcome { shard, origin, request, outcome });
+        }
+    }
+
+    fn send_back(&mut self, route: Vec<NodeId>, shard: ShardId, request: u64, outcome: Outcome) {
+        let (next, message) = (route[1], Relayed::Outcome { shard, request, outcome });
+        self.connections.send(next, &Message::Relay(Box::new(Relay { route, message })));
+    }
+}

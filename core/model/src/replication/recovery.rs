@@ -260,7 +260,7 @@ pub enum Declined {
     )]
     Reconfigured,
     /// The shard must stay stopped for this much longer, or else a retry could be made a second time.
-    #[error("the copy may lack ONCE keys, which clients may use for {} more seconds", .0.div_ceil(1000))]
+    #[error("the copy may have lost ONCE keys, which clients may use for {} more seconds", .0.div_ceil(1000))]
     KeysInUse(Millis),
     /// A recovery would delete the only record of some writes.
     #[error("the node cannot save the unapplied writes in its data folder; its log says why")]

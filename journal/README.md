@@ -169,7 +169,9 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The Rust client](rust-client.md): two connections to each follower, and how it reports an unknown outcome.
 - [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.
 - [The cookbook, and the example's use of blocks, the feed and purges](cookbook.md): a home feed without a merge command, and two mistakes that running the recipes found.
-- [Importing with ordinary writes](import.md): why there is no bulk path, and how no row is dropped silently.
+- [Importing with ordinary writes](import.md): how many writes are in flight, and how no row is dropped silently.
+- [Loading a graph as sorted tables](bulk-loads.md): why the rows go through the log after all, and why the cluster closes.
+- [New ids after a restore](ids-after-a-restore.md): a faster clock, and why no scheme is free of a limit.
 - [Fitting other people's clients, databases and files](clients-databases-and-files.md): tracking that never caches, timeouts on both sides of `liana follow`, and finding a CSV file's header.
 - [Following PostgreSQL](following-postgresql.md): resuming after a crash without going back, and ids that do not collide.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.

@@ -1,6 +1,6 @@
 # Importing with ordinary writes
 
-`liana import` sends ordinary writes through the Rust client. A bulk path directly into the store would be faster, but it would need its own replication, inverses and cache invalidation. Each row replaces the item that it names, so to recover from a failed import, you only run it again. A row with no time gets a new time on the second run.
+`liana import` sends ordinary writes through the Rust client. [A bulk path](bulk-loads.md) came later. Each row replaces the item that it names, so to recover from a failed import, you only run it again. A row with no time gets a new time on the second run.
 
 `benchmarks/datasets.py FOLDER HOST:PORT` loads the Deezer friendships and the LDBC generator's social network (785,715 rows, and each link has an inverse). It then compares 1,528 objects and 550,974 counts with the files. None differed.
 

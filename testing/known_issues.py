@@ -13,7 +13,7 @@ PAGE = ROOT / "docs/known-issues.md"
 
 KINDS = ["lost data", "wrong answer", "refusal", "delay", "memory", "not built"]
 LIKELIHOODS = {
-    "common": "Over 30% in a year. These come with bulk loads, pipelines, restarts and moves.",
+    "common": "Over 30% in a year. These come with large imports, pipelines, restarts and moves.",
     "occasional": "From 3% to 30% in a year. Most need one partition, a slow disk, or unusual use.",
     "rare": "From 0.1% to 3% in a year. Most need a restored volume, or damage to a shard's only copy.",
     "very rare": "Under 0.1% in a year. These need several rare events together.",

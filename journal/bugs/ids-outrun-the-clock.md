@@ -13,7 +13,7 @@ By reading, `liana recover` had the same fault, since it uses the same rule.
 
 **Test.** `ids_that_continue_from_the_clock_rise_no_faster_than_it` fails without the fix.
 
-**Cost.** After a restore or a recovery, a shard hands out on average at most 500,000 new ids a second divided by the number of shards. What it leaves unused is saved up, unless its ids are already above the clock.
+**Cost.** After a restore or a recovery, a shard hands out on average at most 500,000 new ids a second divided by the number of shards ([now 12.8 million](../ids-after-a-restore.md)). What it leaves unused is saved up, unless its ids are already above the clock.
 Beyond that, clients get `OVERLOADED`, and the inverse writes behind a block's new ids wait with them.
 
 **Review.** Blocks of 1,000 plain `OBJ.ADD`s went through a cluster of 256 shards whose ids were above the clock, and no write failed. Blocks that ask one shard for all their ids [make other clients' links fail](paced-ids-stall-other-links.md).

@@ -6,15 +6,16 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 
+use crate::bulk::spawn_until;
 use crate::harness::{
     Client, DevCluster, List, Process, TIMEOUT, TestEnv, editing_proxy, eventually, with_link_writes,
 };
 
-/// The largest id. A restore keeps its marker in this object, so the tests check that a user's own data there survives.
+/// The largest id. Earlier releases kept the marker of a restore in this object.
 const MARKER: u64 = i64::MAX as u64;
 
 /// Starts a second standalone server, and returns it with its address.
-fn second_server(env: &TestEnv) -> (Process, String) {
+pub fn second_server(env: &TestEnv) -> (Process, String) {
     let port = env.port + 40;
     (env.spawn(&format!("serve --data second --port {port}")).await_ready(), format!("127.0.0.1:{port}"))
 }
@@ -162,10 +163,7 @@ fn an_interrupted_backup_or_restore_is_finished_by_running_it_again() {
     fs::rename(env.path("copy/SHA256SUMS"), env.path("copy/SHA256SUMS.partial")).unwrap();
     env.run(&format!("backup --connect {} copy", env.address()));
 
-    let mut first = env.spawn(&format!("restore --connect {address} copy --in-flight 1"));
-    eventually("some rows are loaded", || {
-        restored.try_call::<(u64, u64)>("LINK.COUNT 1 fans").is_ok_and(|fans| fans.1 > 0)
-    });
+    let (mut first, _held) = spawn_until(&env, &address, "restore copy --in-flight 1", ("OPEN", "0"));
     assert!(!first.stop(Signal::KILL).success());
     assert!(env.run_failing(&format!("restore --connect {address} older")).contains("another backup"));
     assert!(env.run_failing(&format!("backup --connect {address} half")).contains("half restored"));
@@ -237,7 +235,8 @@ fn a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_pos
     let (shard, _, _): (u16, String, redis::Value) = restored.call("LOCATE 7");
     let read_after = |position| format!("XREAD STREAMS changes:{shard} {position}");
     assert_eq!(restored.error_code(&read_after(old_position)), "TRIMMED");
-    for position in [0, new_position - 1, new_position] {
+    assert_eq!(restored.error_code(&read_after(0)), "TRIMMED");
+    for position in [new_position - 1, new_position] {
         restored.call::<redis::Value>(&read_after(position));
     }
 }

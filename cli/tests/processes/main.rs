@@ -11,6 +11,7 @@ mod bad_input;
 mod bench;
 mod blocks;
 mod bootstrap;
+mod bulk;
 mod changes;
 mod check;
 mod clocks;

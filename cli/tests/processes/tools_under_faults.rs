@@ -4,6 +4,7 @@ use std::fs;
 
 use rustix::process::{Signal, kill_process};
 
+use crate::bulk::spawn_until;
 use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, with_link_writes};
 
 /// Enough for many pages of a scan in each shard. Each post is liked once.
@@ -74,10 +75,8 @@ fn pause_midway(tool: Process) -> Process {
 
 fn restore_through_faults(env: &TestEnv, backup: &str) {
     let dev = DevCluster::start(env, &["x"], 0, "--shards 5 --followers 1");
-    let restore = format!("restore --connect {} {backup}", env.address());
-    let mut db = dev.client("x");
-    let mut first = env.spawn(&format!("{restore} --in-flight 64"));
-    eventually("some rows are loaded", || likes(&mut db) > 0);
+    let restore = format!("restore {backup}");
+    let (mut first, _held) = spawn_until(env, &env.address(), &restore, ("COMMIT", "4"));
     restart(&dev, "x");
     assert!(!first.stop(Signal::KILL).success());
 
@@ -85,9 +84,8 @@ fn restore_through_faults(env: &TestEnv, backup: &str) {
         dev.await_ready(&format!("x-leader-{number}"));
     }
     let mut db = dev.client("x");
-    let before = likes(&mut db);
-    let second = env.spawn(&restore);
-    eventually("more rows are loaded", || likes(&mut db) > before);
+    let (second, release) = spawn_until(env, &env.address(), &restore, ("ADVANCE", "4"));
+    release.send(()).unwrap();
     restart(&dev, "x-leader-1");
     succeeds(second);
     dev.await_ready("x-leader-1");

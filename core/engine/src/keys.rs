@@ -16,6 +16,7 @@
 //!               shard copy ClusterConfig "v"                     the latest deadline that any object has had
 //!               shard copy ClusterConfig "w" name                a fence's number
 //!               shard copy ClusterConfig "x" deadline id         the size of an object that expires
+//!               shard copy ClusterConfig "y"                     the latest bulk load
 //!               shard copy OutboxCursor  source
 //!               shard copy Outbox        destination sequence    an inverse write
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
@@ -27,6 +28,7 @@
 //!               shard copy LinkTime      id1 type id2            that link's time and version
 //!
 //! feed space    shard copy Feed          version sequence        some entries of the feed, under the last one's id
+//!               shard copy Feed          2^64-1 index            a chunk that a bulk load has staged
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
@@ -297,6 +299,23 @@ impl CopyPrefix {
     pub fn feed_rows(self, after: FeedId, through: FeedId) -> Range<RawKey> {
         let key_after = |id| join(&[&self.feed_row(id), &[0]]);
         key_after(after)..key_after(through)
+    }
+}
+
+/// A [bulk load](liana_model::load).
+impl CopyPrefix {
+    pub fn load(self) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"y"])
+    }
+
+    /// A chunk is written once and soon dropped, as the feed is. In the graph space, its files would overlap the tables
+    /// that are made from it, and compactions would rewrite both.
+    pub fn staged_chunk(self, index: u64) -> RawKey {
+        self.feed_row(FeedId { version: Version::MAX, sequence: index })
+    }
+
+    pub fn staged_chunks(self) -> Range<RawKey> {
+        with_prefix(self.table_key(Table::Feed, &[&Version::MAX.to_be_bytes()]))
     }
 }
 

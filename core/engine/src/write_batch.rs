@@ -51,7 +51,12 @@ impl WriteBatch {
 
     /// Reads a key of the graph space as it will be after the batch.
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
-        let key = (Space::Graph, key);
+        self.get_in(Space::Graph, key)
+    }
+
+    /// The same for any space.
+    pub fn get_in(&self, space: Space, key: RawKey) -> Result<Option<Bytes>> {
+        let key = (space, key);
         if let Some(value) = self.pending.find(&key) {
             return Ok(value);
         }

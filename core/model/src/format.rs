@@ -18,6 +18,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::new_ids::IdClock;
+
 /// The version of the data folder, the log's entries and the messages between nodes. It only ever rises in a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -32,6 +34,11 @@ impl Format {
     pub const SAFEGUARDS: Format = Format(10);
     /// Recoveries guess nothing, and nodes weigh the evidence of a loss before they answer.
     pub const FLEET: Format = Format(11);
+
+    /// The clock that ids follow after a recovery or a restore. A node of format 10 would not look above the slow one.
+    pub fn id_clock(self) -> IdClock {
+        if self >= Format::FLEET { IdClock::FAST } else { IdClock::SLOW }
+    }
 
     /// Whether this is format 8 or 9, whose folders and log entries are still read, but in which no node serves.
     pub fn is_retired(self) -> bool {

@@ -15,6 +15,7 @@ use super::AppliedState;
 use super::cut::Cut;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
 use super::feed_state::FeedWriter;
+use super::load::LoadState;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
 use super::unfinished_purges::Purges;
@@ -33,6 +34,7 @@ pub(super) struct Applier<'a> {
     pub types_reserved_in: &'a mut HistoryId,
     pub purges: &'a mut Purges,
     pub cut: &'a mut Cut,
+    pub load: &'a mut LoadState,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,
@@ -48,15 +50,20 @@ impl Applier<'_> {
     /// The version follows the proposer's wall clock, but rises with every entry even if that clock has gone back.
     pub fn advance_clocks(&mut self, payload: &EntryPayload) {
         let before = self.applied.watermark;
+        // The TTLs of a load's objects must not run down before anyone can read those.
+        let elapsed = if self.load.status.phase.must_finish() { 0 } else { payload.elapsed };
         self.applied.watermark = Watermark {
             version: payload.wall_us.max(before.version.saturating_add(1)),
             wall_us: payload.wall_us,
-            age: before.age.saturating_add(payload.elapsed),
+            age: before.age.saturating_add(elapsed),
         };
         self.expire_once_keys(before.age);
     }
 
     pub fn execute(&mut self, command: Command) -> Result<CommandResult> {
+        if self.is_refused_by_load(&command) {
+            return Ok(Outcome::Refused(Refusal::Loading).into());
+        }
         match command {
             Command::Write(write) => {
                 let destinations = self.destinations_of(&write.operation, Handling::Own);
@@ -163,6 +170,7 @@ impl Applier<'_> {
             Operation::DefineLost { name, inverse, number } => {
                 self.define(&name, inverse.as_deref(), Some(number))?.into()
             }
+            Operation::Load(load) => self.load_command(load)?,
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command)?,
             Operation::Link { id1, kind, id2, edit } => match self.link_refusal((id1, kind, id2), &edit)? {

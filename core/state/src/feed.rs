@@ -26,7 +26,7 @@ use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
 use super::StateMachine;
 use super::applier::Applier;
 use super::feed_row;
-use super::feed_state::{FeedCounters, FeedWriter, Segment};
+use super::feed_state::{FeedWriter, Segment};
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
 /// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.
@@ -70,6 +70,16 @@ impl Applier<'_> {
             let info = &mut self.applied.feed.info;
             info.trimmed_through = info.last;
         }
+    }
+
+    /// Makes every position so far invalid, because the graph has changes that the feed lacks.
+    pub fn trim_whole_feed(&mut self) {
+        fail::fail_point!("feed-outlives-load", |_| ());
+        let version = self.next_version();
+        self.applied.feed.restart_at(version);
+        *self.feed = FeedWriter { retention: self.feed.retention, ..FeedWriter::default() };
+        self.rows.delete(self.prefix.feed_segments());
+        self.rows.trim_feed(self.prefix.feed_rows(FeedId::default(), self.applied.feed.info.last));
     }
 
     fn save_feed_row(&mut self) {
@@ -147,11 +157,9 @@ impl StateMachine {
     /// Empties the feed, and makes every position before the present version invalid. A new history may lack changes
     /// that consumers have already handled, and no surviving copy can tell whether it does.
     pub(super) fn restart_feed(&mut self, batch: &mut WriteBatch) {
-        let start = FeedId { version: self.applied.watermark.version, sequence: 0 };
-        let info = FeedInfo { trimmed_through: start, last: start, length: 0, ..self.feed_info() };
-        self.applied.feed = FeedCounters { info, ..FeedCounters::default() };
+        self.applied.feed.restart_at(self.applied.watermark.version);
         self.feed = FeedWriter::default();
         batch.delete(Space::Graph, self.prefix.feed_segments());
-        batch.clear(Space::Feed, self.prefix.all());
+        self.clear_feed_space(batch);
     }
 }

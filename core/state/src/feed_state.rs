@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use liana_model::Millis;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedRetention};
+use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
 /// The part of the feed's bookkeeping that every write changes. It is saved with the state machine's other counters.
@@ -15,6 +15,15 @@ pub(super) struct FeedCounters {
     pub open: Segment,
     /// The shard's age when the open segment got its first entry.
     pub opened_at: Millis,
+}
+
+impl FeedCounters {
+    /// Describes an empty feed, which accepts no position before this version.
+    pub fn restart_at(&mut self, version: Version) {
+        let start = FeedId { version, sequence: 0 };
+        let info = FeedInfo { trimmed_through: start, last: start, length: 0, ..self.info };
+        *self = FeedCounters { info, ..FeedCounters::default() };
+    }
 }
 
 /// A run of consecutive rows.

@@ -17,6 +17,7 @@
 //! - [`once`]: recognizes a retried write.
 //! - [`fences`], [`link_watches`]: keep a tool's write from overwriting a later one.
 //! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
+//! - [`load`](mod@load): stages, checks and ingests a bulk load.
 //! - [`admin_commands`]: the operator's commands.
 //! - [`read`]: reads items and scans shards, on any thread.
 //! - [`old_rules`]: how the entries of formats 8 and 9 differ.
@@ -48,6 +49,7 @@ mod list_repair;
 pub(crate) mod list_rows;
 mod list_tails;
 pub(crate) mod lists;
+mod load;
 mod moves;
 mod new_history;
 mod objects;
@@ -89,6 +91,8 @@ pub use self::age::AgeRecord;
 use self::applier::Applier;
 pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
 use self::feed_state::{FeedCounters, FeedWriter};
+use self::load::LoadState;
+pub use self::load::{BuiltStep, LoadStep};
 pub use self::new_history::NewHistory;
 pub use self::outbox_backlog::OutboxBacklog;
 pub use self::outbox_cursor::OutboxCursor;
@@ -181,6 +185,9 @@ pub struct StateMachine {
     types_reserved_in: HistoryId,
     purges: Purges,
     cut: cut::Cut,
+    load: LoadState,
+    /// The result of the next entry's step, if that has been built ahead of it.
+    load_after_step: Option<LoadState>,
     ids: UpcomingIds,
     feed: FeedWriter,
     pub lookahead: Lookahead,
@@ -205,6 +212,8 @@ impl StateMachine {
             types_reserved_in: type_numbers::read_reserved_in(engine, prefix, topology)?,
             purges: Purges::read(engine, prefix)?,
             cut: load(engine, &prefix.cut())?.unwrap_or_default(),
+            load: load(engine, &prefix.load())?.unwrap_or_default(),
+            load_after_step: None,
             ids: UpcomingIds::new(prefix.shard),
             feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),
             lookahead: Lookahead::default(),
@@ -310,6 +319,7 @@ impl StateMachine {
                 self.members = members;
             }
             self.follow_proposer(&payload, batch);
+            self.advance_load(&payload, topology, batch)?;
             let begun_cut = self.cut_begun_by(&payload);
             let mut digests = self.lookahead.take_digests(position).into_iter();
             let mut applier = self.applier(topology, batch, changes);
@@ -376,6 +386,7 @@ impl StateMachine {
             types_reserved_in: &mut self.types_reserved_in,
             purges: &mut self.purges,
             cut: &mut self.cut,
+            load: &mut self.load,
             topology,
             rows: Rows::new(batch, &mut self.lookahead),
             ids: &mut self.ids,

@@ -53,6 +53,12 @@ impl<'a> Head<'a> {
         Head { list, inverse, versions: versions.as_chunks().0, tail }
     }
 
+    /// The row of a list whose links all have the list's own version.
+    pub fn encode_uniform(list: List, inverse: Option<TypeId>) -> Vec<u8> {
+        let versions = vec![list.version.to_le_bytes(); list.held as usize];
+        Head { list, inverse, versions: &versions, tail: &[] }.encode_successor(list.encode(), None, None)
+    }
+
     /// The links that the head holds, each with its version.
     pub fn links(&self) -> impl Iterator<Item = (Link<'a>, Version)> + use<'a> {
         self.list.links.zip(self.versions.iter().map(|bytes| Version::from_le_bytes(*bytes)))

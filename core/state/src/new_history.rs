@@ -2,7 +2,8 @@
 //!
 //! The lost part of the old history handed out versions, ids and sequence numbers, and clients and other shards
 //! still hold them. No survivor knows how far those counters had come. Versions follow the clock in microseconds, which
-//! rises faster than ids and sequence numbers do, so all three continue from the new history's first version.
+//! rises faster than sequence numbers do, so both continue from the new history's first version. The
+//! [ids](liana_model::new_ids) continue from a multiple of it.
 //!
 //! A clock that was once ahead can have taken a lost history's sequence numbers past the present time. Other shards' outbox
 //! cursors then still hold such numbers, and would take all lower ones for duplicates. So the sequence numbers also start above
@@ -61,8 +62,9 @@ impl StateMachine {
         applied.term = new.term;
         let old_version = applied.watermark.version;
         applied.watermark.version = new.version.max(old_version.saturating_add(1));
+        let id_clock = topology.format().max(applied.format).id_clock();
         applied.last_id =
-            new_ids::above_lost_history(applied.last_id, old_version, applied.watermark.version);
+            id_clock.above_lost_history(applied.last_id, old_version, applied.watermark.version);
         // The waiting inverse writes are renumbered in place, so their new numbers must also be above their old ones.
         let highest_number = new.highest_cursor.max(applied.last_sequence);
         applied.outbox_start = outbox_start(applied.watermark.version, highest_number);

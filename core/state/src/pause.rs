@@ -42,7 +42,8 @@ impl Applier<'_> {
 
     /// Returns false if a write that concerns several shards must be refused. Otherwise counts it.
     pub fn admit_multi_shard_write(&mut self) -> bool {
-        let is_admitted = self.applied.watermark.age >= self.applied.pause.until;
+        let is_admitted =
+            self.applied.watermark.age >= self.applied.pause.until && !self.load.status.phase.is_closed();
         self.applied.pause.multi_shard_writes += u64::from(is_admitted);
         is_admitted
     }

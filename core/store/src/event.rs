@@ -40,6 +40,12 @@ pub enum Event {
         /// The replica's shard.
         shard: ShardId,
     },
+    /// Takes the place of `Advanced` when a bulk load has closed the shard. The load will add items without announcing any
+    /// change, so every cache must drop the shard. None is filled again until the shard has opened.
+    ClosedForLoad {
+        /// The replica's shard.
+        shard: ShardId,
+    },
     /// The replica has started again from another copy, or is gone. Nothing known about the old copy holds any more.
     Reset {
         /// The replica's shard.

@@ -32,7 +32,8 @@ def replies_to_links():
 
 
 assert "UNKNOWN" not in (control := replies_to_links()), f"the control failed: {control}"
-# As `liana restore` does.
-ok(c, "SHARD.RESERVE", c("LOCATE", HOT)[0], int(time.time() * 1e6))
+# As `liana restore` does. The ids' clock has run 16 times as fast since 2026.
+now = int(time.time() * 1e6)
+ok(c, "SHARD.RESERVE", c("LOCATE", HOT)[0], now + 15 * max(0, now - 1_767_225_600_000_000))
 got = replies_to_links()
 verdict("UNKNOWN" in got, f"the other clients' links got {got}, and in the control {control}")

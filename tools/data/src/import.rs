@@ -3,7 +3,10 @@
 //! Each row replaces the object or link that it names, so running an import again does no harm. An object of another
 //! type is replaced only on request: each SQL table numbers its rows from 1, but all objects share one id space, so
 //! importing a second table would otherwise overwrite the first. `--id-space` gives each table ids of its own.
+//!
+//! With `--bulk`, the rows are [sorted and ingested](crate::bulk) instead. That adds all of them or none, and replaces nothing.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,10 +14,14 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
+use crate::bulk::{self, BulkArgs, Sorter};
 use crate::cluster::{Cluster, ConditionArgs, InFlightArgs, Loader, Overwrite};
 use crate::files::{Columns, Dialect, Lines, Reader};
 use crate::progress::Progress;
 use crate::row::RowType;
+
+/// A bulk import lists no more invalid rows than this, and then stops reading.
+const MAX_INVALID_ROWS: u64 = 100;
 
 /// The arguments of `liana import`.
 #[derive(clap::Args)]
@@ -23,7 +30,7 @@ pub struct Args {
     #[command(flatten)]
     row_type: RowType,
     /// CSV or JSON lines, gzipped or not; `-` is standard input
-    #[arg(value_name = "FILE", required = true)]
+    #[arg(value_name = "FILE", required_unless_present = "end_bulk")]
     files: Vec<PathBuf>,
     /// First define the link type, with this inverse (which may be the type itself)
     #[arg(long, value_name = "TYPE", conflicts_with = "objects")]
@@ -37,6 +44,15 @@ pub struct Args {
     /// Overwrite nothing: skip each row whose object or link already exists
     #[arg(long, conflicts_with = "replace_other_types")]
     keep_existing: bool,
+    /// Sort the rows, and have every replica ingest them as tables, which is many times faster. It adds all of them or none,
+    /// and only new objects and new lists. The cluster refuses all clients while it ingests
+    #[arg(long, conflicts_with_all = ["replace_other_types", "keep_existing"])]
+    bulk: bool,
+    /// Read no file, and finish or undo a bulk import or a restore that was interrupted
+    #[arg(long, group = "RowType", conflicts_with_all = ["files", "bulk", "inverse", "no_inverse"])]
+    end_bulk: bool,
+    #[command(flatten)]
+    sorting: BulkArgs,
     #[command(flatten)]
     conditions: ConditionArgs,
     #[command(flatten)]
@@ -70,6 +86,12 @@ struct RowCounts {
 
 /// Imports the files in order. It reports and skips invalid rows, and fails at the end if there were any.
 pub fn run(args: Args) -> Result<()> {
+    if args.end_bulk {
+        return args.connect.run_on_every_shard(async |client| {
+            println!("{}", bulk::end_interrupted(&Cluster::new(client).await?).await?);
+            Ok(())
+        });
+    }
     let size = |path: &PathBuf| path.metadata().map_or(0, |file| file.len());
     let progress = Progress::new(args.files.iter().map(size).sum());
     // Every file is opened first, so that a wrong path or column stops the import before it writes anything.
@@ -77,18 +99,18 @@ pub fn run(args: Args) -> Result<()> {
         Reader::new(Lines::open(path, &progress.bar)?, &args.dialect, args.row_type.is_links(), &args.columns)
     };
     let readers = args.files.iter().map(open).collect::<Result<Vec<_>>>()?;
+    if args.bulk {
+        return args.connect.run_on_every_shard(async |client| {
+            load_in_bulk(&Cluster::new(client).await?, readers, &args, &progress).await
+        });
+    }
     args.connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
         prepare_type(&cluster.client, &args).await?;
         let mut counts = RowCounts::default();
         for reader in readers {
-            progress.print(format!(
-                "Importing {} from {}: {}",
-                args.row_type,
-                reader.name(),
-                reader.describe()
-            ));
-            let loader = Loader::new(&cluster.client, args.in_flight).overwriting(args.overwrite());
+            announce(&reader, &args, &progress);
+            let loader = Loader::new(&cluster.client, args.in_flight, args.overwrite());
             let loaded = load(reader, loader, &args, &mut counts, &progress).await;
             loaded.context("the import stopped; it is safe to run it again")?;
         }
@@ -106,20 +128,33 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-/// A link type is defined only on request, because its inverse cannot be changed afterwards.
-async fn prepare_type(client: &Client, args: &Args) -> Result<()> {
-    let kind = args.row_type.kind();
+fn announce(reader: &Reader, args: &Args, progress: &Progress) {
+    progress.print(format!("Importing {} from {}: {}", args.row_type, reader.name(), reader.describe()));
+}
+
+fn check_name(kind: &str) -> Result<()> {
     let allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
     ensure!(
         (1..=64).contains(&kind.len()) && kind.bytes().all(allowed),
         "a type's name must have 1 to 64 characters from a-z, 0-9, _ and -"
     );
+    Ok(())
+}
+
+fn undefined(kind: &str) -> String {
+    format!("the link type '{kind}' is not defined; to define it, add --inverse TYPE or --no-inverse")
+}
+
+/// A link type is defined only on request, because its inverse cannot be changed afterwards.
+async fn prepare_type(client: &Client, args: &Args) -> Result<()> {
+    let kind = args.row_type.kind();
+    check_name(kind)?;
     if args.inverse.is_some() || args.no_inverse {
         client.define(kind, args.inverse.as_deref()).await?;
     } else if args.row_type.is_links()
         && matches!(client.read(item::count(0, kind)).await, Err(Error::Invalid(_)))
     {
-        bail!("the link type '{kind}' is not defined; to define it, add --inverse TYPE or --no-inverse");
+        bail!(undefined(kind));
     }
     Ok(())
 }
@@ -166,4 +201,66 @@ async fn load(
         count(outcome)?;
     }
     end.map(drop)
+}
+
+async fn load_in_bulk(
+    cluster: &Cluster,
+    readers: Vec<Reader<'_>>,
+    args: &Args,
+    progress: &Progress,
+) -> Result<()> {
+    let link_types = link_types_to_load(cluster, args).await?;
+    bulk::check_cluster(cluster).await?;
+    let mut sorter = Sorter::new(cluster.shards.end, &link_types, &args.sorting)?;
+    let rows = sort(readers, &mut sorter, args, progress).context("nothing was imported")?;
+    let sorted = sorter.finish().context("nothing was imported")?;
+    progress.bar.finish_and_clear();
+    bulk::load(cluster, sorted, args.in_flight, async || Ok(())).await?;
+    println!("Imported {} {} {}", HumanCount(rows), args.row_type, progress.finish());
+    Ok(())
+}
+
+/// The rows' link type and its inverse, each with the other. Neither is defined until all rows have proved valid.
+async fn link_types_to_load(cluster: &Cluster, args: &Args) -> Result<BTreeMap<String, Option<String>>> {
+    let kind = args.row_type.kind();
+    [kind].into_iter().chain(args.inverse.as_deref()).try_for_each(check_name)?;
+    if !args.row_type.is_links() {
+        return Ok(BTreeMap::new());
+    }
+    let defined = cluster.link_types().await?;
+    let inverse = if args.inverse.is_some() || args.no_inverse {
+        args.inverse.clone()
+    } else {
+        defined.iter().find(|it| it.name == kind).with_context(|| undefined(kind))?.inverse.clone()
+    };
+    let mut types = BTreeMap::from([(kind.to_owned(), inverse.clone())]);
+    types.extend(inverse.map(|inverse| (inverse, Some(kind.to_owned()))));
+    bulk::check_link_types(&defined, &types)?;
+    Ok(types)
+}
+
+/// Returns the number of rows, if all are valid.
+fn sort(readers: Vec<Reader<'_>>, sorter: &mut Sorter, args: &Args, progress: &Progress) -> Result<u64> {
+    let (kind, mut rows, mut invalid) = (args.row_type.kind(), 0, 0);
+    for mut reader in readers {
+        announce(&reader, args, progress);
+        while let Some((line, row)) = reader.next()? {
+            match row.and_then(|row| sorter.check(kind, row)) {
+                Ok(row) if invalid == 0 => sorter.put(row)?,
+                Ok(_) => {}
+                Err(reason) => {
+                    progress.print(format!("{}:{line}: {reason}", reader.name()));
+                    invalid += 1;
+                    ensure!(
+                        invalid < MAX_INVALID_ROWS,
+                        "there are at least {invalid} invalid rows, listed above"
+                    );
+                }
+            }
+            rows += 1;
+            progress.add_rows(1);
+        }
+    }
+    ensure!(invalid == 0, "there are invalid rows: {invalid}, listed above");
+    Ok(rows)
 }

@@ -164,6 +164,7 @@ async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
         "SHARD.PAUSE 0 0",
         "SHARD.FENCE 0 1 0",
         "SHARD.HISTORY 0",
+        "SHARD.LOAD 0 0 STATUS",
         "SHARD.OPENCUT 0 0",
         "SHARD.READCUT 0 0 0",
         "SHARD.REPLICAS 0",

@@ -37,6 +37,7 @@ pub fn versions_written(
         | Target::Placement(_)
         | Target::LinkTypes
         | Target::ClusterConfig
+        | Target::Load(_)
         | Target::Shard(..) => (None, write.target.items()),
     };
     let seen_of = |key: Key| {

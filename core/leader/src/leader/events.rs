@@ -23,14 +23,10 @@ impl Leader {
                 }
             }
             Event::SnapshotInstalled { shard } => {
-                // The replica has skipped changes, so neither the leader's cache nor the stream can continue.
                 self.snapshots_installed += 1;
-                self.fills.invalidate_shard(shard);
-                let replica =
-                    self.router.store.replica(shard).expect("the replica has just installed a snapshot");
-                self.streams.restart(replica, &mut self.router.connections);
-                self.open_pending_streams(shard, now);
+                self.restart_stream(shard, now);
             }
+            Event::ClosedForLoad { shard } => self.restart_stream(shard, now),
             Event::Reset { shard } => {
                 self.outbox.abandon(shard, &mut self.router);
                 self.inquiries.note_new_copy();
@@ -47,6 +43,14 @@ impl Leader {
                 HeldSince { old_format_term, applied: now.steady },
             ),
         }
+    }
+
+    /// The replica skips changes, so neither the leader's cache nor the stream can continue.
+    fn restart_stream(&mut self, shard: ShardId, now: Now) {
+        self.fills.invalidate_shard(shard);
+        let replica = self.router.store.replica(shard).expect("the replica has just reported an event");
+        self.streams.restart(replica, &mut self.router.connections);
+        self.open_pending_streams(shard, now);
     }
 
     fn reply_or_hold(

@@ -14,4 +14,4 @@ pub mod object;
 pub mod query;
 pub mod slot;
 
-mod varint;
+pub(crate) mod varint;

@@ -22,6 +22,7 @@ use smallvec::{SmallVec, smallvec};
 use super::operation::{AdminCommand, Block, BlockWrite, LinkEdit, ObjectEdit, Operation};
 use crate::catalog::LinkType;
 use crate::format::Format;
+use crate::load::{Load, LoadCommand};
 use crate::purge::PurgeTarget;
 use crate::{Id, Key, ShardId};
 
@@ -81,6 +82,8 @@ pub enum Target {
     ClusterConfig,
     /// A shard as a whole.
     Shard(ShardId, AdminCommand),
+    /// A shard's part of a [bulk load](crate::load).
+    Load(ShardId),
 }
 
 /// What a write may do to objects and links.
@@ -155,6 +158,14 @@ impl Operation {
             Operation::DefineLost { .. } => outside_graph(Target::LinkTypes, 0, Format::SAFEGUARDS),
             Operation::Reconfigure { config } => {
                 outside_graph(Target::ClusterConfig, config.len(), Format::FIRST)
+            }
+            Operation::Load(Load { shard, number: _, command }) => {
+                let fills_disk = matches!(command, LoadCommand::Stage(..) | LoadCommand::Advance(_));
+                let action = if fills_disk { Action::Store } else { Action::Nothing };
+                SingleAccess {
+                    action,
+                    ..outside_graph(Target::Load(*shard), command.data_len(), Format::FLEET)
+                }
             }
             Operation::AdminCommand { shard, admin_command } => {
                 outside_graph(Target::Shard(*shard, *admin_command), 0, admin_command.format())
@@ -393,7 +404,7 @@ impl Target {
                 (kind.is_none().then_some(Subject::Object(id)), Some(Subject::Lists(id)))
             }
             Target::NewObject(_) | Target::NewId(_) | Target::Placement(_) => (None, None),
-            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) => (None, None),
+            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) | Target::Load(_) => (None, None),
         };
         item.into_iter().chain(lists)
     }
@@ -414,7 +425,9 @@ impl Target {
                 lists
             }
             Target::NewObject(_) | Target::NewId(_) | Target::Placement(_) => SmallVec::new(),
-            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) => SmallVec::new(),
+            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) | Target::Load(_) => {
+                SmallVec::new()
+            }
         }
     }
 
@@ -423,7 +436,7 @@ impl Target {
         match self {
             Target::Object(_) | Target::Link { .. } | Target::Purge(_) => false,
             Target::NewObject(_) | Target::NewId(_) | Target::Placement(_) => false,
-            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) => true,
+            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) | Target::Load(_) => true,
         }
     }
 }

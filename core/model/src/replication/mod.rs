@@ -13,6 +13,7 @@ pub mod gaps;
 pub mod history;
 pub mod incarnation;
 pub mod lanes;
+pub mod load;
 pub mod once;
 pub mod pipeline;
 pub mod purge;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::catalog::LinkType;
+use crate::load::Load;
 use crate::purge::PurgeTarget;
 use crate::{Id, Key, Millis, ShardId, TypeId, Version};
 
@@ -82,6 +83,8 @@ pub enum Operation {
     /// [`Operation::Add`] for an object that [expires](crate::expiry).
     #[expect(missing_docs, reason = "the other fields are those of `Add`")]
     AddWithTtl { kind: String, data: Bytes, ttl: Millis },
+    /// A command of a [bulk load](crate::load).
+    Load(Load),
 }
 
 /// The writes of a block, in the order in which the client sent them.
@@ -271,6 +274,12 @@ impl Operation {
         )
     }
 
+    /// Whether the operation lets a tool scan its shard.
+    pub fn opens_view(&self) -> bool {
+        use AdminCommand::{OpenCut, OpenReadView};
+        matches!(self, Operation::AdminCommand { admin_command: OpenReadView | OpenCut(_), .. })
+    }
+
     /// Whether the operation has been added in [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) for the tools.
     pub fn is_fence_or_watch(&self) -> bool {
         use AdminCommand::{RaiseFence, WatchLink};
@@ -308,6 +317,7 @@ impl BlockWrite {
             | Operation::Define { .. }
             | Operation::DefineLost { .. }
             | Operation::AdminCommand { .. }
+            | Operation::Load(_)
             | Operation::Reconfigure { .. } => None,
         }
     }

@@ -145,6 +145,8 @@ pub enum Refusal {
     /// The write would define a new link type in a recovered catalog that has not heard from every shard. It is new in
     /// format 10.
     TypesUnknown,
+    /// A [bulk load](crate::load) has closed the shard. It is new in format 11.
+    Loading,
 }
 
 /// The outcomes which say that a relayed write has changed nothing.

@@ -83,7 +83,7 @@ impl Operation {
         match write.target {
             Target::Object(_) | Target::Link { .. } | Target::Placement(_) => write.cost.merges == 0,
             Target::NewObject(_) | Target::NewId(_) | Target::Purge(_) => false,
-            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) => false,
+            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) | Target::Load(_) => false,
         }
     }
 }

@@ -20,7 +20,7 @@ impl Target {
             Target::Purge(target) => (topology.shard_of(target.id), None),
             Target::LinkTypes | Target::ClusterConfig => (topology.catalog_shard(), None),
             Target::Shard(shard, AdminCommand::DrainOutbox(to)) => (shard, Some(to)),
-            Target::Shard(shard, _) | Target::Placement(shard) => (shard, None),
+            Target::Shard(shard, _) | Target::Placement(shard) | Target::Load(shard) => (shard, None),
         })
     }
 }

@@ -84,6 +84,8 @@ pub enum StreamEvent {
     /// Comes before the `Opened` or `Advance` that reports this position, so that the follower can prove all that it
     /// has been told.
     Sealed(SealedPosition),
+    /// The reply to a `Fetch` or a `Query` while a bulk load has closed the shard. It is new in format 11.
+    Loading,
 }
 
 /// How good a source a replica is, from worst to best.

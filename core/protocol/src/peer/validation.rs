@@ -88,6 +88,7 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
         Operation::AdminCommand { admin_command: AdminCommand::DrainOutbox(shard), .. } => {
             *shard <= topology.catalog_shard()
         }
+        Operation::Load(load) => load.number <= MAX_NUMBER && load.command.is_valid(),
         // The shard checks these as it applies them.
         Operation::NewId | Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => true,
     }

@@ -3,6 +3,7 @@
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Fence, Operation};
 use liana_model::format::Formats;
+use liana_model::load::{Load, LoadCommand, chunk};
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{Key, NodeId, ShardId};
 
@@ -48,6 +49,34 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })
+}
+
+pub(super) fn load(arguments: &mut Arguments) -> Parsed<Operation> {
+    let (shard, number) = (shard(arguments)?, arguments.number("the load's number")?);
+    let word = arguments.word("the subcommand")?;
+    let command = match Keyword::new(word).as_bytes() {
+        b"STATUS" => LoadCommand::Status,
+        b"BEGIN" => LoadCommand::Begin(arguments.number("the fingerprint")?),
+        b"STAGE" => {
+            LoadCommand::Stage(arguments.number("the index")?, arguments.data("the chunk", chunk::MAX_BYTES)?)
+        }
+        b"CLOSE" => {
+            let (chunks, mut types) = (arguments.number("the number of chunks")?, Vec::new());
+            while arguments.peek().is_some() {
+                types.push(arguments.link_type()?);
+            }
+            LoadCommand::Close { chunks, types }
+        }
+        b"ADVANCE" => LoadCommand::Advance(arguments.number("the number of bytes")?),
+        b"COMMIT" => LoadCommand::Commit,
+        b"OPEN" => LoadCommand::Open,
+        b"ABANDON" => LoadCommand::Abandon,
+        _ => return Err(unexpected(word)),
+    };
+    if !command.is_valid() {
+        return Err(invalid("a number is out of range, or a link type is given twice"));
+    }
+    arguments.end().map(|()| Operation::Load(Load { shard, number, command }))
 }
 
 pub(super) fn fence(arguments: &mut Arguments) -> Parsed<Fence> {

@@ -96,6 +96,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("config.set", 2, ADMIN, 0),
     command("shard.arrived", 3, ADMIN, 0),
     command("shard.history", 2, ADMIN, 0),
+    command("shard.load", 4, ADMIN, 0),
     command("shard.opencut", 3, ADMIN, 0),
     command("shard.pause", 3, ADMIN, 0),
     command("shard.readcut", 4, ADMIN, 0),

@@ -73,6 +73,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         | b"SHARD.FENCE" | b"SHARD.WATCH" | b"SHARD.OPENCUT" | b"SHARD.READCUT" | b"SHARD.HISTORY" => {
             admin::admin_command(name, arguments)?
         }
+        b"SHARD.LOAD" => admin::load(arguments)?,
         b"CONFIG.SET" => admin::reconfigure(arguments)?,
         _ => return Ok(None),
     };

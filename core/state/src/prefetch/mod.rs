@@ -78,8 +78,18 @@ impl Lookahead {
     /// The log has a new entry at that index. If it overwrites one that was prepared, the lookahead starts again.
     pub fn note_appended(&mut self, index: u64) {
         if self.last().is_some_and(|last| index <= last.index) {
-            *self = Lookahead { once_filter: std::mem::take(&mut self.once_filter), ..Lookahead::default() };
+            self.restart();
         }
+    }
+
+    /// Forgets the prepared entries and their rows.
+    pub(super) fn restart(&mut self) {
+        *self = Lookahead { once_filter: std::mem::take(&mut self.once_filter), ..Lookahead::default() };
+    }
+
+    #[inline]
+    pub(super) fn next_payload(&self) -> Option<&EntryPayload> {
+        self.entries.front()?.payload.as_ref()
     }
 
     pub fn memory(&self) -> PrefetchMemory {

@@ -174,7 +174,7 @@ impl ReadSet<'_> {
             Target::Shard(_, AdminCommand::ReadCut { page, .. }) => {
                 self.lookups.push(Lookup::Row(self.prefix.late_writes(page)))
             }
-            Target::Shard(..) | Target::ClusterConfig | Target::Placement(_) => {}
+            Target::Shard(..) | Target::Load(_) | Target::ClusterConfig | Target::Placement(_) => {}
         }
     }
 

@@ -186,6 +186,10 @@ impl<'a> Rows<'a> {
         bytes
     }
 
+    pub fn put_in_feed_space(&mut self, key: RawKey, value: Bytes) {
+        self.batch.put(Space::Feed, key, value);
+    }
+
     /// See [`WriteBatch::with_feed_ahead`].
     pub fn write_feed_ahead(&mut self) -> Result<()> {
         self.batch.write_feed_ahead()

@@ -6,6 +6,7 @@ mod cut;
 mod golden;
 mod late_writes;
 mod list_repair;
+mod loads;
 mod moves;
 mod once;
 mod outbox;

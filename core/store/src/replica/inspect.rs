@@ -51,7 +51,7 @@ impl Replica {
 
     /// The encoded rows of the change feed.
     pub fn feed_rows(&self, reader: &Reader) -> Result<Vec<Vec<u8>>> {
-        let range = self.prefix().feed_rows(FeedId::START, FeedId::END);
+        let range = self.prefix().feed_rows(FeedId::START, self.state.feed_info().last);
         let mut rows = Vec::new();
         reader.view.scan(Space::Feed, keys::borrow(&range), &mut |_, row| {
             rows.push(row.to_vec());

@@ -27,6 +27,7 @@ pub(crate) mod heartbeats;
 mod inbound;
 mod incarnations;
 mod inquiries;
+mod load_steps;
 pub(crate) mod operator;
 mod outsiders;
 mod prefetch;
@@ -116,6 +117,7 @@ pub struct Store {
     connected_since: BTreeMap<NodeId, Millis>,
     sending_snapshots: BTreeSet<ShardId>,
     receiving_snapshots: BTreeSet<ShardId>,
+    awaiting_step_build: BTreeSet<ShardId>,
     /// The number of the latest sync that the store has asked for.
     sync: u64,
     /// The number of the latest sync that is done, and the wait for those that are not.
@@ -181,6 +183,7 @@ impl Store {
             connected_since: BTreeMap::new(),
             sending_snapshots: BTreeSet::new(),
             receiving_snapshots: BTreeSet::new(),
+            awaiting_step_build: BTreeSet::new(),
             sync: 0,
             synced: 0,
             sync_wait: Wait::default(),
@@ -390,6 +393,7 @@ impl Store {
             (&mut self.awaiting_sync, replica.consensus().awaits_sync()),
             (&mut self.sending_snapshots, replica.is_transferring()),
             (&mut self.receiving_snapshots, replica.is_receiving_snapshot()),
+            (&mut self.awaiting_step_build, replica.awaits_step_build()),
             (&mut self.needs_flush, replica.is_busy()),
         ] {
             if belongs {

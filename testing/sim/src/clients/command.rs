@@ -144,7 +144,7 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         Operation::AddWithTtl { kind, data, ttl } => {
             words.data("OBJ.ADD").data(kind).data(data).option("TTL", Some(ttl))
         }
-        Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
+        Operation::AdminCommand { .. } | Operation::Reconfigure { .. } | Operation::Load(_) => {
             unreachable!("the operator sends these as admin commands")
         }
         Operation::DefineLost { name, inverse, number } => words

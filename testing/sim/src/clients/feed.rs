@@ -127,7 +127,7 @@ impl SentFeedRead {
             self.read
         );
         let is_next_in = |feed: &Feed| {
-            let truth = feed.after(position).iter().take(entries.len()).map(|it| encode(&it.entry));
+            let truth = feed.readable_after(position).take(entries.len()).map(|it| encode(&it.entry));
             position >= feed.start && truth.eq(entries.iter().cloned())
         };
         check!(

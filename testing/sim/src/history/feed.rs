@@ -89,6 +89,12 @@ impl Model {
         };
         let feed = self.feed(shard);
         let oldest = page.info.trimmed_through;
+        let skipped_load = feed.loads.iter().find(|&&load| oldest < load && load.version <= page.watermark);
+        check!(
+            skipped_load.is_none(),
+            Promise::Feed,
+            "{node} has not trimmed shard {shard} at the load of {skipped_load:?}"
+        );
         let truth = feed.after(oldest).iter().map(|it| &it.entry);
         let is_exact = page.entries.iter().eq(truth.take_while(|entry| entry.id.version <= page.watermark));
         check!(

@@ -16,6 +16,7 @@ mod feed;
 mod items;
 mod link_plans;
 mod links;
+mod loads;
 mod model;
 mod moves;
 mod outbox;

@@ -15,6 +15,7 @@ use liana_store::EntryPayload;
 use super::data_loss::DataLoss;
 use super::items::WriteId;
 use super::items::{Items, Value};
+use super::loads::ShardLoad;
 use super::outbox::{Outbox, Pending};
 use super::purge_state::Purges;
 use super::registry::{Effect, WriteRegistry};
@@ -63,6 +64,7 @@ pub struct Model {
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) purges: Purges,
+    pub(super) loads: Vec<ShardLoad>,
     /// For each object that expires, the age of its shard after which it must.
     pub(super) deadlines: BTreeMap<Id, Millis>,
     /// For each shard that has been recovered, the `ONCE` keys of its recovered copy and of the block parts since.
@@ -94,6 +96,7 @@ impl Model {
             former: BTreeMap::new(),
             shards: vec![ShardCounters::default(); topology.shards().len()],
             feeds: vec![vec![Feed::default()]; topology.shards().len()],
+            loads: vec![ShardLoad::default(); topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),
             purges: Purges::default(),
@@ -112,6 +115,8 @@ impl Model {
     /// Executes the shard's next committed entry.
     pub(super) fn apply(&mut self, shard: ShardId, entry: EntryPayload, now: Micros) -> Checked {
         self.now = now;
+        self.advance_load(shard, &entry.commands);
+        let stops_age = self.loads[usize::from(shard)].phase.must_finish();
         let state = &mut self.shards[usize::from(shard)];
         if std::mem::replace(&mut state.nonce, entry.nonce) != entry.nonce {
             state.version += lanes::leap(state.version, entry.wall_us, entry.nonce);
@@ -119,10 +124,13 @@ impl Model {
         state.version = entry.wall_us.max(state.version + 1);
         state.wall_us = entry.wall_us;
         state.format = Some(entry.format);
-        state.age += entry.elapsed;
+        state.age += if stops_age { 0 } else { entry.elapsed };
         let age = state.age;
         let mut cost = 0;
         for command in entry.commands {
+            if self.is_refused_by_load(shard, &command) {
+                continue;
+            }
             let owed = match &command {
                 Command::Write(write) => self.rows_owed(shard, &write.operation, Handling::Own),
                 Command::Pipelined(write, it) => self.rows_owed(shard, &write.operation, it.handling),
@@ -134,6 +142,9 @@ impl Model {
                     operation: Operation::AdminCommand { .. } | Operation::Reconfigure { .. },
                     ..
                 }) => {}
+                Command::Write(Write { operation: Operation::Load(load), expires, .. }) if age <= expires => {
+                    self.load_command(load)?
+                }
                 Command::Write(Write { operation: Operation::Place(placement), expires, once }) => {
                     self.place(shard, placement, once, age <= expires);
                 }
@@ -249,7 +260,10 @@ impl Model {
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
-            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } | Operation::Place(_) => {
+            Operation::AdminCommand { .. }
+            | Operation::Reconfigure { .. }
+            | Operation::Place(_)
+            | Operation::Load(_) => {
                 unreachable!("`apply` skips the operations that change no item")
             }
             Operation::Purge(target) => Some(self.start_purge(shard, target)),

@@ -84,6 +84,10 @@ impl Outbox {
         self.issued.insert(self.last, pending);
     }
 
+    pub fn is_trimmed(&self) -> bool {
+        self.trimmed == self.last
+    }
+
     pub fn trim(&mut self, through: u64) {
         self.trimmed = through.min(self.last).max(self.trimmed);
     }

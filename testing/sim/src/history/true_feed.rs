@@ -15,6 +15,8 @@ pub struct Feed {
     pub start: FeedId,
     /// Every change of the history, in order.
     pub entries: Vec<TrueEntry>,
+    /// The positions at which bulk loads have ended. No reader may pass one.
+    pub loads: Vec<FeedId>,
     /// The retention in the shard's latest log entry, and the shard's age after that entry.
     pub(super) retention: FeedRetention,
     pub(super) age: Millis,
@@ -42,12 +44,18 @@ impl Feed {
 
     /// Whether a replica may lack some of the changes that follow the position.
     pub fn may_be_trimmed_after(&self, position: FeedId) -> bool {
-        if position < self.start {
+        if position < self.start || self.loads.last().is_some_and(|&load| position < load) {
             return true;
         }
         let Some(next) = self.after(position).first() else { return false };
         let bytes = self.bytes() - next.bytes_before_log_entry + self.retention.bytes / SEGMENTS;
         self.age - next.age >= self.retention.age || bytes > self.retention.bytes
+    }
+
+    /// The entries after a position, up to the next bulk load.
+    pub fn readable_after(&self, position: FeedId) -> impl Iterator<Item = &TrueEntry> {
+        let load = self.loads.iter().find(|&&load| position < load);
+        self.after(position).iter().take_while(move |it| load.is_none_or(|&load| it.entry.id < load))
     }
 
     pub(super) fn bytes(&self) -> u64 {

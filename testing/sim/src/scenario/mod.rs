@@ -19,6 +19,7 @@
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod absent_leader;
+mod bulk_load;
 mod commands;
 mod damage;
 mod disk_rollbacks;
@@ -26,6 +27,7 @@ mod failover;
 mod faults;
 mod feed_traffic;
 mod growth;
+mod loader;
 mod operator;
 mod partition_after_faults;
 mod random_faults;
@@ -41,6 +43,7 @@ mod upgrade;
 mod upgrader;
 
 pub use damage::simulate_damage;
+pub use loader::{Loader, Round};
 pub use operator::{Operator, add_node};
 pub use run::simulate;
 pub use stages::Stage;

@@ -9,8 +9,8 @@ use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{
-    absent_leader, failover, growth, partition_after_faults, random_faults, reconfiguration, setup,
-    throttling, upgrade,
+    absent_leader, bulk_load, failover, growth, partition_after_faults, random_faults, reconfiguration,
+    setup, throttling, upgrade,
 };
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
@@ -28,6 +28,8 @@ const GROWTH_ONE_IN: u64 = 10;
 const THROTTLING_ONE_IN: u64 = 20;
 /// One seed in this many goes on to a run of [`absent_leader`].
 const ABSENT_LEADER_ONE_IN: u64 = 10;
+/// One seed in this many goes on to a run of [`bulk_load`].
+const BULK_LOAD_ONE_IN: u64 = 20;
 
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
@@ -41,6 +43,9 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
             runs: 0,
             ..run_with_setup(seed, trace, absent_leader::setup, absent_leader::run)?
         });
+    }
+    if seed % BULK_LOAD_ONE_IN == 3 {
+        totals.add(Totals { runs: 0, ..run_with_setup(seed, trace, bulk_load::setup, bulk_load::run)? });
     }
     if seed.is_multiple_of(THROTTLING_ONE_IN) {
         totals.add(Totals { runs: 0, ..run_with_setup(seed, trace, throttling::setup, throttling::run)? });
@@ -79,6 +84,7 @@ fn run_with_setup(
         totals: Totals::default(),
         operator: None,
         upgrader: None,
+        loader: None,
         minority_damage: None,
     };
     let outcome = catch_unwind(AssertUnwindSafe(|| trials(&mut scenario))).unwrap_or_else(|panic| {

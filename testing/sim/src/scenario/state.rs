@@ -1,6 +1,7 @@
 //! The state that every trial of a run shares.
 
 use super::damage::minority_damage::MinorityDamage;
+use super::loader::Loader;
 use super::operator::Operator;
 use super::totals::Totals;
 use super::traffic::Traffic;
@@ -23,6 +24,8 @@ pub struct Scenario {
     pub operator: Option<Operator>,
     /// Present while the nodes are being upgraded.
     pub upgrader: Option<Upgrader>,
+    /// Present while a bulk load goes on.
+    pub loader: Option<Loader>,
     /// Present while disks are being damaged at random times.
     pub minority_damage: Option<MinorityDamage>,
 }
@@ -31,11 +34,17 @@ impl Scenario {
     /// Lets time pass, with traffic and any other background activity.
     pub fn run_for(&mut self, time: Micros) -> Checked {
         let end = self.cluster.world.now() + time;
-        while (self.operator.is_some() || self.upgrader.is_some() || self.minority_damage.is_some())
+        while (self.operator.is_some()
+            || self.loader.is_some()
+            || self.upgrader.is_some()
+            || self.minority_damage.is_some())
             && self.cluster.world.now() + POLL_INTERVAL < end
         {
             if let Some(operator) = &mut self.operator {
                 operator.act(&mut self.cluster)?;
+            }
+            if let Some(loader) = &mut self.loader {
+                loader.act(&mut self.cluster);
             }
             if let Some(upgrader) = &mut self.upgrader {
                 upgrader.act(&mut self.cluster)?;

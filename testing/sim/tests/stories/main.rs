@@ -27,6 +27,7 @@ mod hot_lists;
 mod idle;
 mod large_clusters;
 mod last_copies;
+mod loads;
 mod logs;
 mod lost_age;
 mod lost_blocks;

@@ -14,7 +14,6 @@ use super::cut::Cut;
 use super::folder::{BackupFolder, FORMAT, FORMAT_WITH_TTLS, LockedFolder, Manifest};
 use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::late_writes::{Redo, is_saved_side};
-use super::marker;
 use super::purged_links::PurgedLinks;
 use super::unsaved_links::UnsavedLinks;
 use crate::check::{check_inverses, check_suspects};
@@ -52,10 +51,6 @@ pub fn run(Args { dir, connect }: Args) -> Result<()> {
     let began = UNIX_EPOCH.elapsed()?.as_secs();
     connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::new(client).await?;
-        ensure!(
-            marker::find(&cluster.client).await?.is_none(),
-            "this cluster is half restored; finish the restore first"
-        );
         let locked = folder.prepare()?;
         eprintln!(
             "Copying the {} shards of cluster {} to {}",

@@ -10,7 +10,6 @@ mod cut;
 mod folder;
 mod histories;
 mod late_writes;
-mod marker;
 mod purged_links;
 pub mod restore;
 mod unsaved_links;

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use liana_client::{Client, Error, Id, Sequence, Window, item};
 use liana_model::command::link_digest;
@@ -18,6 +18,12 @@ pub struct InFlightArgs {
     /// The maximum number of unanswered writes. Lower it to put less load on a cluster that is in use
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
+}
+
+impl InFlightArgs {
+    pub fn limit(self) -> usize {
+        self.in_flight as usize
+    }
 }
 
 /// What a row may replace.
@@ -56,21 +62,17 @@ pub struct Loader<T> {
 }
 
 impl<T: Send + 'static> Loader<T> {
-    pub fn new(client: &Client, limit: InFlightArgs) -> Self {
+    pub fn new(client: &Client, in_flight: InFlightArgs, overwrite: Overwrite) -> Self {
         Loader {
             client: client.clone(),
             window: Window::new(Instant::now()),
-            max_rows: limit.in_flight as usize,
-            overwrite: Overwrite::Anything,
+            max_rows: in_flight.limit(),
+            overwrite,
             in_flight: JoinSet::new(),
             queued: HashMap::new(),
             rows: 0,
             bytes: 0,
         }
-    }
-
-    pub fn overwriting(self, overwrite: Overwrite) -> Self {
-        Loader { overwrite, ..self }
     }
 
     /// If the loader is full, waits for one outcome and returns it. Call this until it returns `None` before each
@@ -128,14 +130,11 @@ fn key(row: &Row) -> Key {
 
 async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> liana_client::Result<bool> {
     let written = match row {
-        Row::Object { id, data, ttl } => match (overwrite, ttl) {
-            (Overwrite::Anything, None) => client.put_object(id, kind, data).await,
-            (Overwrite::Anything, Some(ttl)) => {
-                client.put_object(id, kind, data).ttl(Duration::from_millis(ttl)).await
-            }
-            (Overwrite::SameType, None) => client.put_object_keeping_type(id, kind, data).await,
-            (Overwrite::Nothing(_), None) => return put_object_if_absent(client, id, kind, data).await,
-            (_, Some(_)) => unreachable!("only a restore has TTLs, and it overwrites anything"),
+        // Only a backup has TTLs.
+        Row::Object { id, data, ttl: _ } => match overwrite {
+            Overwrite::Anything => client.put_object(id, kind, data).await,
+            Overwrite::SameType => client.put_object_keeping_type(id, kind, data).await,
+            Overwrite::Nothing(_) => return put_object_if_absent(client, id, kind, data).await,
         },
         Row::Link { id1, id2, time, data } => {
             let mut add = client.add_link(id1, kind, id2).data(data);

@@ -7,6 +7,7 @@ use liana_protocol::peer::{Message, StreamEvent};
 
 use super::{Fill, PartitionState};
 use crate::shared::{Gauge, ItemState, PartitionView};
+use crate::source::closed_for_load;
 
 impl PartitionState {
     pub(super) fn on_stream_event(
@@ -79,6 +80,10 @@ impl PartitionState {
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::SubscriptionDropped(subscription) => view.drop_subscription(shard, subscription),
+            StreamEvent::Loading => {
+                let error = closed_for_load(shard);
+                self.misses.take(shard).iter().for_each(|read| read.fail(&error, &mut self.context));
+            }
             StreamEvent::Busy { key, request } => {
                 self.context.activity.shed.by_leader += 1;
                 self.misses.shed(key, request)

@@ -31,6 +31,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         purge::Purge, state::cut::Cut, liana_model::cut::LateWrite, state::link_watches::Watch, feed::FeedEntry, feed::FeedChange,
         liana_model::incarnation::Incarnations, liana_model::seal::SealKey,
         liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
+        liana_model::load::LoadCommand, liana_model::load::Phase, state::LoadState,
         // Messages.
         peer::Objection, peer::Relayed, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,

@@ -62,9 +62,9 @@ impl Snapshots {
         self.outgoing.retain(|&to, _| members.has(to));
     }
 
-    /// An id that differs from that of every other snapshot which this node has sent or received. The boot nonces of
+    /// An id that differs from that of every other snapshot or step of a load on this node. The boot nonces of
     /// one store differ in their low bits, so the count goes in the high bits.
-    fn next_id(&mut self, boot_nonce: u64) -> u64 {
+    pub(super) fn next_id(&mut self, boot_nonce: u64) -> u64 {
         self.begun += 1;
         boot_nonce.wrapping_add(self.begun << 32)
     }

@@ -13,6 +13,7 @@
 mod apply;
 mod feed_ends;
 mod id_pace;
+pub(crate) mod load_steps;
 mod prefetch;
 mod proposals;
 mod propose;
@@ -25,6 +26,7 @@ use liana_model::feed::EarlierEnd;
 
 use self::feed_ends::FeedEnds;
 use self::id_pace::IdPace;
+use self::load_steps::StepWork;
 use self::proposals::Proposals;
 
 /// The commands and entries that are on their way through a replica.
@@ -35,12 +37,14 @@ pub struct Writes {
     /// Committed entries that wait for their rows to be prefetched, or for a later flush.
     apply_backlog: VecDeque<LogEntry>,
     feed_ends: FeedEnds,
+    step_work: StepWork,
 }
 
 impl Writes {
     /// A snapshot has taken their place.
     pub fn drop_committed_entries(&mut self) {
         self.apply_backlog.clear();
+        self.step_work = StepWork::NotBegun;
     }
 
     pub fn feed_ends_as_of(&self, now: Now) -> Vec<EarlierEnd> {

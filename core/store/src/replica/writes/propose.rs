@@ -40,7 +40,10 @@ impl Replica {
             return Err(Refusal::NoPrimary);
         }
         if !self.writes.proposals.has_room_for(&command)
-            || !self.writes.id_pace.admit(command.cost().new_ids, self.node.topology.shards().len())
+            || !self
+                .writes
+                .id_pace
+                .admit(command.cost().new_ids, self.node.topology.slots_of(self.shard).len())
         {
             return Err(Refusal::Overloaded);
         }
@@ -77,7 +80,7 @@ impl Replica {
 
     /// Appends an entry for each batch of queued commands, or an empty entry if one is due.
     pub(crate) fn append_proposals(&mut self, context: &mut Context) -> Result<()> {
-        self.writes.id_pace.update(self.state.last_id(), context.now);
+        self.writes.id_pace.update(self.state.last_id(), self.format().id_clock(), context.now);
         self.consensus.chain_to_last_entry(self.state.position().nonce)?;
         while let Some((term, batch)) = self.writes.proposals.pop_queued() {
             if let Err(batch) = self.append_entry(term, batch, context.now) {

@@ -94,6 +94,7 @@ fn of_operation(operation: Operation) -> Vec<Value> {
         Operation::Fenced { write, .. } => return of_operation(write.to_operation()),
         Operation::AdminCommand { .. }
         | Operation::Reconfigure { .. }
+        | Operation::Load(_)
         | Operation::NewId
         | Operation::Place(_) => {
             return Vec::new();

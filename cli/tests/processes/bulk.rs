@@ -1,0 +1,185 @@
+//! `liana import --bulk`.
+
+use std::fs;
+use std::sync::mpsc::{Sender, channel};
+
+use redis::Value;
+use rustix::process::Signal;
+
+use crate::backup::{count, second_server};
+use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, editing_proxy, eventually};
+
+/// Runs a command that loads in bulk, until it is about to send this subcommand of `SHARD.LOAD` to this shard. It goes on if
+/// the sender is used, and otherwise reaches the cluster no more.
+pub fn spawn_until(
+    env: &TestEnv,
+    follower: &str,
+    command: &str,
+    step: (&'static str, &'static str),
+) -> (Process, Sender<()>) {
+    let ((reach, reached), (release, released)) = (channel(), channel());
+    let mut may_go_on = None;
+    let hold = move |commands: String| {
+        let words: Vec<_> = commands.split("\r\n").collect();
+        if may_go_on.is_none() && words.windows(7).any(|it| it[0] == "SHARD.LOAD" && (it[6], it[2]) == step) {
+            reach.send(()).unwrap();
+            may_go_on = Some(released.recv().is_ok());
+        }
+        if may_go_on == Some(false) { String::new() } else { commands }
+    };
+    let process = env
+        .spawn(&format!("{command} --connect {}", editing_proxy(follower.into(), hold, |replies| replies)));
+    reached
+        .recv_timeout(TIMEOUT)
+        .unwrap_or_else(|_| panic!("it never came to {step:?}: {}", process.output()));
+    (process, release)
+}
+
+/// Links with repeats and loops, in short lists and in long ones, with little data and with much.
+fn write_links(env: &TestEnv, rows: u64) {
+    let row = |n: u64| {
+        let random = liana_model::mix64(n);
+        let (id1, id2) = (random % 1500, (random >> 20) % [3, 40, 5000][n as usize % 3]);
+        let data = "x".repeat(if n.is_multiple_of(500) { 5000 } else { (random >> 50) as usize % 4 });
+        format!("{id1},{id2},{},{data}\n", (random >> 40) % 1000)
+    };
+    fs::write(env.path("links.csv"), format!("id1,id2,time,data\n{}", String::from_iter((0..rows).map(row))))
+        .unwrap();
+}
+
+fn exported(env: &TestEnv, address: &str, what: &str) -> Vec<String> {
+    env.run(&format!("export --connect {address} {what} exported.csv"));
+    let mut lines: Vec<_> =
+        fs::read_to_string(env.path("exported.csv")).unwrap().lines().map(Into::into).collect();
+    fs::remove_file(env.path("exported.csv")).unwrap();
+    lines.sort();
+    lines
+}
+
+#[test]
+fn a_bulk_import_leaves_what_an_ordinary_one_does_and_takes_the_same_writes_afterwards() {
+    let env = TestEnv::new();
+    let (_server, (_second, ordinary)) = (env.serve(""), second_server(&env));
+    write_links(&env, 20_000);
+    let users = (0..3000).map(|n| format!("{},{}\n", n % 2500, "u".repeat(if n == 7 { 1 << 20 } else { n })));
+    fs::write(env.path("users.csv"), format!("id,data\n{}", String::from_iter(users))).unwrap();
+    let imports = [
+        "--objects user users.csv",
+        "--links likes --inverse fans links.csv",
+        "--links friend --inverse friend links.csv",
+    ];
+    let [bulk, ordinary] =
+        [(env.address(), "--bulk --sort-memory 1"), (ordinary, "")].map(|(address, flags)| {
+            let mut db = Client::connect(&address);
+            db.write("OBJ.PUT 9000 user earlier");
+            assert_eq!(db.data(5), None);
+            for import in imports {
+                env.run(&format!("import --connect {address} {flags} {import}"));
+            }
+            assert_eq!(db.data(5).unwrap().len(), 2505);
+            let reads = (0..60).flat_map(|id| {
+                ["likes", "fans", "friend"].map(|kind| format!("LINK.RANGE {id} {kind} 0 70"))
+            });
+            let pages: Vec<_> = db
+                .pipeline::<(u64, u64, Value)>(reads)
+                .into_iter()
+                .map(|(_, count, links)| (count, links))
+                .collect();
+            let writes = (0..300)
+                .flat_map(|n| [format!("LINK.DEL {n} likes 1"), format!("LINK.ADD {n} likes 2 TIME {n}")]);
+            let results = db.write_all(writes);
+            db.write("LINK.CLEAR 0 friend");
+            eventually("the list is cleared", || count(&mut db, 0, "friend") == 0);
+            env.run(&format!("check --connect {address}"));
+            let kinds = ["--objects user", "--links likes", "--links fans", "--links friend"];
+            (pages, results, kinds.map(|what| exported(&env, &address, what)))
+        });
+    assert!(bulk.2.iter().all(|lines| lines.len() > 2500));
+    assert!(bulk == ordinary);
+}
+
+#[test]
+fn bad_rows_and_rows_that_exist_are_named_and_nothing_is_imported() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let import = |what: &str, text: String| {
+        fs::write(env.path("rows.csv"), text).unwrap();
+        env.run_failing(&format!("import --bulk --connect {} {what} rows.csv", env.address()))
+    };
+    let big = "x".repeat(70_000);
+    let output =
+        import("--links likes --inverse fans", format!("id1,id2,data\n1,2,\nx,2,\n3,4,\n5,6,{big}\n"));
+    let named: Vec<_> = (1..=5).filter(|line| output.contains(&format!("rows.csv:{line}:"))).collect();
+    assert_eq!((named, db.call::<Vec<Value>>("LINK.TYPES")), (vec![3, 5], vec![]), "{output}");
+
+    db.call::<()>("LINK.DEFINE likes INVERSE fans");
+    db.write_all(["LINK.ADD 500 likes 77", "OBJ.PUT 77 user old"].map(Into::into));
+    let rows = || format!("id1,id2\n{}", String::from_iter((0..100).map(|n| format!("{n},{n}\n"))));
+    assert!(import("--links likes --no-inverse", rows()).contains("different inverse"));
+    assert!(import("--links likes", rows()).contains("the id 77 already has links"));
+    assert!(import("--objects user --id id1", rows()).contains("the object 77 already exists"));
+    assert!(import("--links likes --sort-dir missing", rows()).contains("cannot sort the rows in missing"));
+    assert!((0..100).all(|id| count(&mut db, id, "likes") == 0 && db.data(id).is_some() == (id == 77)));
+    for shard in 0..db.call::<redis::InfoDict>("INFO").get::<u16>("shards").unwrap() {
+        db.call::<Value>(&format!("XREAD STREAMS changes:{shard} 0"));
+    }
+}
+
+#[test]
+fn an_interrupted_import_shows_all_of_its_rows_or_none_and_can_be_ended_without_them() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes INVERSE fans");
+    fs::write(env.path("rows.csv"), String::from_iter((0..200).map(|fan| format!("{fan},1\n")))).unwrap();
+    let import = "import --bulk --links likes --no-header rows.csv";
+    let end = format!("import --end-bulk --connect {}", env.address());
+    let counts = |db: &mut Client| {
+        let count =
+            |id| db.try_call::<(u64, u64)>(&format!("LINK.COUNT {id} likes FRESH")).ok().map(|list| list.1);
+        std::collections::BTreeSet::from_iter((0..200).map(count))
+    };
+
+    let (mut stopped, release) = spawn_until(&env, &env.address(), import, ("ADVANCE", "0"));
+    assert_eq!((counts(&mut db), db.error_code("OBJ.PUT 1 user x")), ([None].into(), "UNAVAILABLE".into()));
+    rustix::process::kill_process(stopped.pid(), Signal::INT).unwrap();
+    eventually("it gives up", || stopped.output().contains("Abandoning"));
+    release.send(()).unwrap();
+    assert!(!stopped.wait().success() && stopped.output().contains("nothing was loaded"));
+    assert_eq!(counts(&mut db), [Some(0)].into());
+
+    spawn_until(&env, &env.address(), import, ("COMMIT", "0")).0.stop(Signal::KILL);
+    assert!(env.run(&end).contains("Abandoned"));
+    assert_eq!(counts(&mut db), [Some(0)].into());
+
+    let (_, position, _) = db.write("OBJ.PUT 1 user before");
+    spawn_until(&env, &env.address(), import, ("OPEN", "0")).0.stop(Signal::KILL);
+    assert_eq!(counts(&mut db), [None, Some(1)].into());
+    assert!(env.run(&end).contains("Finished"));
+    assert_eq!((counts(&mut db), count(&mut db, 1, "fans")), ([Some(1)].into(), 200));
+    let (shard, _, _): (u16, String, Value) = db.call("LOCATE 1");
+    assert_eq!(db.error_code(&format!("XREAD STREAMS changes:{shard} {position}")), "TRIMMED");
+    assert!(env.run(&end).contains("No load"));
+}
+
+#[test]
+fn replicas_that_are_down_restart_or_move_during_an_import_end_up_equal() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 10, "--shards 3 --followers 1 --threads 1");
+    write_links(&env, 150_000);
+    let import = "import --bulk --links likes --inverse fans links.csv";
+    let (mut import, release) = spawn_until(&env, &env.address(), import, ("COMMIT", "1"));
+    dev.fault("add b leader --replace b-leader-1");
+    env.run(&format!("reconfigure resume --connect {}", env.address()));
+    dev.fault("kill c-leader-1");
+    release.send(()).unwrap();
+    assert!(import.wait().success());
+    dev.fault("start c-leader-1");
+    dev.await_ready("c-leader-1");
+    dev.fault("kill a-leader-1");
+    dev.fault("start a-leader-1");
+    dev.await_ready("a-leader-1");
+    env.run(&format!("check --connect {}", env.address()));
+    assert_eq!(["a", "b", "c"].map(|region| count(&mut dev.client(region), 1, "fans")), [1500; 3]);
+}

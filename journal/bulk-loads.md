@@ -1,0 +1,1 @@
+# Loading a graph as sorted tables

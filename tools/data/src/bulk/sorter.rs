@@ -1,0 +1,265 @@
+//! An external merge sort of a load's rows, in which the last record of each object and link wins.
+//!
+//! The caller fills one buffer while other threads sort the earlier ones, and write each as a [run](super::runs).
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use liana_client::Id;
+use liana_model::list::Link;
+use liana_model::load::LoadStatus;
+use liana_model::load::chunk::{Record, append_object};
+use liana_model::slot::{shard_of_slot, slot_of};
+use liana_model::{MAX_NUMBER, Map, TypeId, name, object};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::BulkArgs;
+use super::runs::{Run, RunWriter, merge};
+use crate::cluster::Shard;
+use crate::row::Row;
+
+/// How many buffers may be sorted at once, beside the one that is being filled.
+const SORTING_THREADS: usize = 4;
+/// This many runs of one size are merged into one, which bounds the open files and the memory of the last merge.
+const FAN_IN: usize = if cfg!(test) { 3 } else { 128 };
+
+/// Takes a load's rows in any order.
+pub struct Sorter {
+    shards: Shard,
+    dir: PathBuf,
+    /// Each link type with its inverse. A record names one by its position here, from 1.
+    types: Vec<(String, Option<String>)>,
+    positions: Map<String, (TypeId, Option<TypeId>)>,
+    default_time: u64,
+    fingerprint: u64,
+    buffer: Buffer,
+    buffer_bytes: usize,
+    sorting: VecDeque<JoinHandle<Result<Run>>>,
+    /// Oldest first. A run of each level has been merged from [`FAN_IN`] of the level below.
+    runs: Vec<Run>,
+    levels: Vec<u32>,
+}
+
+/// All of a load's rows, ready to be merged.
+pub struct Sorted {
+    pub(super) types: Vec<(String, Option<String>)>,
+    pub(super) fingerprint: u64,
+    pub(super) runs: Vec<Run>,
+}
+
+/// A row that has passed [`Sorter::check`].
+pub struct ValidRow<'k> {
+    kind: &'k str,
+    /// Those of a link's type and of its inverse. An object has 0.
+    positions: (TypeId, Option<TypeId>),
+    row: Row,
+}
+
+#[derive(Default)]
+struct Buffer {
+    entries: Vec<Entry>,
+    data: Vec<u8>,
+}
+
+struct Entry {
+    id: Id,
+    id2: Id,
+    time: u64,
+    shard: Shard,
+    kind: TypeId,
+    /// The entry's place in the input.
+    order: u32,
+    /// Where its data lies in the buffer's.
+    data: (u32, u32),
+}
+
+impl Sorter {
+    /// `link_types` gives the inverse of each type that the rows may have, and must hold those inverses too.
+    pub fn new(
+        shards: Shard,
+        link_types: &BTreeMap<String, Option<String>>,
+        args: &BulkArgs,
+    ) -> Result<Sorter> {
+        let dir = args.sort_dir.clone().unwrap_or_else(std::env::temp_dir);
+        RunWriter::create(&dir).with_context(|| cannot_sort_in(&dir))?;
+        let types: Vec<_> = link_types.clone().into_iter().collect();
+        let position = |name: &String| {
+            let index = types.binary_search_by_key(&name, |(name, _)| name).ok();
+            index
+                .and_then(|index| TypeId::try_from(index + 1).ok())
+                .context("a link type's inverse is unknown")
+        };
+        let positions = types.iter().map(|(name, inverse)| {
+            Ok((name.clone(), (position(name)?, inverse.as_ref().map(position).transpose()?)))
+        });
+        Ok(Sorter {
+            shards,
+            dir,
+            positions: positions.collect::<Result<_>>()?,
+            fingerprint: xxh3_64_with_seed(&serde_json::to_vec(&types)?, 0),
+            types,
+            default_time: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            buffer: Buffer::default(),
+            buffer_bytes: ((args.sort_memory as usize) << 20) / (SORTING_THREADS + 1),
+            sorting: VecDeque::new(),
+            runs: Vec::new(),
+            levels: Vec::new(),
+        })
+    }
+
+    /// Says why the cluster would refuse the row, if it would.
+    pub fn check<'k>(&self, kind: &'k str, row: Row) -> Result<ValidRow<'k>, String> {
+        let (positions, highest, max_data) = match row {
+            Row::Object { .. } if name::parse(kind.as_bytes()).is_none() => {
+                return Err(format!("the type must be {}", name::RULE));
+            }
+            Row::Object { ttl: Some(0), .. } => return Err("the TTL must be at least 1 ms".into()),
+            Row::Object { id, ttl, .. } => ((0, None), id.max(ttl.unwrap_or(0)), object::MAX_DATA),
+            Row::Link { id1, id2, time, .. } => {
+                let positions = self
+                    .positions
+                    .get(kind)
+                    .ok_or_else(|| format!("the link type '{kind}' is not defined"))?;
+                (*positions, id1.max(id2).max(time.unwrap_or(0)), Link::MAX_DATA)
+            }
+        };
+        match row.data().len() {
+            _ if highest > MAX_NUMBER => Err(format!("{highest} is above 2^63-1")),
+            bytes if bytes > max_data => {
+                Err(format!("the data is {bytes} bytes, and may be at most {max_data}"))
+            }
+            _ => Ok(ValidRow { kind, positions, row }),
+        }
+    }
+
+    /// Adds the object, or the link and its inverse, in the place of any earlier one.
+    pub fn put(&mut self, ValidRow { kind: name, positions: (kind, inverse), row }: ValidRow) -> Result<()> {
+        let Buffer { entries, data } = &mut self.buffer;
+        let start = data.len();
+        let (id, id2, time) = match row {
+            Row::Object { id, ttl, data: own } => {
+                append_object(name, &own, data);
+                (id, 0, Some(ttl.unwrap_or(0)))
+            }
+            Row::Link { id1, id2, time, data: own } => {
+                data.extend_from_slice(&own);
+                (id1, id2, time)
+            }
+        };
+        // The default time is left out, since a second run has another.
+        let numbers = [id, kind.into(), id2, time.unwrap_or(u64::MAX)].map(u64::to_le_bytes);
+        self.fingerprint =
+            xxh3_64_with_seed(&data[start..], xxh3_64_with_seed(numbers.as_flattened(), self.fingerprint));
+        for (id, kind, id2) in [(id, kind, id2)].into_iter().chain(inverse.map(|kind| (id2, kind, id))) {
+            entries.push(Entry {
+                id,
+                id2,
+                time: time.unwrap_or(self.default_time),
+                shard: shard_of_slot(slot_of(id), self.shards),
+                kind,
+                order: entries.len() as u32,
+                data: (start as u32, data.len() as u32),
+            });
+        }
+        if size_of_val(&entries[..]) + data.len() >= self.buffer_bytes { self.start_sort() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> Result<Sorted> {
+        self.start_sort()?;
+        while !self.sorting.is_empty() {
+            self.await_oldest_sort()?;
+        }
+        Ok(Sorted {
+            types: self.types,
+            fingerprint: self.fingerprint & LoadStatus::MAX_FINGERPRINT,
+            runs: self.runs,
+        })
+    }
+
+    fn start_sort(&mut self) -> Result<()> {
+        if self.sorting.len() == SORTING_THREADS {
+            self.await_oldest_sort()?;
+        }
+        let (buffer, shards, dir) = (std::mem::take(&mut self.buffer), self.shards, self.dir.clone());
+        self.sorting.push_back(std::thread::spawn(move || buffer.write_run(shards, &dir)));
+        Ok(())
+    }
+
+    fn await_oldest_sort(&mut self) -> Result<()> {
+        let run = self.sorting.pop_front().expect("a sort is running").join().expect("a sort does not panic");
+        run.and_then(|run| self.add_run(run, 0)).with_context(|| cannot_sort_in(&self.dir))
+    }
+
+    fn add_run(&mut self, run: Run, level: u32) -> Result<()> {
+        self.runs.push(run);
+        self.levels.push(level);
+        let Some(first) = self.levels.len().checked_sub(FAN_IN).filter(|&first| self.levels[first] == level)
+        else {
+            return Ok(());
+        };
+        let mut merged = RunWriter::create(&self.dir)?;
+        for shard in 0..self.shards {
+            merge(&self.runs[first..], shard, |record| merged.push(shard, record))?;
+        }
+        self.runs.truncate(first);
+        self.levels.truncate(first);
+        self.add_run(merged.finish(self.shards)?, level + 1)
+    }
+}
+
+fn cannot_sort_in(dir: &Path) -> String {
+    format!("cannot sort the rows in {}; choose another folder with --sort-dir", dir.display())
+}
+
+impl Buffer {
+    fn write_run(mut self, shards: Shard, dir: &Path) -> Result<Run> {
+        let key = |entry: &Entry| (entry.shard, entry.id, entry.kind, entry.id2);
+        self.entries.sort_unstable_by_key(|entry| (key(entry), entry.order));
+        let mut run = RunWriter::create(dir)?;
+        for same_key in self.entries.chunk_by(|a, b| key(a) == key(b)) {
+            let Entry { id, id2, time, shard, kind, data: (start, end), .. } = same_key[same_key.len() - 1];
+            run.push(shard, &Record { id, kind, id2, time, data: &self.data[start as usize..end as usize] })?;
+        }
+        run.finish(shards)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_last_record_of_each_link_wins_from_either_end_through_every_level_of_merges() -> Result<()> {
+        let types =
+            [("a", "b"), ("b", "a")].map(|(kind, inverse)| (kind.into(), Some(inverse.into()))).into();
+        let mut sorter = Sorter::new(3, &types, &BulkArgs { sort_dir: None, sort_memory: 1 })?;
+        sorter.buffer_bytes = 4000;
+        let (mut random, mut expected) = (StdRng::seed_from_u64(1), BTreeMap::new());
+        for time in 0..3000 {
+            let (id1, id2, kind) =
+                (random.random_range(0..20), random.random_range(0..20), random.random_range(1..=2));
+            let data = vec![time as u8; random.random_range(0..3) * 20];
+            let row = Row::Link { id1, id2, time: Some(time), data: data.clone() };
+            sorter.put(sorter.check(["a", "b"][usize::from(kind) - 1], row).unwrap())?;
+            for key @ (id, ..) in [(id1, kind, id2), (id2, 3 - kind, id1)] {
+                expected.insert((shard_of_slot(slot_of(id), 3), key), (time, data.clone()));
+            }
+        }
+        assert!(sorter.levels[0] >= 3, "{:?}", sorter.levels);
+        let (runs, mut merged) = (sorter.finish()?.runs, Vec::new());
+        for shard in 0..3 {
+            merge(&runs, shard, |record| {
+                merged.push(((shard, record.key()), (record.time, record.data.to_vec())));
+                Ok(())
+            })?;
+        }
+        assert_eq!(merged, Vec::from_iter(expected));
+        Ok(())
+    }
+}

@@ -17,6 +17,7 @@ mod check;
 mod clocks;
 mod cluster_clients;
 mod cluster_fixtures;
+mod controller;
 mod dev;
 mod disk_damage;
 mod disk_failures;

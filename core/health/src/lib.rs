@@ -10,6 +10,7 @@
 
 pub mod admin;
 
+mod controller;
 mod figures;
 mod hot;
 mod key_warnings;
@@ -25,12 +26,13 @@ mod traffic;
 mod upgrade;
 mod waits;
 
+pub use controller::{AwayLeader, Busiest, ControllerReport, Decision, Outlook};
 pub use figures::Figures;
 pub use hot::{HotItem, ReadSamples};
 pub use keys::KeysReport;
 pub use lag::LagMeter;
 pub use latencies::Latencies;
-pub use problems::{explain_loss, name_shards};
+pub use problems::{explain_loss, line as problem_line, name_shards};
 pub use report::{
     Condition, ConfigRecordReport, DamageReport, ElectionReport, FollowerReport, Member, PurgeReport,
     ReplicaReport, Report,

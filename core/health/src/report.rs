@@ -8,6 +8,7 @@ use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::controller::ControllerReport;
 use crate::hot::HotItem;
 use crate::keys::KeysReport;
 use crate::traffic::Traffic;
@@ -68,9 +69,12 @@ pub struct Report {
     /// Whether the node holds, or has seen, any part of any shard's history. This is false on every node until `liana
     /// bootstrap` has been run.
     pub has_history: bool,
-    /// Whether a reconfiguration has steps left. Only the leader that [has the catalog's primary](Self::leads_catalog) says so.
+    /// Whether a reconfiguration has steps left that need `liana reconfigure`. Only the leader that [has the catalog's primary](Self::leads_catalog) says so.
     #[serde(default)]
     pub has_unfinished_change: bool,
+    /// Present if the node runs the controller.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controller: Option<ControllerReport>,
     /// Present if the node is a leader of a release that keeps such a record.
     #[serde(default)]
     pub config_record: Option<ConfigRecordReport>,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use liana_model::Millis;
 use serde::Serialize;
 
+use crate::controller::ControllerReport;
 use crate::figures::Figures;
 use crate::hot::HotItem;
 use crate::key_warnings;
@@ -34,6 +35,8 @@ pub struct Status {
     pub damage: DamageReport,
     /// The releases that the nodes run, and the format that they use.
     pub upgrade: UpgradeStatus,
+    /// What the controller is doing. There is none in format 10, or while the catalog has no primary.
+    pub controller: Option<ControllerReport>,
     /// The figures of all nodes together.
     pub total: Figures,
     /// Each region, in the order in which its nodes were listed.
@@ -108,16 +111,23 @@ impl Status {
         problems.splice(..0, upgrade.problem());
         let keys: Vec<_> =
             nodes.iter().filter_map(|node| Some((&*node.member.name, node.keys.as_ref()?))).collect();
+        let controllers = reports.iter().filter(|(_, report)| report.controller.is_some());
+        let controller = controllers.max_by_key(|(_, it)| it.epoch).and_then(|(_, it)| it.controller.clone());
         Status {
             problems,
             upgrade,
-            notes: problems::note_on_consistent_reads(&reports).into_iter().collect(),
+            notes: problems::note_on_consistent_reads(&reports)
+                .into_iter()
+                .chain(controller.iter().flat_map(ControllerReport::notes))
+                .collect(),
             warnings: key_warnings::of_nodes(&keys)
                 .into_iter()
                 .chain(problems::unfinished_change(&reports))
                 .chain(problems::outdated_files(&reports))
                 .chain(problems::missing_records(&reports))
+                .chain(controller.iter().flat_map(ControllerReport::warnings))
                 .collect(),
+            controller,
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),

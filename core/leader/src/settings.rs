@@ -16,6 +16,9 @@ pub struct Settings {
     pub purge_links_per_tick: usize,
     /// A region with no more leaders than this has them all connected to each other. A larger one relays inverse writes.
     pub fully_connected_leaders: usize,
+    /// Whether the node runs the controller while it has the catalog's primary. Only tests that make every config
+    /// themselves turn this off.
+    pub runs_controller: bool,
     /// The limits of the node's replicas.
     pub store: liana_store::Settings,
 }

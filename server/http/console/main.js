@@ -1,5 +1,6 @@
 // Chooses the view from the URL, and refreshes it every second.
 
+import { showController } from "./controller.js";
 import * as explorer from "./explorer.js";
 import { plural } from "./format.js";
 import { hotItems, showNodes, showRegions, showTiles } from "./overview.js";
@@ -40,7 +41,7 @@ function showCluster() {
   byId("notes").hidden = remarks.length === 0;
   show(byId("notes"), remarks.map((text) => note(text)));
   show(byId("hot"), hotItems(status));
-  for (const part of [showTiles, showRegions, showLag, showShards, showNodes, suggest]) part(status);
+  for (const part of [showTiles, showRegions, showLag, showShards, showController, showNodes, suggest]) part(status);
 }
 
 async function refreshCluster() {

@@ -36,7 +36,7 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
     asset!("style.css", "text/css"),
     asset!("icon.svg", "image/svg+xml"),
@@ -45,6 +45,7 @@ const FILES: [(&str, &str, &str); 9] = [
     asset!("format.js", "text/javascript"),
     asset!("overview.js", "text/javascript"),
     asset!("placement.js", "text/javascript"),
+    asset!("controller.js", "text/javascript"),
     asset!("explorer.js", "text/javascript"),
 ];
 

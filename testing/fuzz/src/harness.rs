@@ -288,6 +288,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
     let settings = Settings {
         cache_bytes: CACHE_BYTES,
         replay_bytes: 16 << 10,
+        runs_controller: false,
         largest_replay_bytes: 8 << 10,
         hot_threshold: 2,
         fully_connected_leaders: 1,

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use crate::scenario::{Totals, simulate, simulate_damage};
+use crate::scenario::{Totals, simulate, simulate_damage, simulate_upkeep};
 
 /// The options of `liana-sim`.
 #[derive(Debug, clap::Args)]
@@ -18,6 +18,9 @@ pub struct Args {
     /// Damage the disks too, both within what the cluster must repair and beyond it
     #[arg(long)]
     damage: bool,
+    /// Run only the trials of automatic repair, which otherwise follow one seed in 50
+    #[arg(long, conflicts_with = "damage")]
+    controller: bool,
     /// Print every message, command and fault
     #[arg(long)]
     trace: bool,
@@ -47,7 +50,13 @@ pub fn run(args: Args) -> Result<()> {
     });
     let Progress { totals, failed, .. } = progress.into_inner().expect("no thread panics with the lock");
     println!("{} seeds passed, in {:.1?}\n{totals}", totals.runs, began.elapsed());
-    let flag = if args.damage { " --damage" } else { "" };
+    let flag = if args.damage {
+        " --damage"
+    } else if args.controller {
+        " --controller"
+    } else {
+        ""
+    };
     ensure!(failed == 0, "{failed} seeds failed; replay one with: liana-sim{flag} --trace --seeds SEED");
     Ok(())
 }
@@ -66,7 +75,13 @@ fn run_seeds(args: &Args, progress: &Mutex<Progress>) {
         let mut progress = lock();
         if progress.failed < args.failures { progress.seeds.next() } else { None }
     };
-    let simulate = if args.damage { simulate_damage } else { simulate };
+    let simulate = if args.damage {
+        simulate_damage
+    } else if args.controller {
+        simulate_upkeep
+    } else {
+        simulate
+    };
     while let Some(seed) = next_seed() {
         match simulate(seed, args.trace) {
             Ok(totals) => lock().totals.add(totals),

@@ -28,6 +28,8 @@ pub enum Promise {
     NoGoingBack,
     /// Promise 9: a shard that has lost acknowledged writes refuses to serve, and `liana status` names it.
     NoSilentLoss,
+    /// Promise 10: the replicas of a leader that stays away are rebuilt, and the controller then comes to rest.
+    Repair,
     /// A `FRESH` read sees every write that was acknowledged before the read was sent.
     Fresh,
     /// A `MAXAGE` read sees every write that was acknowledged longer ago than that age.

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::connect::runtime;
 use crate::poller::Poller;
-use crate::reconfigure::reconciler::Reconciler;
+use crate::reconfigure::session::Session;
 use crate::table::table;
 use crate::{ConnectArgs, Nodes};
 
@@ -85,10 +85,10 @@ async fn commit_format(
     connect: &ConnectArgs,
     dry_run: bool,
 ) -> Result<Topology> {
-    let mut reconciler = Reconciler::new(client);
+    let mut session = Session::new(client);
     // The config is replaced by compare-and-set, so a node that is added meanwhile is checked in the next round.
     loop {
-        let config = reconciler.fetch().await?;
+        let config = session.fetch().await?;
         Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
         if config.format() == format {
             check_program(format, &connect.nodes_of(config.spec())?.status().await.upgrade)?;
@@ -100,7 +100,7 @@ async fn commit_format(
         if dry_run {
             return Ok(config);
         }
-        let proposed = reconciler.propose(&config.finalized(format)?).await;
+        let proposed = session.propose(&config.finalized(format)?).await;
         proposed.context("the upgrade may have been finalised or not; run the command again")?;
     }
 }

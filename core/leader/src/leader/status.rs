@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_health::{ElectionReport, ReplicaReport};
+use liana_health::{ControllerReport, ElectionReport, ReplicaReport};
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now};
 use liana_store::{Replica, Store};
@@ -37,7 +37,7 @@ impl Leader {
     /// The worker's counters and gauges, for metrics.
     pub fn stats(&self, now: Now) -> Stats {
         let mut stats = Stats {
-            fills: self.fills.requests,
+            fills: self.fills.requests.iter().sum(),
             store_reads: self.fills.reads.accepted,
             blocking_reads: self.store().blocking_reads(),
             cache_bytes: self.fills.cache.bytes(),
@@ -67,6 +67,11 @@ impl Leader {
         Some(feeds.fold(0u64, |sum, feed| {
             sum.wrapping_add(feed.entries_added).wrapping_add(feed.trimmed_through.version)
         }))
+    }
+
+    /// What the controller is doing, if this worker runs it.
+    pub fn report_controller(&self) -> Option<ControllerReport> {
+        self.controller.report()
     }
 
     /// Adds the leaders that matter to this worker's elections.

@@ -23,6 +23,7 @@ mod fence;
 mod peer_epochs;
 mod queues;
 mod roster;
+mod surveys;
 
 pub use self::dispatcher::Dispatcher;
 pub use self::fence::{Fence, Fenced, ProofUpdate};

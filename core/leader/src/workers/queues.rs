@@ -7,7 +7,7 @@ use liana_model::cluster::Topology;
 use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::raft::GroupMessage;
-use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, Relayed};
+use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, Relayed, SurveyAnswer};
 use liana_store::SyncedState;
 
 /// What the dispatcher passes to a worker: a [`ConnectionInput`], or a message from another worker.
@@ -29,6 +29,11 @@ pub enum Input {
     Sighting(NodeId, Sighting),
     /// A leader that has connected has no later cluster config than the worker has been given.
     NotAhead(NodeId),
+    /// A controller has asked how the node is, and the worker must output its part of the answer.
+    Survey {
+        /// Whether the answer is to have each replica's load.
+        wants_loads: bool,
+    },
 }
 
 /// What one iteration of a worker leaves for the dispatcher.
@@ -40,6 +45,8 @@ pub struct Output {
     pub(crate) config_may_be_lost: Option<bool>,
     /// The leaders that an operator has just excused.
     pub(crate) excused: Vec<NodeId>,
+    /// The worker's number, and its part of the answer to a survey.
+    pub(crate) survey_part: Option<(usize, Box<SurveyAnswer>)>,
     /// What replicas have synced, which must be in the proof before the messages leave.
     pub(crate) synced_states: Vec<(ShardId, Option<SyncedState>)>,
     /// The encoded messages for other nodes.
@@ -91,6 +98,7 @@ impl Output {
         self.config.is_none()
             && self.config_may_be_lost.is_none()
             && self.excused.is_empty()
+            && self.survey_part.is_none()
             && self.synced_states.is_empty()
             && self.outgoing.is_empty()
             && self.wanted.is_empty()

@@ -1,4 +1,4 @@
-//! The part of a cluster config that `liana reconfigure` writes: all that has changed since the cluster was created.
+//! The part of a cluster config that `liana reconfigure` and the controller write: all that has changed since the cluster was created.
 
 use std::collections::BTreeSet;
 
@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cells::Cell;
 use super::group::Group;
+use super::upkeep::{Upkeep, is_default};
 use super::voter_changes::{Arrival, VoterChanges};
 pub use crate::position::LogPosition;
 use crate::{NodeId, RegionId, ShardId};
@@ -42,6 +43,9 @@ pub struct ConfigChanges {
     /// Each region's [cells](super::cells), as they were in the previous config. Formats before 11 have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cells: Vec<Vec<Cell>>,
+    /// What the controller has observed, and which work has been asked of it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub upkeep: Upkeep,
     /// The placement of each of the graph's shards, and last that of the catalog.
     #[serde(rename = "shard")]
     pub shards: Vec<Placement>,
@@ -86,6 +90,15 @@ impl Placement {
     /// Whether the shard has yet to arrive at its target group.
     pub fn is_moving(&self) -> bool {
         !self.from.is_empty()
+    }
+
+    /// The nodes of the target that may not have the shard yet.
+    pub fn awaited_copies(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.target.replicas().filter(|&node| self.awaits_copy_on(node))
+    }
+
+    pub(super) fn awaits_copy_on(&self, node: NodeId) -> bool {
+        self.is_moving() && !self.from.contains(&node)
     }
 
     /// Gives the shard a new target. Every node that has a replica keeps it until the shard has arrived.

@@ -1,21 +1,21 @@
 //! How one cluster config leads to the next.
 //!
-//! An operator's [`Edit`] only records a desired state. [`Topology::next_step`] then works towards that state, a few
-//! shards at a time. All progress is recorded in the config, so an interrupted reconfiguration can be resumed anywhere.
+//! An [`Edit`] only records a desired state, or what the controller has observed. [`Topology::next_step`] then works
+//! towards the placement that follows from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::changes::{ConfigChanges, LogPosition, Placement};
-use super::group::Group;
+use super::failure_domains::FailureDomains;
+use super::regions;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::topology::Topology;
+use super::upkeep::{Absence, Loads, Policy, Rebalance};
 use super::validation::{InvalidCluster, require};
-use super::voter_changes::Arrival;
-use super::{balance, regions};
 use crate::format::Format;
-use crate::{NodeId, RegionId, ShardId};
+use crate::{Millis, NodeId, RegionId, ShardId};
 
-/// One change that an operator asks for.
+/// One change that an operator asks for, or that the controller makes.
 #[derive(Clone, Debug)]
 pub enum Edit {
     /// Adds a node. If the cluster already has a node of that name, this changes its addresses and its zone.
@@ -36,6 +36,52 @@ pub enum Edit {
     Survive(Survive),
     /// Changes how many replicas of each shard each region has.
     Copies(usize),
+    /// Gives one leader's replica of a shard to another leader of its region, and pins it there. If both have one, they
+    /// exchange their ranks.
+    Move {
+        /// The shard to move.
+        shard: ShardId,
+        /// The leader that gives the replica, or its rank, away.
+        from: NodeId,
+        /// The leader that gets it.
+        to: NodeId,
+    },
+    /// Lets balancing move the shard's replicas again.
+    Unpin(ShardId),
+    /// Changes the controller's settings.
+    Policy(Policy),
+    /// Keeps the moves of an operator's changes from beginning. Format 10 has no controller, and ignores this.
+    Hold,
+    /// Lets those moves begin, this many at once, and evens out the leaders' work. Format 10 ignores this too.
+    Resume(u16),
+    /// Records that a leader has been away since this Unix time.
+    Away(NodeId, Millis),
+    /// Records that a leader has been away for so long that its replicas are to be rebuilt elsewhere.
+    Overdue(NodeId),
+    /// Records that a leader is no longer away.
+    Back(NodeId),
+    /// Records whether a leader has room for another replica.
+    HasRoom(NodeId, bool),
+    /// Records the shards' loads, and evens out the leaders' work by them.
+    Measured(Loads),
+}
+
+impl Edit {
+    /// Whether the edit is an operator's, and may make the leaders' work uneven.
+    fn calls_for_balance(&self, config: &Topology) -> bool {
+        match self {
+            Edit::Add(node) => node.role == Role::Leader,
+            Edit::Remove(node) => config.node(*node).role == Role::Leader,
+            Edit::Home(..)
+            | Edit::Drain(_)
+            | Edit::Undrain(_)
+            | Edit::AddRegion(..)
+            | Edit::RetireRegion(_) => true,
+            Edit::Survive(_) | Edit::Copies(_) | Edit::Resume(_) => true,
+            Edit::Move { .. } | Edit::Unpin(_) | Edit::Policy(_) | Edit::Hold | Edit::Measured(_) => false,
+            Edit::Away(..) | Edit::Overdue(_) | Edit::Back(_) | Edit::HasRoom(..) => false,
+        }
+    }
 }
 
 impl Topology {
@@ -44,7 +90,26 @@ impl Topology {
         let mut draft = Draft::of(self);
         edits.iter().try_for_each(|edit| draft.apply(edit, self))?;
         draft.check_shared_processes()?;
-        self.successor(draft)
+        let is_resumed = edits.iter().any(|edit| matches!(edit, Edit::Resume(_)));
+        let calls_for_balance = edits.iter().any(|edit| edit.calls_for_balance(self));
+        if self.format() < Format::FLEET || !calls_for_balance || !(is_resumed || draft.differs_from(self)) {
+            return self.successor(draft);
+        }
+        let mut balanced = draft.clone();
+        balanced.rebalance(Rebalance::Replicas);
+        balanced.changes.upkeep.at_once =
+            edits.iter().fold(self.upkeep().at_once, |earlier, edit| match edit {
+                Edit::Resume(at_once) => Some(*at_once),
+                _ => earlier,
+            });
+        // A change that moves nothing should not need a further config to conclude it.
+        let next = self.successor(balanced)?;
+        let has_work = |next: &Topology| {
+            next.moving().next().is_some()
+                || !next.upkeep().away.is_empty()
+                || !next.wanted_moves().is_empty()
+        };
+        if next.as_ref().is_none_or(has_work) { Ok(next) } else { self.successor(draft) }
     }
 
     /// Returns the next config, which finalises an upgrade to the format. The caller must have checked that every node
@@ -54,14 +119,6 @@ impl Topology {
         let next = Topology::new(ClusterSpec { format, changes, ..self.spec().clone() })?;
         self.check_successor(&next)?;
         Ok(next)
-    }
-
-    /// The shards whose target group should change, each with the group that it should have.
-    pub fn wanted_moves(&self) -> Vec<(ShardId, Group)> {
-        self.shards()
-            .zip(balance::desired_groups(self))
-            .filter(|(shard, group)| group != self.group(*shard))
-            .collect()
     }
 
     /// The shards that have not yet arrived at their target groups.
@@ -78,60 +135,6 @@ impl Topology {
     /// candidate whose log is from before that arrival.
     pub fn knows_moves_of(&self, later: &Topology) -> bool {
         self.shards().all(|shard| self.placement(shard).arrived == later.placement(shard).arrived)
-    }
-
-    /// Whether a reconfiguration has steps left. This may plan every shard's placement, so an event loop must not call it.
-    pub fn is_changing(&self) -> bool {
-        self.moving().next().is_some() || self.next_step(&BTreeMap::new(), 1).is_some()
-    }
-
-    /// Returns the next config of a reconfiguration, or `None` if there is nothing to do for now.
-    ///
-    /// It ends the moves of the `arrivals`, which are the shards that have reported in this epoch that they have
-    /// arrived. It then begins other moves until `at_once` are under way. The leaving leaders that hold nothing are
-    /// removed only in a step of their own, when no shard is left to move. So they can record the last arrival first, and
-    /// no move waits for that. Once nothing is left to move, the joining regions have all their copies, and become active.
-    pub fn next_step(&self, arrivals: &BTreeMap<ShardId, Arrival>, at_once: usize) -> Option<Topology> {
-        self.next_step_without(&BTreeSet::new(), arrivals, at_once)
-    }
-
-    /// Like [`Topology::next_step`], but the `stalled` shards begin no move, and take no other shard's turn.
-    pub fn next_step_without(
-        &self,
-        stalled: &BTreeSet<ShardId>,
-        arrivals: &BTreeMap<ShardId, Arrival>,
-        at_once: usize,
-    ) -> Option<Topology> {
-        let mut draft = Draft::of(self);
-        let wanted_moves = self.wanted_moves();
-        if self.moving().next().is_none() && wanted_moves.is_empty() {
-            draft.remove_emptied_nodes();
-        }
-        let changes = &mut draft.changes;
-        for (&shard, &arrival) in arrivals {
-            changes.shards[usize::from(shard)].finish_move(arrival, self.shards().count());
-        }
-        let mut moving = (0..)
-            .zip(&changes.shards)
-            .filter(|(shard, it)| it.is_moving() && !stalled.contains(shard))
-            .count();
-        let leaves_any_behind =
-            self.moving().chain(wanted_moves.iter().map(|it| it.0)).any(|it| stalled.contains(&it));
-        for (shard, target) in wanted_moves {
-            let placement = &mut changes.shards[usize::from(shard)];
-            // A shard that is already moving is always redirected, because its present target may include a dead node.
-            if !placement.is_moving() {
-                if moving >= at_once || stalled.contains(&shard) {
-                    continue;
-                }
-                moving += 1;
-            }
-            placement.begin_move(target);
-        }
-        if moving == 0 && !leaves_any_behind {
-            changes.joining.clear();
-        }
-        self.successor(draft).expect("a step keeps a config valid")
     }
 
     /// Whether `other` is a later config of this cluster.
@@ -155,7 +158,10 @@ impl Topology {
         Ok(())
     }
 
-    fn successor(&self, Draft { spec, changes }: Draft) -> Result<Option<Topology>, InvalidCluster> {
+    pub(super) fn successor(
+        &self,
+        Draft { spec, changes }: Draft,
+    ) -> Result<Option<Topology>, InvalidCluster> {
         if spec == *self.spec() && changes == *self.changes() {
             return Ok(None);
         }
@@ -168,14 +174,19 @@ impl Topology {
 }
 
 /// A config that is being edited, and has not been validated yet. `changes` will replace the spec's own.
-struct Draft {
+#[derive(Clone)]
+pub(super) struct Draft {
     spec: ClusterSpec,
-    changes: ConfigChanges,
+    pub changes: ConfigChanges,
 }
 
 impl Draft {
-    fn of(config: &Topology) -> Draft {
+    pub fn of(config: &Topology) -> Draft {
         Draft { spec: config.spec().clone(), changes: config.changes().clone() }
+    }
+
+    fn differs_from(&self, config: &Topology) -> bool {
+        self.spec != *config.spec() || self.changes != *config.changes()
     }
 
     fn apply(&mut self, edit: &Edit, before: &Topology) -> Result<(), InvalidCluster> {
@@ -202,7 +213,84 @@ impl Draft {
                 self.spec.survive = survive;
             }
             Edit::Copies(copies) => self.spec.copies = copies,
+            Edit::Move { shard, from, to } => self.move_replica(shard, from, to, before)?,
+            Edit::Unpin(shard) => self.changes.upkeep.pinned.retain(|&(pinned, _)| pinned != shard),
+            Edit::Policy(policy) => self.spec.controller = policy,
+            Edit::Hold => self.changes.upkeep.is_held = before.format() >= Format::FLEET,
+            Edit::Resume(_) => self.changes.upkeep.is_held = false,
+            Edit::Away(node, since) if !self.changes.upkeep.is_away(node) => {
+                let absence = Absence { node, since, is_overdue: false, has_missed_balancing: false };
+                self.changes.upkeep.away.push(absence);
+                self.rebalance(Rebalance::Ranks);
+            }
+            Edit::Away(..) => {}
+            Edit::Overdue(node) => {
+                let away = &mut self.changes.upkeep.away;
+                if let Some(absence) = away.iter_mut().find(|it| it.node == node && !it.is_overdue) {
+                    absence.is_overdue = true;
+                    self.rebalance(Rebalance::Ranks);
+                }
+            }
+            Edit::Back(node) => {
+                if let Some(&Absence { is_overdue, has_missed_balancing, .. }) =
+                    self.changes.upkeep.absence(node)
+                {
+                    self.changes.upkeep.away.retain(|absence| absence.node != node);
+                    let lacks_replicas = is_overdue || has_missed_balancing;
+                    self.rebalance(if lacks_replicas { Rebalance::Replicas } else { Rebalance::Ranks });
+                }
+            }
+            Edit::HasRoom(node, true) => _ = self.changes.upkeep.full.remove(&node),
+            Edit::HasRoom(node, false) => _ = self.changes.upkeep.full.insert(node),
+            Edit::Measured(ref loads) => {
+                self.changes.upkeep.loads = loads.clone();
+                self.rebalance(Rebalance::Replicas);
+            }
         }
+        Ok(())
+    }
+
+    fn rebalance(&mut self, means: Rebalance) {
+        self.changes.upkeep.rebalance = self.changes.upkeep.rebalance.max(means);
+    }
+
+    fn move_replica(
+        &mut self,
+        shard: ShardId,
+        from: NodeId,
+        to: NodeId,
+        before: &Topology,
+    ) -> Result<(), InvalidCluster> {
+        let (giver, taker) = (&before.node(from).name, &before.node(to).name);
+        require!(before.staying_leaders().contains(&to), "{taker} is not a leader that is staying");
+        require!(
+            from != to && before.distance(from, to) == 0,
+            "{giver} and {taker} must be two leaders of one region"
+        );
+        let mut target = before.group(shard).clone();
+        let local: Vec<_> = target.replicas().filter(|&node| before.distance(node, to) == 0).collect();
+        let rank = |node| local.iter().position(|&other| other == node).unwrap_or(usize::MAX);
+        require!(target.has(from) || target.has(to), "{giver} has no replica of shard {shard}");
+        if rank(from) < rank(to) {
+            require!(!before.upkeep().is_away(to), "{taker} is away");
+            require!(target.has(to) || !before.upkeep().is_unfit(to), "{taker} has no room");
+            require!(
+                target.has(to) || FailureDomains::new(&self.spec).may_replace(from, to, &local),
+                "{taker} shares a host or a zone with another copy of shard {shard}"
+            );
+            for node in target.voters.iter_mut().chain(&mut target.learners) {
+                *node = if *node == from {
+                    to
+                } else if *node == to {
+                    from
+                } else {
+                    *node
+                };
+            }
+            self.changes.shards[usize::from(shard)].begin_move(target);
+        }
+        self.changes.upkeep.pinned.remove(&(shard, from));
+        self.changes.upkeep.pinned.insert((shard, to));
         Ok(())
     }
 
@@ -238,13 +326,15 @@ impl Draft {
     fn finish_removal(&mut self, node: NodeId) {
         self.changes.leaving.remove(&node);
         self.changes.removed.insert(node);
+        self.changes.upkeep.away.retain(|absence| absence.node != node);
+        self.changes.upkeep.full.remove(&node);
         if self.node(node).role == Role::Follower {
             self.changes.follower_changes.push(node);
         }
     }
 
     /// Removes the leaving nodes whose processes hold no replica.
-    fn remove_emptied_nodes(&mut self) {
+    pub fn remove_emptied_nodes(&mut self) {
         let holders: BTreeSet<_> = self.changes.shards.iter().flat_map(Placement::holders).collect();
         let is_emptied = |&node: &NodeId| {
             [node].into_iter().chain(self.process_partner(node)).all(|node| !holders.contains(&node))

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
+
 use super::addresses;
 use super::spec::{ClusterSpec, NodeSpec};
 use crate::NodeId;
@@ -49,6 +51,12 @@ impl FailureDomains {
     pub fn admits(&self, node: NodeId, holders: &[NodeId]) -> bool {
         !holders.contains(&node)
             && (self.is_on_loopback[usize::from(node)] || self.overlap(node, holders).hosts == 0)
+    }
+
+    /// Whether `to` can take the place of `from` among the `holders`, without bringing their copies any closer together.
+    pub fn may_replace(&self, from: NodeId, to: NodeId, holders: &[NodeId]) -> bool {
+        let others: SmallVec<[NodeId; 3]> = holders.iter().copied().filter(|&node| node != from).collect();
+        self.admits(to, &others) && self.overlap(to, &others) <= self.overlap(from, &others)
     }
 
     /// How many copies of one shard these leaders can hold.

@@ -29,13 +29,17 @@ pub mod owners;
 mod placement;
 mod regions;
 mod spec;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod topology;
+mod upkeep;
 mod validation;
 mod voter_changes;
+mod votes;
 
 pub use addresses::{host_and_port, is_loopback};
+pub use balance::{Measure, Shares};
 pub use changes::{ConfigChanges, LogPosition, Placement};
 pub use edit::Edit;
 pub use group::Group;
@@ -43,6 +47,7 @@ pub use machine::Machine;
 pub use members::Members;
 pub use spec::{ClusterSpec, NodeSpec, Role, Survive};
 pub use topology::Topology;
+pub use upkeep::{Absence, Loads, Policy, Rebalance, Upkeep};
 pub use validation::InvalidCluster;
 pub use voter_changes::{Arrival, VoterChanges};
 

@@ -1,5 +1,6 @@
 //! The rules for how many replicas of a shard each region has, and which of them vote.
 
+use super::cells::{self, Cell};
 use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::failure_domains::FailureDomains;
 use super::group::Group;
@@ -48,6 +49,7 @@ pub(super) fn initial_home(shard: ShardId, regions: usize, planned: usize) -> Re
 pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
     let domains = FailureDomains::new(spec);
     let rings: Vec<_> = spec.leaders(|_| true).iter().map(|leaders| domains.interleave(leaders)).collect();
+    let cells = cells::arrange(spec, &ConfigChanges::default());
     let first_regions = spec.regions.len();
     let shards_per_home = usize::from(spec.shards).div_ceil(first_regions);
     let place = |shard| {
@@ -55,7 +57,13 @@ pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
         let replicas_in = |region: RegionId| {
             let ring = &rings[usize::from(region)];
             let start = usize::from(shard) / first_regions * ring.len() / shards_per_home.max(ring.len());
-            replicas_on_ring(ring, start, copies_in_region(spec, region == home), &domains)
+            replicas_in_cell(
+                ring,
+                &cells[usize::from(region)],
+                start,
+                copies_in_region(spec, region == home),
+                &domains,
+            )
         };
         let replicas = regions_by_distance(spec, home).into_iter().flat_map(replicas_in).collect();
         let target = group_of(spec.survive, replicas);
@@ -72,14 +80,35 @@ pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
     ConfigChanges { first_nodes: spec.nodes.len(), first_regions, shards, ..ConfigChanges::default() }
 }
 
-/// Walks round the ring of a region's leaders from `start`. Each copy goes to the next leader among those that have
-/// least in common with the earlier copies.
-pub(super) fn replicas_on_ring(
+/// Puts the first copy on the leader at `start`, and the others in its cell, unless hosts or zones call for another.
+pub(super) fn replicas_in_cell(
     ring: &[NodeId],
+    cells: &[Cell],
     start: usize,
     copies: usize,
     domains: &FailureDomains,
 ) -> Vec<NodeId> {
+    let anywhere = replicas_on_ring(ring, start, copies, domains);
+    let Some(cell) = cells.iter().find(|cell| anywhere.first().is_some_and(|it| cell.contains(it))) else {
+        return anywhere;
+    };
+    if anywhere.iter().all(|leader| cell.contains(leader)) {
+        return anywhere;
+    }
+    let from_start = ring.iter().cycle().skip(start % ring.len()).take(ring.len());
+    let inner_ring: Vec<_> = from_start.copied().filter(|leader| cell.contains(leader)).collect();
+    let inside = replicas_on_ring(&inner_ring, 0, copies, domains);
+    let closeness = |replicas: &[NodeId]| replicas.iter().map(|&it| domains.overlap(it, replicas)).max();
+    if inside.len() == anywhere.len() && closeness(&inside) <= closeness(&anywhere) {
+        inside
+    } else {
+        anywhere
+    }
+}
+
+/// Walks round the ring of a region's leaders from `start`. Each copy goes to the next leader among those that have
+/// least in common with the earlier copies.
+fn replicas_on_ring(ring: &[NodeId], start: usize, copies: usize, domains: &FailureDomains) -> Vec<NodeId> {
     let mut replicas = Vec::new();
     let mut position = start;
     while replicas.len() < copies

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::changes::ConfigChanges;
+use super::upkeep::{Policy, is_default};
 use crate::NodeId;
 use crate::format::{Format, Formats};
 
@@ -38,6 +39,9 @@ pub struct ClusterSpec {
     /// The round-trip times between regions, in the order of `regions`. They rank regions by distance, and
     /// tell how much time a write that has waited still needs.
     pub rtt_ms: Vec<Vec<f64>>,
+    /// The settings of automatic repair and balancing.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub controller: Policy,
     /// Every node that the cluster has ever had. A [`NodeId`] is an index into this list.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeSpec>,
@@ -85,6 +89,9 @@ pub struct NodeSpec {
     /// shard never share a machine.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
+    /// See [`NodeSpec::weight`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weight: Option<u16>,
     /// Where other nodes reach a leader. A follower has no such address, because it opens all of its own connections.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
@@ -116,6 +123,7 @@ impl NodeSpec {
             region,
             zone: None,
             host: None,
+            weight: None,
             peer,
             peer_listen: None,
             client,
@@ -223,6 +231,7 @@ impl ClusterSpec {
             regions: names,
             planned_regions: None,
             rtt_ms,
+            controller: Policy::default(),
             nodes,
             changes: None,
         }

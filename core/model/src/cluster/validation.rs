@@ -44,6 +44,7 @@ impl ClusterSpec {
         self.validate_regions()?;
         self.validate_nodes()?;
         self.validate_plan()?;
+        self.validate_upkeep()?;
         let no_changes = ConfigChanges::default();
         self.changes.iter().try_for_each(|changes| self.validate_changes(changes))?;
         let changes = self.changes.as_ref().unwrap_or(&no_changes);

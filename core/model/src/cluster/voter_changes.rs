@@ -20,7 +20,7 @@ const CHANGES_KEPT: usize = 1 << 16;
 const MIN_CHANGES_PER_SHARD: usize = 4;
 
 /// A shard's report that it has finished its move.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Arrival {
     /// An entry that follows the end of the move.
     pub entry: LogPosition,

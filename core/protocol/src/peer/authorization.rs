@@ -66,6 +66,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
             Err(Forbidden::LeadersOnly)
         }
         Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) => Err(Forbidden::LeadersOnly),
+        Survey(_) | SurveyAnswer(_) => Err(Forbidden::LeadersOnly),
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }
 }

@@ -14,7 +14,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Relay`, `KeepOpen`, `FullDisks`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Relay`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -36,6 +36,7 @@ use super::cursors::{CursorAnswer, CursorInquiry};
 use super::introduction::Introduction;
 use super::raft::{GroupMessage, SharedHeartbeat};
 use super::stream::{Health, StreamEvent};
+use super::survey::{Survey, SurveyAnswer};
 use crate::resp::Password;
 
 /// What one node sends to another.
@@ -332,6 +333,10 @@ pub enum Message {
     FullDisks(Vec<(NodeId, u64)>),
     /// `ClusterConfig` for a peer whose config the sender has lately had, from [`Format::FLEET`](liana_model::format::Format::FLEET) on.
     ConfigDelta(Box<ConfigDelta>),
+    /// The controller asks how a leader is, from [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    Survey(Survey),
+    /// The reply, which returns by the way that the question came.
+    SurveyAnswer(Box<SurveyAnswer>),
 }
 
 impl Message {

@@ -24,6 +24,7 @@ mod message;
 mod multiplexer;
 pub mod raft;
 mod stream;
+mod survey;
 pub mod timing;
 mod validation;
 mod visitor;
@@ -42,5 +43,6 @@ pub use message::{
 };
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
+pub use survey::{PrimaryState, ReplicaLoad, Survey, SurveyAnswer};
 pub use validation::is_ahead_of_format;
 pub use visitor::Visitor;

@@ -273,7 +273,8 @@ impl Store {
         self.batch.write()
     }
 
-    fn is_writable(&self) -> bool {
+    /// Whether the store was opened for writing, which it is unless the disk has failed.
+    pub fn is_writable(&self) -> bool {
         self.settings.start != StartMode::ReadOnly
     }
 

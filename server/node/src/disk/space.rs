@@ -78,17 +78,29 @@ pub struct SpaceMonitor {
     folder: PathBuf,
     is_nearly_full: bool,
     free: u64,
+    room: Option<u64>,
     had_room_at: Instant,
 }
 
 impl SpaceMonitor {
     pub fn new(folder: &Path) -> SpaceMonitor {
-        SpaceMonitor { folder: folder.into(), is_nearly_full: false, free: 0, had_room_at: Instant::now() }
+        SpaceMonitor {
+            folder: folder.into(),
+            is_nearly_full: false,
+            free: 0,
+            room: None,
+            had_room_at: Instant::now(),
+        }
     }
 
     /// How long the next check may wait. A bulk load must not be able to use up the headroom meanwhile.
     pub fn time_until_next_check(&self) -> Duration {
         Duration::from_millis((self.free / MAX_BYTES_PER_MS).max(MIN_CHECK_INTERVAL_MS))
+    }
+
+    /// How many more bytes the store may take before the disk is nearly full, as of the last check.
+    pub fn room(&self) -> Option<u64> {
+        self.room
     }
 
     /// Returns whether the disk is nearly full.
@@ -98,6 +110,7 @@ impl SpaceMonitor {
         let left = usage.free + self.adjust_reserve(usage);
         // Writes resume only above a higher mark, so that they do not stop and start with every compaction.
         let headroom = usage.headroom(store_bytes);
+        self.room = Some(left.saturating_sub(headroom + headroom / 8));
         let is_nearly_full = left < if self.is_nearly_full { headroom + headroom / 8 } else { headroom };
         if std::mem::replace(&mut self.is_nearly_full, is_nearly_full) != is_nearly_full {
             self.announce(left, headroom + headroom / 8);

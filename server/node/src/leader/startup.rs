@@ -42,6 +42,7 @@ pub fn run(
     let settings = Settings {
         cache_bytes: budget.items,
         replay_bytes: budget.replay,
+        runs_controller: true,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         hot_threshold: Settings::HOT_THRESHOLD,
         fully_connected_leaders: Settings::FULLY_CONNECTED_LEADERS,

@@ -3,10 +3,11 @@
 //! It locks each worker between two iterations. A stuck worker therefore stops the reports, which is intended: the
 //! node's lag rises, and eventually its liveness probe fails.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use liana_health::{DamageReport, ElectionReport, Report};
-use liana_leader::Stats;
+use liana_leader::{DiskUsage, Stats};
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, Now};
@@ -21,6 +22,8 @@ use crate::metrics::REPORT_INTERVAL;
 
 /// How often a read-only leader tests whether its disk accepts writes again.
 const DISK_PROBE_INTERVAL: Millis = 3000;
+/// How often the replicas' sizes are estimated for the controller.
+const MEASURE_INTERVAL: Millis = 5000;
 
 pub struct Supervisor<'a> {
     node: &'a LeaderNode<'a>,
@@ -31,6 +34,7 @@ pub struct Supervisor<'a> {
     space: SpaceMonitor,
     is_stopping: bool,
     report_ticker: Ticker,
+    measure_ticker: Ticker,
     /// The workers' statistics at the last report, from which the counters' increments are computed.
     last_stats: Stats,
     version_lead: VersionLead,
@@ -53,6 +57,7 @@ impl<'a> Supervisor<'a> {
             space: SpaceMonitor::new(folder.path()),
             is_stopping: false,
             report_ticker: Ticker::new(REPORT_INTERVAL),
+            measure_ticker: Ticker::new(MEASURE_INTERVAL),
             last_stats: Stats::default(),
             version_lead: VersionLead::default(),
         }
@@ -66,6 +71,7 @@ impl<'a> Supervisor<'a> {
         while self.node.is_running() {
             self.update_lifecycle();
             self.watch_disk_space(read_only);
+            self.measure_disk();
             self.maintain_token_keys();
             self.keep_evidence(read_only);
             self.report(clock::now());
@@ -87,6 +93,17 @@ impl<'a> Supervisor<'a> {
             .leaders
             .iter()
             .for_each(|leader| leader.lock().set_disk_is_nearly_full(is_nearly_full || read_only));
+    }
+
+    fn measure_disk(&mut self) {
+        if !self.measure_ticker.fires(clock::now()) {
+            return;
+        }
+        let (topology, me) = (self.node.topology(), self.node.context.me);
+        let held: Vec<_> = topology.shards().filter(|&shard| topology.group(shard).has(me)).collect();
+        let sizes = held.iter().copied().zip(self.node.rocks.sizes_of_replicas(&held)).collect();
+        let usage = Arc::new(DiskUsage { room: self.space.room(), sizes });
+        self.node.leaders.iter().for_each(|leader| leader.lock().set_disk_usage(usage.clone()));
     }
 
     /// Keeps what a read-only store knows of a loss in a file, until a store that can write has judged it. A disk that fails
@@ -186,15 +203,18 @@ impl<'a> Supervisor<'a> {
         let mut replicas = Vec::new();
         let mut elections = ElectionReport::default();
         let mut newest = 0;
+        let mut controller = None;
         for leader in &self.node.leaders {
             let leader = leader.lock();
             has_history |= leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
             replicas.extend(leader.report(clock::now()));
             leader.report_elections(&mut elections, clock::now());
+            controller = controller.or_else(|| leader.report_controller());
             newest =
                 leader.store().replicas().map(|replica| replica.watermark().version).fold(newest, u64::max);
         }
         self.version_lead.check(newest, clock::now());
+        context.metrics.controller.update(controller.as_ref());
         replicas.sort_by_key(|replica| replica.shard);
         let damage = DamageReport {
             found: context.metrics.damage.found.get(),
@@ -204,6 +224,7 @@ impl<'a> Supervisor<'a> {
         };
         let cache_bytes = stats.cache_bytes as u64;
         let report = Report {
+            controller,
             elections,
             replicas,
             cache_bytes,

@@ -121,10 +121,10 @@ impl LatestReports {
         *lock(&self.record) = Some(record);
     }
 
-    /// Whether the published config has a reconfiguration with steps left.
+    /// Whether the published config has a reconfiguration with steps left that need an operator's command.
     pub fn is_cluster_changing(&self) -> bool {
         let config = lock(&self.config).clone();
-        config.is_some_and(|config| *config.is_changing.get_or_init(|| config.topology.is_changing()))
+        config.is_some_and(|config| *config.is_changing.get_or_init(|| config.topology.awaits_operator()))
     }
 
     /// Returns the report of each tier that has started, with the leader's first.

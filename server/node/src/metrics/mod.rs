@@ -4,6 +4,7 @@
 //! periodically, and `/metrics` renders them.
 
 mod commands;
+mod controller;
 mod damage;
 mod disk;
 mod histogram;
@@ -20,6 +21,7 @@ use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts
 use rustix::time::{ClockId, clock_gettime};
 
 use self::commands::CommandMetrics;
+use self::controller::ControllerMetrics;
 use self::damage::DamageMetrics;
 use self::latest_reports::LatestReports;
 use self::registry::register;
@@ -52,6 +54,7 @@ pub struct Metrics {
     pub purge_links_left: IntGauge,
     pub purge_deletes: IntCounter,
     pub commands: CommandMetrics,
+    pub controller: ControllerMetrics,
     pub damage: DamageMetrics,
     pub disk: DiskMetrics,
     pub requests: RequestMetrics,
@@ -145,6 +148,7 @@ impl Metrics {
                 "Deletes of links that this leader's purges have begun",
             ),
             commands: CommandMetrics::new(&registry),
+            controller: ControllerMetrics::new(&registry),
             damage: DamageMetrics::new(&registry),
             disk: DiskMetrics::new(&registry),
             requests: RequestMetrics::new(&registry),

@@ -115,6 +115,7 @@ fn first_spec(id: String, format: Format, nodes: Vec<NodeSpec>) -> ClusterSpec {
         regions: vec![REGION.into()],
         planned_regions: Some(ClusterSpec::USUAL_PLAN),
         rtt_ms: vec![vec![0.0]],
+        controller: Default::default(),
         nodes,
         changes: None,
     }

@@ -16,6 +16,7 @@
 //! | `growth` | A second run for some seeds, in which a small cluster goes through `stages` of growth |
 //! | `throttling` | A second run for some seeds, in which a fault strikes the pipeline of a throttled connection |
 //! | `absent_leader` | A second run for some seeds, in which leaders restart while another stays down |
+//! | `upkeep` | A second run for some seeds, in which the controller and a `rival` repair the cluster |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod absent_leader;
@@ -32,6 +33,7 @@ mod operator;
 mod partition_after_faults;
 mod random_faults;
 mod reconfiguration;
+mod rival;
 mod run;
 mod setup;
 mod stages;
@@ -41,10 +43,11 @@ mod totals;
 mod traffic;
 mod upgrade;
 mod upgrader;
+mod upkeep;
 
 pub use damage::simulate_damage;
 pub use loader::{Loader, Round};
 pub use operator::{Operator, add_node};
-pub use run::simulate;
+pub use run::{simulate, simulate_upkeep};
 pub use stages::Stage;
 pub use totals::Totals;

@@ -10,7 +10,7 @@ use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{
     absent_leader, bulk_load, failover, growth, partition_after_faults, random_faults, reconfiguration,
-    setup, throttling, upgrade,
+    setup, throttling, upgrade, upkeep,
 };
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
@@ -30,6 +30,8 @@ const THROTTLING_ONE_IN: u64 = 20;
 const ABSENT_LEADER_ONE_IN: u64 = 10;
 /// One seed in this many goes on to a run of [`bulk_load`].
 const BULK_LOAD_ONE_IN: u64 = 20;
+/// One seed in this many goes on to a run of [`upkeep`].
+const UPKEEP_ONE_IN: u64 = 50;
 
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
@@ -50,7 +52,15 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
     if seed.is_multiple_of(THROTTLING_ONE_IN) {
         totals.add(Totals { runs: 0, ..run_with_setup(seed, trace, throttling::setup, throttling::run)? });
     }
+    if seed % UPKEEP_ONE_IN == 3 {
+        totals.add(Totals { runs: 0, ..simulate_upkeep(seed, trace)? });
+    }
     Ok(totals)
+}
+
+/// Runs one seed of `liana-sim --controller`.
+pub fn simulate_upkeep(seed: u64, trace: bool) -> Checked<Totals> {
+    run_with_setup(seed, trace, upkeep::setup, upkeep::run)
 }
 
 /// Draws a cluster and its traffic from the seed, and gives them to `trials`. A panic is reported as a
@@ -83,6 +93,7 @@ fn run_with_setup(
         random,
         totals: Totals::default(),
         operator: None,
+        rival: None,
         upgrader: None,
         loader: None,
         minority_damage: None,

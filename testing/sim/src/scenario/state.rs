@@ -3,6 +3,7 @@
 use super::damage::minority_damage::MinorityDamage;
 use super::loader::Loader;
 use super::operator::Operator;
+use super::rival::Rival;
 use super::totals::Totals;
 use super::traffic::Traffic;
 use super::upgrader::Upgrader;
@@ -22,6 +23,8 @@ pub struct Scenario {
     pub totals: Totals,
     /// Present while the cluster config is being changed.
     pub operator: Option<Operator>,
+    /// Present while a second controller runs.
+    pub rival: Option<Rival>,
     /// Present while the nodes are being upgraded.
     pub upgrader: Option<Upgrader>,
     /// Present while a bulk load goes on.
@@ -36,6 +39,7 @@ impl Scenario {
         let end = self.cluster.world.now() + time;
         while (self.operator.is_some()
             || self.loader.is_some()
+            || self.rival.is_some()
             || self.upgrader.is_some()
             || self.minority_damage.is_some())
             && self.cluster.world.now() + POLL_INTERVAL < end
@@ -45,6 +49,9 @@ impl Scenario {
             }
             if let Some(loader) = &mut self.loader {
                 loader.act(&mut self.cluster);
+            }
+            if let Some(rival) = &mut self.rival {
+                rival.act(&mut self.cluster);
             }
             if let Some(upgrader) = &mut self.upgrader {
                 upgrader.act(&mut self.cluster)?;

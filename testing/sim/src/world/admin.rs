@@ -131,6 +131,7 @@ impl World {
             Process::Leader(process) => {
                 process.leaders().for_each(|worker| worker.report_elections(&mut report.elections, now));
                 Ok(Report {
+                    controller: process.leaders().find_map(|worker| worker.report_controller()),
                     replicas: process.leaders().flat_map(|worker| worker.report(now)).collect(),
                     ..report
                 })

@@ -75,6 +75,7 @@ impl Setup {
             leader: liana_leader::Settings {
                 cache_bytes: 1 << 20,
                 replay_bytes: 1 << 20,
+                runs_controller: false,
                 largest_replay_bytes: liana_leader::Settings::LARGEST_REPLAY_BYTES,
                 hot_threshold: liana_leader::Settings::HOT_THRESHOLD,
                 fully_connected_leaders: liana_leader::Settings::FULLY_CONNECTED_LEADERS,

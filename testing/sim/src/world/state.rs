@@ -289,6 +289,11 @@ impl World {
         self.environment.captured.replace(Vec::new()).unwrap_or_default()
     }
 
+    /// Captures no more messages until [`World::take_captured`] is called again.
+    pub fn stop_capturing(&mut self) {
+        self.environment.captured = None;
+    }
+
     pub(super) fn machine(&self, node: NodeId) -> &Machine {
         &self.machines[usize::from(node)]
     }

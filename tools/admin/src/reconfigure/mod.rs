@@ -9,14 +9,17 @@
 //!    be deleted. It is done once the running leaders have recorded the moves outside their data folders. A leader that
 //!    is to leave is removed only after that.
 //!
+//! From format 11 on, [the controller](liana_controller) takes the steps of the second phase, even if the command is
+//! interrupted. The command takes one only if the controller does not, and it alone removes leaders.
+//!
 //! A shard without a majority is left where it is, and holds up no other. `liana reconfigure resume` runs only the second phase.
 
 mod excuse;
 mod names;
 mod new_region;
-pub(crate) mod reconciler;
 mod records;
 mod request;
+pub(crate) mod session;
 mod standalone;
 mod summary;
 
@@ -24,10 +27,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use liana_client::Client;
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::{Edit, Role, Topology};
 
-use self::reconciler::Reconciler;
 use self::request::Request;
+use self::session::Session;
 use crate::ConnectArgs;
 
 /// Long enough to give up on two followers that are cut off.
@@ -45,7 +48,7 @@ pub struct Args {
     #[arg(long, global = true)]
     no_wait: bool,
     /// How many shards may move at once
-    #[arg(long, global = true, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, global = true, value_name = "N", default_value_t = liana_controller::DEFAULT_AT_ONCE, value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
     #[command(flatten)]
     connect: ConnectArgs,
@@ -57,17 +60,20 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
-    let mut reconciler = Reconciler::new(client);
+    let mut session = Session::new(client);
     if let Request::File = args.request {
-        return print_cluster_file(&mut reconciler).await;
+        return print_cluster_file(&mut session).await;
     }
     if let Request::Excuse { nodes } = &args.request {
-        let config = reconciler.fetch().await?;
+        let config = session.fetch().await?;
         return excuse::run(nodes, &config, &args.connect.nodes_of(config.spec())?, args.dry_run).await;
     }
-    let current = reconciler.fetch_latest().await?;
+    let current = session.fetch_latest().await?;
 
-    let edits = args.request.edits(&current)?;
+    let mut edits = args.request.edits(&current)?;
+    if args.request.moves_shards() {
+        edits.push(Edit::Resume(args.at_once));
+    }
     let edited = current.edited(&edits).context("refused")?;
     let desired = edited.as_ref().unwrap_or(&current);
     ensure!(
@@ -76,14 +82,18 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
          --connect to a follower in another region"
     );
     standalone::check_reachable(desired)?;
+    if !args.request.moves_shards() {
+        return apply_setting(&mut session, &edits, args.dry_run).await;
+    }
     summary::print(&current, desired);
-    reconciler
-        .find_stalled(Vec::from_iter(desired.wanted_moves().into_iter().map(|it| it.0)), &current)
-        .await?;
+    session.find_stalled(Vec::from_iter(desired.wanted_moves().into_iter().map(|it| it.0)), &current).await?;
     if args.dry_run {
         return Ok(());
     }
-    let recorded = reconciler.record(&edits).await?;
+    if args.no_wait && desired.is_changing() {
+        edits.push(Edit::Hold);
+    }
+    let recorded = session.record(&edits).await?;
     args.request.write_cluster_file(&recorded)?;
     if recorded.staying_leaders().iter().any(|leader| !current.staying_leaders().contains(leader)) {
         println!("Start each new leader soon, because after a power cut the cluster waits for every leader.");
@@ -99,8 +109,8 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         true => records::await_records(&args.connect.nodes_of(config.spec())?, config, &former_voters).await,
         false => Ok(()),
     };
-    let config = reconciler
-        .move_shards(args.at_once.into(), &await_records)
+    let config = session
+        .move_shards(args.at_once.into(), args.request.awaits_new_leaders(), &await_records)
         .await
         .context("stopped half-way, which is safe; to continue, run: liana reconfigure resume")?;
     await_records(&config).await?;
@@ -109,15 +119,24 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     Ok(())
 }
 
+async fn apply_setting(session: &mut Session<'_>, edits: &[Edit], dry_run: bool) -> Result<()> {
+    if dry_run {
+        println!("The change is valid, and moves no shard by itself.");
+    } else {
+        println!("Done. The cluster config is at epoch {}.", session.record(edits).await?.epoch());
+    }
+    Ok(())
+}
+
 /// The file is also needed to repair a cluster whose catalog is down.
-async fn print_cluster_file(reconciler: &mut Reconciler<'_>) -> Result<()> {
-    let config = match tokio::time::timeout(AWAIT_CATALOG_FOR, reconciler.fetch_latest()).await {
+async fn print_cluster_file(session: &mut Session<'_>) -> Result<()> {
+    let config = match tokio::time::timeout(AWAIT_CATALOG_FOR, session.fetch_latest()).await {
         Ok(Ok(latest)) => latest,
         _ => {
             eprintln!(
                 "warning: the catalog does not answer, so this is a follower's copy, which may be out of date"
             );
-            reconciler.fetch().await?
+            session.fetch().await?
         }
     };
     print!("{}", toml::to_string(config.spec())?);

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use liana_model::cluster::{Edit, NodeSpec, Role, Survive, Topology};
+use liana_model::cluster::{Edit, NodeSpec, Policy, Role, Survive, Topology};
 use liana_model::{RegionId, ShardId};
 
 use super::names::{find_node, find_region};
@@ -56,6 +56,36 @@ pub enum Request {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
+    /// Give these leaders a share of their region's work that is in proportion to WEIGHT. The default is 100
+    Weight {
+        #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+        weight: u16,
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Move one replica to another leader of its region, and keep balancing from moving it again. If that leader has the
+    /// shard too, the two exchange their ranks, and with them the misses and the primary
+    Move { shard: ShardId, from: String, to: String },
+    /// Let balancing move these shards again
+    Unpin {
+        #[arg(required = true)]
+        shards: Vec<ShardId>,
+    },
+    /// Pause or resume the balancing of the leaders' work. Repairs go on
+    Balancing {
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        is_on: bool,
+    },
+    /// Set how long a leader must be away before its replicas are rebuilt elsewhere. The default is 5m
+    RepairAfter {
+        #[arg(value_name = "DURATION", value_parser = parse_seconds)]
+        seconds: u32,
+    },
+    /// Set how long the leaders' measured work must be uneven before shards move. The default is 10m
+    BalanceAfter {
+        #[arg(value_name = "DURATION", value_parser = parse_seconds)]
+        seconds: u32,
+    },
     /// Give a standalone server the address at which other machines reach it, so that they can join it
     Advertise { host: String },
     /// Finish a change that was interrupted, or recorded with --no-wait
@@ -92,6 +122,9 @@ pub struct NewNode {
     /// A leader's machine, if --address does not identify it. Copies of a shard never share a machine
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+    /// A leader's share of its region's work is in proportion to this [default: 100]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    weight: Option<u16>,
     /// Remove this node in the same step. It need not be running
     #[arg(long, value_name = "NODE")]
     replace: Option<String>,
@@ -100,9 +133,34 @@ pub struct NewNode {
     write: Option<PathBuf>,
 }
 
+fn parse_seconds(text: &str) -> Result<u32> {
+    u32::try_from(humantime::parse_duration(text)?.as_secs()).context("that is too long")
+}
+
+fn check_shards(shards: &[ShardId], config: &Topology) -> Result<()> {
+    let last = config.catalog_shard();
+    ensure!(shards.iter().all(|&shard| shard <= last), "shards are numbered from 0 to {last}");
+    Ok(())
+}
+
 impl Request {
+    /// A mere setting neither waits for any move, nor releases a change that was recorded with `--no-wait`.
+    pub fn moves_shards(&self) -> bool {
+        use Request::*;
+        !matches!(self, Unpin { .. } | Balancing { .. } | RepairAfter { .. } | BalanceAfter { .. })
+    }
+
+    /// Whether the change is unfinished until the leaders that were added have been started.
+    pub fn awaits_new_leaders(&self) -> bool {
+        matches!(
+            self,
+            Request::Add(NewNode { role: Role::Leader, .. }) | Request::AddRegion(_) | Request::Resume
+        )
+    }
+
     pub fn edits(&self, config: &Topology) -> Result<Vec<Edit>> {
         let remove = |name: &String| find_node(name, config).map(Edit::Remove);
+        let policy = config.spec().controller;
         match self {
             Request::Add(new) => {
                 let is_new_name = new.replace.as_ref() != Some(&new.name);
@@ -116,8 +174,7 @@ impl Request {
             Request::Remove { nodes } => nodes.iter().map(remove).collect(),
             Request::Home { region, shards } => {
                 let region = find_region(region, config)?;
-                let last = config.catalog_shard();
-                ensure!(shards.iter().all(|&shard| shard <= last), "shards are numbered from 0 to {last}");
+                check_shards(shards, config)?;
                 Ok(shards.iter().map(|&shard| Edit::Home(shard, region)).collect())
             }
             Request::Drain { region } => Ok(vec![Edit::Drain(find_region(region, config)?)]),
@@ -135,6 +192,27 @@ impl Request {
                 let in_zone =
                     |id| Edit::Add(NodeSpec { zone: Some(zone.clone()), ..config.node(id).clone() });
                 nodes.iter().map(|name| find_node(name, config).map(in_zone)).collect()
+            }
+            Request::Weight { weight, nodes } => {
+                let weighted = |id| Edit::Add(NodeSpec { weight: Some(*weight), ..config.node(id).clone() });
+                nodes.iter().map(|name| find_node(name, config).map(weighted)).collect()
+            }
+            &Request::Move { shard, ref from, ref to } => {
+                check_shards(&[shard], config)?;
+                Ok(vec![Edit::Move { shard, from: find_node(from, config)?, to: find_node(to, config)? }])
+            }
+            Request::Unpin { shards } => {
+                check_shards(shards, config)?;
+                Ok(shards.iter().copied().map(Edit::Unpin).collect())
+            }
+            Request::Balancing { is_on } => {
+                Ok(vec![Edit::Policy(Policy { balancing_paused: !is_on, ..policy })])
+            }
+            &Request::RepairAfter { seconds } => {
+                Ok(vec![Edit::Policy(Policy { repair_after_seconds: Some(seconds), ..policy })])
+            }
+            &Request::BalanceAfter { seconds } => {
+                Ok(vec![Edit::Policy(Policy { balance_after_seconds: Some(seconds), ..policy })])
             }
             Request::Advertise { host } => standalone::advertise(host, config),
             Request::Resume | Request::File | Request::Excuse { .. } => Ok(Vec::new()),
@@ -173,6 +251,7 @@ impl NewNode {
         let node = NodeSpec {
             zone: self.zone.clone().or_else(|| old?.zone.clone()),
             host: self.host.clone(),
+            weight: self.weight.or_else(|| old?.weight),
             peer_listen: self.listen.clone(),
             ..NodeSpec::new(
                 self.name.clone(),

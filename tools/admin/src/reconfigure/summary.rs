@@ -65,12 +65,18 @@ fn print_differences(old: &NodeSpec, new: &NodeSpec) {
     if !old.addresses().eq(new.addresses()) {
         println!("{} will have new addresses.", new.name);
     }
+    if old.weight() != new.weight() {
+        println!("{} will have the weight {}, instead of {}.", new.name, new.weight(), old.weight());
+    }
     if let Some(zone) = new.zone.as_ref().filter(|_| old.zone != new.zone) {
         println!("{} will be in the zone {zone}.", new.name);
     }
 }
 
 fn print_shard_moves(config: &Topology) {
+    if config.spec().controller.balancing_paused {
+        println!("Balancing is paused, so only the shards that must move will.");
+    }
     let moves = config.wanted_moves();
     for (id, node) in (0..).zip(config.nodes()) {
         let gains = moves.iter().filter(|(shard, to)| !config.group(*shard).has(id) && to.has(id)).count();

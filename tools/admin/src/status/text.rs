@@ -1,8 +1,9 @@
 //! Formats a cluster's status for a terminal.
 
 use std::cmp::Reverse;
+use std::time::{Duration, UNIX_EPOCH};
 
-use liana_health::{DamageReport, Figures, NodeStatus, ShardState, Status};
+use liana_health::{Busiest, ControllerReport, DamageReport, Figures, NodeStatus, ShardState, Status};
 
 use crate::table::table;
 
@@ -24,6 +25,7 @@ pub fn render(status: &Status, every_node: bool) -> String {
     }
     sections.extend(damage(status));
     sections.extend(purges(status));
+    sections.extend(status.controller.iter().flat_map(|report| controller(report, every_node)));
     sections.extend(shards(status));
     sections.extend(status.upgrade.summary());
     sections.extend(status.notes.iter().map(|note| format!("Note: {note}.")));
@@ -104,6 +106,38 @@ fn purges(status: &Status) -> Option<String> {
         ]
     });
     Some(table(&["SHARD", "UNFINISHED PURGES", "LINKS LEFT", "ID OF THE OLDEST"], rows))
+}
+
+/// The leaders that are away, and the controller's decisions meanwhile. In full, also how even the work is.
+fn controller(report: &ControllerReport, in_full: bool) -> Vec<String> {
+    let mut sections = Vec::new();
+    if !report.away.is_empty() {
+        let rows = report.away.iter().take(if in_full { usize::MAX } else { MAX_NODES }).map(|leader| {
+            let time = humantime::format_duration(Duration::from_secs(leader.seconds)).to_string();
+            vec![
+                leader.node.clone(),
+                time,
+                leader.replicas.to_string(),
+                leader.outlook.as_str().replace('_', " "),
+            ]
+        });
+        sections.push(table(&["LEADER", "AWAY FOR", "REPLICAS LEFT", "OUTLOOK"], rows));
+    }
+    if in_full {
+        let share = |it: &Busiest| format!("{:.0}% ({})", 100.0 * it.ratio, it.node);
+        let regions = report.busiest.chunk_by(|one, next| one.region == next.region);
+        let rows =
+            regions.map(|row| [row[0].region.clone()].into_iter().chain(row.iter().map(share)).collect());
+        sections.push(table(&["REGION", "MOST BYTES", "MOST MISSES", "MOST PRIMARIES"], rows));
+    }
+    if !report.decisions.is_empty() && (in_full || !report.away.is_empty() || report.moving > 0) {
+        let rows = report.decisions.iter().map(|decision| {
+            let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(decision.at));
+            vec![time.to_string(), decision.epoch.to_string(), decision.reason.clone()]
+        });
+        sections.push(table(&["DECIDED", "EPOCH", "BY THE CONTROLLER"], rows));
+    }
+    sections
 }
 
 fn shards(status: &Status) -> Option<String> {

@@ -79,6 +79,7 @@ impl ReplicationArgs {
             },
             regions,
             planned_regions: self.planned_regions,
+            controller: Default::default(),
             nodes,
             changes: None,
         };

@@ -31,6 +31,7 @@ impl Network {
         let cluster = ClusterSpec {
             format: Default::default(),
             changes: None,
+            controller: Default::default(),
             planned_regions: None,
             id: "test".into(),
             survive: Survive::Nothing,

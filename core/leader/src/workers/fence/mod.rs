@@ -111,6 +111,10 @@ impl Fence {
         }
     }
 
+    pub(super) fn neighbours(&self) -> &BTreeSet<NodeId> {
+        &self.neighbours
+    }
+
     pub(super) fn fenced(&self) -> Option<Fenced> {
         fail::fail_point!("replaced-process-counts", |_| None);
         self.fenced

@@ -130,6 +130,17 @@ impl RocksEngine {
         self.view().instance.fit_to_memory(&self.memory);
     }
 
+    /// Estimates the bytes that the tables have for each of these shards. This may read the tables' indexes.
+    pub fn sizes_of_replicas(&self, shards: &[liana_model::ShardId]) -> Vec<u64> {
+        use liana_store::engine::{Space, keys_of_replica};
+        let keys: Vec<_> = shards.iter().map(|&shard| keys_of_replica(shard)).collect();
+        let ranges: Vec<_> = keys.iter().map(|keys| rocksdb::Range::new(&keys.start, &keys.end)).collect();
+        let instance = &self.view().instance;
+        let [graph, feed] = [Space::Graph, Space::Feed]
+            .map(|space| instance.db.get_approximate_sizes_cf(instance.family(space), &ranges));
+        graph.into_iter().zip(feed).map(|(graph, feed)| graph + feed).collect()
+    }
+
     /// Returns how many bytes the store's indexes and filters have borrowed from the item cache.
     pub fn borrowed_memory(&self) -> usize {
         self.memory.borrowed()

@@ -1,16 +1,19 @@
-//! Moves a cluster from config to config until every shard is where the desired state puts it.
+//! Reads and replaces the cluster config through a follower, and drives a [`Reconciler`] until every shard is in its place.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use liana_client::{Client, Error};
+use liana_controller::Reconciler;
 use liana_health::name_shards;
-use liana_model::ShardId;
 use liana_model::cluster::{Arrival, Edit, LogPosition, Topology};
+use liana_model::format::Format;
+use liana_model::{Millis, ShardId};
 use redis::{Value, cmd};
 use tokio::time::sleep;
 
@@ -19,12 +22,12 @@ const CONCURRENT_PROBES: usize = 512;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A committed config reaches the follower within this many polls.
 const MAX_POLLS_FOR_CONFIG: usize = 100;
-/// The time that followers get to switch to a new replica before the old replica is deleted.
-const SWITCHOVER_DELAY: Duration = Duration::from_millis(600);
+/// The controller knows which leaders answer, so it is left this long to take a step before the command does.
+const CONTROLLERS_TURN: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Reads and replaces the cluster config through one follower.
-pub struct Reconciler<'a> {
+pub struct Session<'a> {
     client: &'a Client,
     /// The cluster is known to have reached this epoch, although the follower may not have heard of it yet.
     known_epoch: u64,
@@ -32,9 +35,9 @@ pub struct Reconciler<'a> {
     stalled: BTreeSet<ShardId>,
 }
 
-impl<'a> Reconciler<'a> {
-    pub fn new(client: &'a Client) -> Reconciler<'a> {
-        Reconciler { client, known_epoch: 0, stalled: BTreeSet::new() }
+impl<'a> Session<'a> {
+    pub fn new(client: &'a Client) -> Session<'a> {
+        Session { client, known_epoch: 0, stalled: BTreeSet::new() }
     }
 
     /// Returns a config that is at least as new as the last one proposed.
@@ -62,24 +65,28 @@ impl<'a> Reconciler<'a> {
         Ok(latest)
     }
 
-    /// Applies the edits, retrying if another operator changes the config meanwhile, and returns the result.
+    /// Applies the edits, retrying if somebody else changes the config meanwhile, and returns the result.
     pub async fn record(&mut self, edits: &[Edit]) -> Result<Topology> {
         loop {
             let current = self.fetch().await?;
             match current.edited(edits)? {
-                Some(next) => self.propose(&next).await?,
+                Some(next) if self.propose(&next).await? => return Ok(next),
+                Some(_) => {}
                 None => return Ok(current),
             }
         }
     }
 
-    /// Afterwards the cluster has a config with the epoch of `next`: either `next`, or another operator's.
-    pub async fn propose(&mut self, next: &Topology) -> Result<()> {
-        match self.client.call::<Value>(cmd("CONFIG.SET").arg(next.encode())).await {
-            Ok(_) | Err(Error::Conflict(_)) => self.known_epoch = next.epoch(),
+    /// Afterwards the cluster has a config with the epoch of `next`: either `next`, or somebody else's. Returns true if it is
+    /// known to be `next`.
+    pub async fn propose(&mut self, next: &Topology) -> Result<bool> {
+        let is_accepted = match self.client.call::<Value>(cmd("CONFIG.SET").arg(next.encode())).await {
+            Ok(_) => true,
+            Err(Error::Conflict(_)) => false,
             Err(error) => return Err(error.into()),
-        }
-        Ok(())
+        };
+        self.known_epoch = next.epoch();
+        Ok(is_accepted)
     }
 
     /// Returns the shard's log position if its Raft group has the members that `config` gives it. The probe is a
@@ -122,52 +129,59 @@ impl<'a> Reconciler<'a> {
     pub async fn move_shards(
         &mut self,
         at_once: usize,
+        awaits_new_leaders: bool,
         before_removal: impl AsyncFn(&Topology) -> Result<()>,
     ) -> Result<Topology> {
-        let mut printed_at = Instant::now();
-        let mut moved = 0;
+        let began = Instant::now();
+        let mut reconciler = Reconciler::new(Arc::new(self.fetch().await?));
+        let mut progress = Progress { moved: 0, changed_at: began, printed_at: began };
         loop {
-            let config = self.fetch().await?;
-            let arrivals = self.arrivals(&config).await?;
-            if let Some(next) = config.next_step_without(&self.stalled, &arrivals, at_once) {
-                if !arrivals.is_empty() {
-                    sleep(SWITCHOVER_DELAY).await;
+            let config = Arc::new(self.fetch().await?);
+            progress.note(reconciler.config(), &config);
+            reconciler.adopt(config.clone());
+            let has_controller = config.format() >= Format::FLEET;
+            let is_own_turn = !has_controller || progress.changed_at.elapsed() > CONTROLLERS_TURN;
+            if is_own_turn {
+                self.find_arrivals(&mut reconciler, began).await?;
+            }
+            reconciler.set_stalled(self.stalled.clone());
+            if let Some(next) = reconciler.next_step(at_once, began.elapsed().as_millis() as Millis) {
+                if is_own_turn {
+                    self.propose(&next).await?;
                 }
-                if next.changes().removed != config.changes().removed {
-                    before_removal(&config).await?;
-                }
+            } else if config.moving().any(|shard| !self.stalled.contains(&shard)) {
+                progress.remind(|| describe_wait(&config));
+            } else if let Some(left) = shards_left(&config) {
+                self.find_stalled(left, &config).await?;
+            } else if let Some(next) = config.without_emptied_nodes() {
+                before_removal(&config).await?;
                 self.propose(&next).await?;
-                moved += arrivals.len();
-                println!(
-                    "{moved} moved, {} moving, {} to go",
-                    next.moving().count(),
-                    next.wanted_moves().len()
-                );
-                printed_at = Instant::now();
-            } else if config.moving().all(|shard| self.stalled.contains(&shard)) {
-                let left: BTreeSet<_> =
-                    config.moving().chain(config.wanted_moves().into_iter().map(|it| it.0)).collect();
-                if left.is_empty() {
-                    return Ok(config);
-                }
-                self.find_stalled(Vec::from_iter(left), &config).await?;
-            } else if printed_at.elapsed() > PROGRESS_INTERVAL {
-                println!("{}", describe_wait(&config));
-                printed_at = Instant::now();
+            } else if let Some(names) = unstarted_leaders(&config).filter(|_| awaits_new_leaders) {
+                progress.remind(|| format!("The shards are waiting for {names} to start and catch up."));
+            } else {
+                drop(reconciler);
+                return Ok(Arc::into_inner(config).expect("only the reconciler had it too"));
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Finds the moving shards that have finished their membership change.
-    async fn arrivals(&mut self, config: &Topology) -> Result<BTreeMap<ShardId, Arrival>> {
-        let moving = config.moving().filter(|shard| !self.stalled.contains(shard));
-        let outcomes = join_all(moving.map(async |shard| (shard, self.arrival(shard, config).await))).await;
-        let mut arrivals = BTreeMap::new();
+    /// Asks the moving shards whether they have finished their membership change.
+    async fn find_arrivals(&mut self, reconciler: &mut Reconciler, began: Instant) -> Result<()> {
+        let config = reconciler.config().clone();
+        let ask = async |shard| (shard, self.arrival(shard, &config).await);
+        let outcomes = join_all(reconciler.awaited().map(ask)).await;
         for (shard, outcome) in outcomes {
-            arrivals.extend(self.unless_stalled(shard, outcome)?.map(|arrival| (shard, arrival)));
+            if let Some(arrival) = self.unless_stalled(shard, outcome)? {
+                reconciler.note_arrival(
+                    shard,
+                    config.epoch(),
+                    arrival,
+                    began.elapsed().as_millis() as Millis,
+                );
+            }
         }
-        Ok(arrivals)
+        Ok(())
     }
 
     async fn arrival(&self, shard: ShardId, config: &Topology) -> Result<Option<Arrival>> {
@@ -177,6 +191,53 @@ impl<'a> Reconciler<'a> {
         let (_, version, _): (u64, u64, Value) = reply.with_context(|| NoMajority(vec![shard]))?;
         Ok(Some(Arrival { entry, version }))
     }
+}
+
+/// What the operator has been told.
+struct Progress {
+    moved: usize,
+    /// When a shard last began or finished a move.
+    changed_at: Instant,
+    printed_at: Instant,
+}
+
+impl Progress {
+    fn note(&mut self, earlier: &Topology, config: &Topology) {
+        if earlier.changes().shards == config.changes().shards {
+            return;
+        }
+        self.moved += config
+            .shards()
+            .filter(|&it| config.placement(it).arrived != earlier.placement(it).arrived)
+            .count();
+        println!(
+            "{} moved, {} moving, {} to go",
+            self.moved,
+            config.moving().count(),
+            config.wanted_moves().len()
+        );
+        (self.changed_at, self.printed_at) = (Instant::now(), Instant::now());
+    }
+
+    fn remind(&mut self, text: impl Fn() -> String) {
+        if self.printed_at.elapsed() > PROGRESS_INTERVAL {
+            println!("{}", text());
+            self.printed_at = Instant::now();
+        }
+    }
+}
+
+fn shards_left(config: &Topology) -> Option<Vec<ShardId>> {
+    let left: BTreeSet<_> = config.moving().chain(config.wanted_moves().into_iter().map(|it| it.0)).collect();
+    (!left.is_empty()).then(|| left.into_iter().collect())
+}
+
+/// The leaders that were away when they should have been given their first shards.
+fn unstarted_leaders(config: &Topology) -> Option<String> {
+    let is_empty = |leader| config.shards().all(|shard| !config.group(shard).has(leader));
+    let awaited = config.upkeep().away.iter().filter(|it| !it.is_overdue && is_empty(it.node));
+    let names: Vec<_> = awaited.map(|absence| &*config.node(absence.node).name).collect();
+    (!names.is_empty()).then(|| names.join(", "))
 }
 
 #[derive(Debug)]
@@ -194,9 +255,7 @@ impl fmt::Display for NoMajority {
 
 fn describe_wait(config: &Topology) -> String {
     let shards = config.moving().map(|shard| shard.to_string()).collect::<Vec<_>>().join(", ");
-    let joining = |shard| {
-        config.group(shard).replicas().filter(move |node| !config.placement(shard).from.contains(node))
-    };
+    let joining = |shard| config.placement(shard).awaited_copies();
     let nodes: BTreeSet<_> = config.moving().flat_map(joining).map(|node| &*config.node(node).name).collect();
     if nodes.is_empty() {
         format!("Shards {shards} are waiting for their new voters to catch up.")

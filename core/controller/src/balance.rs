@@ -1,0 +1,197 @@
+//! Measures the shards' loads, and records them in the config when some leader has long had too much work, or too little.
+//!
+//! Three things keep shards from swinging back and forth. The work must be uneven in every sample of a long period. The
+//! loads that are recorded are that period's means, and do not change while the shards move. And they are recorded only if
+//! the moves that follow would bring a leader clearly nearer to its share, which none can for one shard that is too hot.
+
+use std::collections::BTreeMap;
+
+use liana_model::cluster::{Edit, Group, Loads, Measure, Rebalance, Shares, Topology};
+use liana_model::{Millis, NodeId, RegionId, ShardId};
+use liana_protocol::peer::SurveyAnswer;
+
+use crate::controller::Change;
+
+const SAMPLES_PER_PERIOD: Millis = 10;
+/// A sample spans at least one round.
+const MIN_SAMPLE_INTERVAL: Millis = 1000;
+/// Work is uneven if a leader's is further than this from its share.
+const TOLERANCE: f64 = 0.15;
+const MIN_IMPROVEMENT: f64 = 0.05;
+/// Every shard counts as having this much more, so that nothing moves for the differences between trifles.
+const BASE_BYTES: f64 = (4 << 20) as f64;
+const BASE_MISSES_PER_SECOND: f64 = 1.0;
+/// The loads in a config are scaled to this mean, which keeps them short.
+const MEAN_LOAD: f64 = 100.0;
+
+#[derive(Default)]
+pub struct Balance {
+    meters: BTreeMap<NodeId, Meter>,
+    sizes: BTreeMap<ShardId, u64>,
+    next_sample_at: Millis,
+    /// The misses a second of the last sample, by region and shard.
+    rates: Vec<Vec<f64>>,
+    /// The loads of the last sample.
+    pub latest: Loads,
+    uneven: Option<UnevenPeriod>,
+}
+
+/// What one leader has last reported of its replicas.
+#[derive(Default)]
+struct Meter {
+    read_at: Millis,
+    bytes: BTreeMap<ShardId, u64>,
+    misses: BTreeMap<ShardId, u64>,
+    misses_per_second: BTreeMap<ShardId, f64>,
+}
+
+struct UnevenPeriod {
+    since: Millis,
+    samples: u32,
+    /// The sum of the samples' rates, by region and shard.
+    misses: Vec<Vec<f64>>,
+}
+
+impl Balance {
+    pub fn note(&mut self, answer: &SurveyAnswer) {
+        if answer.loads.is_empty() {
+            return;
+        }
+        let earlier = self.meters.remove(&answer.leader).unwrap_or_default();
+        let seconds = answer.stamp.saturating_sub(earlier.read_at).max(1) as f64 / 1000.0;
+        let mut meter = Meter { read_at: answer.stamp, ..Meter::default() };
+        for load in &answer.loads {
+            meter.bytes.insert(load.shard, load.bytes);
+            meter.misses.insert(load.shard, load.misses);
+            // A restart resets the counts.
+            let added = earlier.misses.get(&load.shard).and_then(|&before| load.misses.checked_sub(before));
+            meter.misses_per_second.extend(added.map(|added| (load.shard, added as f64 / seconds)));
+            let size = self.sizes.entry(load.shard).or_default();
+            *size = load.bytes.max(*size);
+        }
+        self.meters.insert(answer.leader, meter);
+    }
+
+    pub fn size_of(&self, shard: ShardId) -> u64 {
+        self.sizes.get(&shard).copied().unwrap_or(0)
+    }
+
+    pub fn largest_size(&self) -> u64 {
+        self.sizes.values().copied().max().unwrap_or(0)
+    }
+
+    /// Takes a sample if one is due, and returns whether it did. The leaders must then be asked for their loads.
+    pub fn sample(&mut self, config: &Topology, clock: Millis) -> bool {
+        let interval =
+            (config.spec().controller.balance_after() / SAMPLES_PER_PERIOD).max(MIN_SAMPLE_INTERVAL);
+        if clock < self.next_sample_at && self.next_sample_at <= clock + interval {
+            return false;
+        }
+        self.next_sample_at = clock + interval;
+        self.meters.retain(|&leader, _| {
+            usize::from(leader) < config.nodes().len()
+                && !config.upkeep().is_away(leader)
+                && !config.is_removed(leader)
+        });
+        let mut sizes = BTreeMap::<ShardId, u64>::new();
+        for (&shard, &bytes) in self.meters.values().flat_map(|meter| &meter.bytes) {
+            sizes.entry(shard).and_modify(|size| *size = bytes.max(*size)).or_insert(bytes);
+        }
+        self.sizes.extend(sizes);
+        self.update_rates(config);
+        let misses = self.rates.clone();
+        self.latest = self.loads(config, &misses, 1);
+        if outliers(config, &self.latest).is_empty() {
+            self.uneven = None;
+        } else if let Some(period) = self.uneven.as_mut().filter(|period| period.misses.len() == misses.len())
+        {
+            period.samples += 1;
+            period
+                .misses
+                .iter_mut()
+                .flatten()
+                .zip(misses.iter().flatten())
+                .for_each(|(sum, rate)| *sum += rate);
+        } else {
+            self.uneven = Some(UnevenPeriod { since: clock, samples: 1, misses });
+        }
+        true
+    }
+
+    /// A shard keeps its earlier rate while a replica has been read only once, as after a move or a restart.
+    fn update_rates(&mut self, config: &Topology) {
+        self.rates.resize(config.regions().len(), vec![0.0; config.shards().len()]);
+        for shard in config.shards() {
+            let mut sums = BTreeMap::<RegionId, Option<f64>>::new();
+            for leader in config.placement(shard).holders().filter(|&leader| !config.upkeep().is_away(leader))
+            {
+                let rate = self.meters.get(&leader).and_then(|meter| meter.misses_per_second.get(&shard));
+                let sum = sums.entry(config.region_of(leader)).or_insert(Some(0.0));
+                *sum = sum.zip(rate).map(|(sum, rate)| sum + rate);
+            }
+            for (region, sum) in sums {
+                let rate = &mut self.rates[usize::from(region)][usize::from(shard)];
+                *rate = sum.unwrap_or(*rate);
+            }
+        }
+    }
+
+    fn loads(&self, config: &Topology, misses: &[Vec<f64>], samples: u32) -> Loads {
+        let bytes = config.shards().map(|shard| self.size_of(shard) as f64 + BASE_BYTES);
+        let of_region = |sums: &Vec<f64>| {
+            scaled(sums.iter().map(|sum| sum / f64::from(samples) + BASE_MISSES_PER_SECOND))
+        };
+        Loads { bytes: scaled(bytes), misses: misses.iter().map(of_region).collect() }
+    }
+
+    pub fn next(&mut self, config: &Topology, clock: Millis) -> Option<Change> {
+        let (policy, upkeep) = (config.spec().controller, config.upkeep());
+        let is_free = !policy.balancing_paused && !upkeep.is_held;
+        let period =
+            self.uneven.take_if(|period| is_free && clock - period.since >= policy.balance_after())?;
+        let loads = self.loads(config, &period.misses, period.samples);
+        let next = config.edited(&[Edit::Measured(loads.clone())]).ok()??;
+        debug_assert_eq!(next.upkeep().rebalance, Rebalance::Replicas);
+        let moves: BTreeMap<_, _> = next.wanted_moves().into_iter().collect();
+        let group = |shard| -> &Group { moves.get(&shard).unwrap_or(config.group(shard)) };
+        let mut after = BTreeMap::new();
+        let (leader, measure, ratio) =
+            outliers(config, &loads).into_iter().find(|&(leader, measure, ratio)| {
+                let region = config.region_of(leader);
+                let shares = after
+                    .entry(region)
+                    .or_insert_with(|| Shares::of(config, region, &loads, config.shards().map(group)));
+                (ratio - 1.0).abs() - (shares.ratio(leader, measure) - 1.0).abs() >= MIN_IMPROVEMENT
+            })?;
+        let (name, measure) = (&config.node(leader).name, measure.as_str());
+        let reason = format!(
+            "{name}: has {:.0}% of its share of {measure}, so the shards are balanced",
+            100.0 * ratio
+        );
+        Some(Change { config: next, reason: Some(reason) })
+    }
+}
+
+/// The work of each region's leaders under these loads.
+pub fn shares<'a>(config: &'a Topology, loads: &'a Loads) -> impl Iterator<Item = (RegionId, Shares)> + 'a {
+    let groups = || config.shards().map(|shard| config.group(shard));
+    config.present_regions().map(move |(region, _)| (region, Shares::of(config, region, loads, groups())))
+}
+
+/// The leaders that are far from their shares, the farthest first.
+fn outliers(config: &Topology, loads: &Loads) -> Vec<(NodeId, Measure, f64)> {
+    let mut outliers = Vec::new();
+    for (_, shares) in shares(config, loads) {
+        let ratios = shares
+            .leaders()
+            .flat_map(|it| Measure::ALL.map(|measure| (it, measure, shares.ratio(it, measure))));
+        outliers.extend(ratios.filter(|(.., ratio)| (ratio - 1.0).abs() > TOLERANCE));
+    }
+    outliers.sort_by(|(.., one), (.., other)| (other - 1.0).abs().total_cmp(&(one - 1.0).abs()));
+    outliers
+}
+
+fn scaled(loads: impl ExactSizeIterator<Item = f64> + Clone) -> Vec<u32> {
+    let scale = MEAN_LOAD * loads.len() as f64 / loads.clone().sum::<f64>();
+    loads.map(|load| ((load * scale).round() as u32).max(1)).collect()
+}

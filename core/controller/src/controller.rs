@@ -1,0 +1,160 @@
+//! One round of the controller.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use liana_health::{ControllerReport, Decision};
+use liana_model::cluster::{Edit, Topology};
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::{Survey, SurveyAnswer};
+
+use crate::absences::Absences;
+use crate::balance::Balance;
+use crate::moves::{self, Evidence};
+use crate::observations::Observations;
+use crate::reconciler::Reconciler;
+use crate::report::Reporter;
+
+const ROUND_INTERVAL: Millis = 1000;
+/// While shards move, each round's delay is added to every step.
+const BUSY_ROUND_INTERVAL: Millis = 250;
+/// A config that has not been committed within this time is taken to be lost.
+const PROPOSAL_TIMEOUT: Millis = 3000;
+const DECISIONS_KEPT: usize = 8;
+
+/// Decides how the cluster config should change. The [crate's documentation](crate) says how.
+pub struct Controller {
+    me: NodeId,
+    seen: Observations,
+    absences: Absences,
+    balance: Balance,
+    reconciler: Reconciler,
+    reporter: Reporter,
+    /// The last change that was proposed, and when, until the config has changed.
+    proposal: Option<(Change, Millis)>,
+    decisions: VecDeque<Decision>,
+}
+
+/// What a round is given.
+pub struct Inputs {
+    /// The latest cluster config.
+    pub config: Arc<Topology>,
+    /// The answers that have come since the last round.
+    pub answers: Vec<SurveyAnswer>,
+    /// The leaders that an operator has excused.
+    pub excused: BTreeSet<NodeId>,
+    /// The time at which the round begins.
+    pub now: Now,
+}
+
+/// What the caller must do after a round.
+pub struct Orders {
+    /// The questions to send, each to a leader that may be the controller's own.
+    pub surveys: Vec<(NodeId, Survey)>,
+    /// An encoded config to propose to the catalog.
+    pub config: Option<Vec<u8>>,
+    /// When the next round is due by the steady clock, unless the config changes before that.
+    pub next_round_at: Millis,
+    /// What to show the operator.
+    pub report: ControllerReport,
+}
+
+/// The config that a rule wants next.
+pub struct Change {
+    pub config: Topology,
+    /// What an operator is told. A step that merely follows from the config has no reason of its own.
+    pub reason: Option<String>,
+}
+
+impl Change {
+    pub fn step(config: Topology) -> Change {
+        Change { config, reason: None }
+    }
+
+    /// The change that makes these edits, each of which is about one leader, unless there are none.
+    pub fn about(edits: Vec<(NodeId, Edit)>, what: &str, config: &Topology) -> Option<Change> {
+        if edits.is_empty() {
+            return None;
+        }
+        let (names, edits): (Vec<_>, Vec<_>) =
+            edits.into_iter().map(|(leader, edit)| (config.node(leader).name.clone(), edit)).unzip();
+        Some(Change {
+            config: config.edited(&edits).ok()??,
+            reason: liana_health::problem_line(what, "node", &names),
+        })
+    }
+}
+
+impl Controller {
+    /// Creates the controller of the leader `me`, which has observed nothing yet.
+    pub fn new(me: NodeId, config: Arc<Topology>, now: Now) -> Controller {
+        Controller {
+            me,
+            seen: Observations::new(now),
+            absences: Absences::default(),
+            balance: Balance::default(),
+            reconciler: Reconciler::new(config),
+            reporter: Reporter::default(),
+            proposal: None,
+            decisions: VecDeque::new(),
+        }
+    }
+
+    /// This may plan every shard's placement, so an event loop must not call it.
+    pub fn round(&mut self, Inputs { config, answers, excused, now }: Inputs) -> Orders {
+        self.seen.advance(&config, now);
+        let clock = self.seen.clock;
+        self.conclude_proposal(&config, now);
+        self.reconciler.adopt(config.clone());
+        answers.iter().filter(|answer| self.seen.note(answer)).for_each(|answer| self.balance.note(answer));
+        self.absences.observe(&config, &self.seen, &excused);
+        self.reconciler.set_stalled(self.seen.stalled(&config));
+        for (shard, (epoch, arrival)) in self.seen.primaries().filter_map(|it| Some((it.shard, it.arrival?)))
+        {
+            self.reconciler.note_arrival(shard, epoch, arrival, clock);
+        }
+        let wants_loads = self.balance.sample(&config, clock);
+
+        let may_propose = self.proposal.is_none() && self.seen.is_complete();
+        let change = may_propose.then(|| self.decide(&config, now)).flatten();
+        let encoded = change.as_ref().map(|change| change.config.encode());
+        self.proposal = change.map(|change| (change, clock)).or(self.proposal.take());
+
+        let is_busy = self.reconciler.awaits_working_shard() || !self.seen.is_complete();
+        let evidence = Evidence { seen: &self.seen, absences: &self.absences, balance: &self.balance, now };
+        let report = self.reporter.report(&self.reconciler, &evidence, wants_loads);
+        Orders {
+            surveys: self.seen.surveys(self.me, &config, wants_loads),
+            config: encoded,
+            next_round_at: now.steady + if is_busy { BUSY_ROUND_INTERVAL } else { ROUND_INTERVAL },
+            report: ControllerReport { decisions: self.decisions.iter().cloned().collect(), ..report },
+        }
+    }
+
+    /// The rules, the most urgent first.
+    fn decide(&mut self, config: &Topology, now: Now) -> Option<Change> {
+        self.absences
+            .next(config, now)
+            .or_else(|| {
+                let evidence =
+                    Evidence { seen: &self.seen, absences: &self.absences, balance: &self.balance, now };
+                moves::next(&mut self.reconciler, &evidence)
+            })
+            .or_else(|| self.balance.next(config, self.seen.clock))
+    }
+
+    fn conclude_proposal(&mut self, config: &Topology, now: Now) {
+        let is_over = |(change, at): &mut (Change, Millis)| {
+            config.epoch() >= change.config.epoch() || self.seen.clock - *at >= PROPOSAL_TIMEOUT
+        };
+        let Some((Change { config: proposed, reason: Some(reason) }, _)) = self.proposal.take_if(is_over)
+        else {
+            return;
+        };
+        if proposed.spec() == config.spec() {
+            tracing::info!(epoch = config.epoch(), "the controller has decided: {reason}");
+            self.decisions.push_back(Decision { epoch: config.epoch(), at: now.wall_us / 1_000_000, reason });
+            self.decisions.drain(..self.decisions.len().saturating_sub(DECISIONS_KEPT));
+        }
+    }
+}

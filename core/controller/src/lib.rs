@@ -1,0 +1,33 @@
+//! The controller, which repairs and balances a cluster, and carries out the changes that an operator has recorded.
+//!
+//! It runs beside the catalog's primary, in rounds. Each round takes the leaders' answers to the last survey, and may
+//! propose one cluster config:
+//!
+//! ```text
+//!  leaders --- answers ---> observations ---> absences   who is away, overdue or back
+//!     ^                                  +--> moves      the next step towards the placement that the config asks for
+//!     |                                  +--> balance    the measured loads, if they have long been uneven
+//!     +------------- gossip <--- catalog <--- compare-and-set
+//! ```
+//!
+//! **Its only lasting state is the config**, which the catalog replaces only by one of the next epoch. So a controller may
+//! die at any moment, and two may run at once.
+//!
+//! **It decides nothing that safety depends on.** It changes a shard's *target*, and the shard's own primary gets there
+//! by joint consensus, with a majority. An old replica is deleted only once the shard has arrived. So a false suspicion
+//! costs copying and no data. The controller has no means to recover a shard or to trust a disk, and it removes no node.
+//!
+//! `liana reconfigure` drives the same [`Reconciler`] through a follower, which is how format 10 finishes a change.
+
+mod absences;
+mod balance;
+mod controller;
+mod moves;
+mod observations;
+mod reconciler;
+mod report;
+#[cfg(test)]
+mod tests;
+
+pub use controller::{Controller, Inputs, Orders};
+pub use reconciler::{DEFAULT_AT_ONCE, Reconciler};

@@ -1,0 +1,135 @@
+//! Runs the cluster's [`Controller`] in the worker that has the catalog's primary.
+//!
+//! A round may plan the placement of every shard, so the whole controller is handed to another thread for it, as a read is.
+
+use std::collections::BTreeMap;
+
+use liana_controller::{Controller, Inputs, Orders};
+use liana_health::ControllerReport;
+use liana_model::command::{Command, Operation};
+use liana_model::format::Format;
+use liana_model::once::Write;
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::{Message, SurveyAnswer};
+
+use crate::forwarding::Router;
+use crate::survey::has_majority;
+
+/// A primary that is elected again within this time, as for a new era, keeps what its controller has observed.
+const KEPT_WITHOUT_MAJORITY: Millis = 5000;
+
+pub struct ControllerHost {
+    is_enabled: bool,
+    /// `None` during a round, and while the catalog's primary is elsewhere.
+    controller: Option<Controller>,
+    is_in_round: bool,
+    /// When the worker last had the catalog's primary, with a working majority.
+    led_at: Option<Millis>,
+    next_round_at: Millis,
+    /// The epoch of the config that the last round was given.
+    epoch: u64,
+    answers: BTreeMap<NodeId, SurveyAnswer>,
+    report: Option<ControllerReport>,
+    /// The round that the next flush must hand out.
+    pub due: Option<Box<Round>>,
+}
+
+/// One round of the controller, ready to run on any thread.
+pub struct Round {
+    controller: Controller,
+    inputs: Inputs,
+}
+
+/// The result of a [`Round`].
+pub struct FinishedRound {
+    controller: Controller,
+    orders: Orders,
+}
+
+impl Round {
+    pub(crate) fn run(self) -> FinishedRound {
+        let Round { mut controller, inputs } = self;
+        let orders = controller.round(inputs);
+        FinishedRound { controller, orders }
+    }
+}
+
+impl ControllerHost {
+    pub fn new(is_enabled: bool) -> ControllerHost {
+        ControllerHost {
+            is_enabled,
+            controller: None,
+            is_in_round: false,
+            led_at: None,
+            next_round_at: 0,
+            epoch: 0,
+            answers: BTreeMap::new(),
+            report: None,
+            due: None,
+        }
+    }
+
+    pub fn tick(&mut self, router: &Router, now: Now) {
+        let config = &router.topology;
+        let catalog = router.store.replica(config.catalog_shard());
+        if !self.is_enabled
+            || config.format() < Format::FLEET
+            || !catalog.is_some_and(|it| has_majority(it, now))
+        {
+            self.report = None;
+            if self.led_at.take_if(|&mut at| now.since(at) > KEPT_WITHOUT_MAJORITY).is_some() {
+                (self.controller, self.answers) = Default::default();
+            }
+            return;
+        }
+        self.led_at = Some(now.steady);
+        if self.is_in_round || (now.steady < self.next_round_at && config.epoch() == self.epoch) {
+            return;
+        }
+        let controller =
+            self.controller.take().unwrap_or_else(|| Controller::new(router.me, config.clone(), now));
+        let inputs = Inputs {
+            config: config.clone(),
+            answers: std::mem::take(&mut self.answers).into_values().collect(),
+            excused: router.store.excused().collect(),
+            now,
+        };
+        (self.is_in_round, self.epoch) = (true, config.epoch());
+        self.due = Some(Box::new(Round { controller, inputs }));
+    }
+
+    pub fn receive(&mut self, mut answer: SurveyAnswer) {
+        if self.led_at.is_none() {
+            return;
+        }
+        if let Some(earlier) = self.answers.remove(&answer.leader).filter(|_| answer.loads.is_empty()) {
+            answer.loads = earlier.loads;
+        }
+        self.answers.insert(answer.leader, answer);
+    }
+
+    pub fn finish(&mut self, FinishedRound { controller, orders }: FinishedRound, router: &mut Router) {
+        self.is_in_round = false;
+        if self.led_at.is_none() {
+            return;
+        }
+        (self.controller, self.report, self.next_round_at) =
+            (Some(controller), Some(orders.report), orders.next_round_at);
+        for (leader, survey) in orders.surveys {
+            match leader == router.me {
+                true => router.local.push(Message::Survey(survey)),
+                false => _ = router.connections.send(leader, &Message::Survey(survey)),
+            }
+        }
+        if let Some(config) = orders.config {
+            // The config's epoch makes this a compare-and-set, so it need never expire, and the next config shows its outcome.
+            let operation = Operation::Reconfigure { config: config.into() };
+            let command = Command::Write(Write { operation, once: None, expires: Millis::MAX });
+            _ = router.store.propose(router.topology.catalog_shard(), None, None, command);
+        }
+    }
+
+    pub fn report(&self) -> Option<ControllerReport> {
+        self.report.clone()
+    }
+}

@@ -1,0 +1,43 @@
+//! One worker's part of the answer to the controller's survey.
+
+use std::collections::BTreeMap;
+
+use liana_model::cluster::Arrival;
+use liana_model::{Now, ShardId};
+use liana_protocol::peer::{Health, PrimaryState, ReplicaLoad, SurveyAnswer};
+use liana_store::{Replica, Store};
+
+/// What only the driver can know of a leader's disk.
+#[derive(Debug, Default)]
+pub struct DiskUsage {
+    /// How many more bytes the store may take, if that is known.
+    pub room: Option<u64>,
+    /// An estimate of each replica's bytes.
+    pub sizes: BTreeMap<ShardId, u64>,
+}
+
+/// `misses` counts those of each shard, and is given if the loads are wanted.
+pub fn part_of(store: &Store, disk: &DiskUsage, misses: Option<&[u64]>, now: Now) -> SurveyAnswer {
+    let state = |replica: &Replica| {
+        let (shard, members) = (replica.shard(), replica.members());
+        let arrival = Arrival { entry: replica.applied(), version: replica.watermark().version };
+        let has_arrived = members.arrived && store.topology().placement(shard).is_moving();
+        PrimaryState { shard, arrival: has_arrived.then_some((members.epoch, arrival)) }
+    };
+    let load = |shard: ShardId| {
+        let bytes = disk.sizes.get(&shard).copied().unwrap_or(0);
+        Some(ReplicaLoad { shard, bytes, misses: misses?[usize::from(shard)] })
+    };
+    SurveyAnswer {
+        is_read_only: !store.is_writable(),
+        room: if store.disk_is_nearly_full() { Some(0) } else { disk.room },
+        primaries: store.replicas().filter(|replica| has_majority(replica, now)).map(state).collect(),
+        loads: store.replicas().map(Replica::shard).map_while(load).collect(),
+        ..SurveyAnswer::default()
+    }
+}
+
+/// Whether the replica is a primary that can commit.
+pub fn has_majority(replica: &Replica, now: Now) -> bool {
+    replica.is_primary() && replica.health(now) == Health::Current
+}

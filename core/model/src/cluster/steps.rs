@@ -1,0 +1,195 @@
+//! Works towards the state that a cluster config asks for, a few shards at a time.
+//!
+//! All progress is recorded in the config, so an interrupted reconfiguration can be resumed anywhere.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::balance::{Allowance, Layout};
+use super::changes::ConfigChanges;
+use super::edit::Draft;
+use super::failure_domains::FailureDomains;
+use super::group::Group;
+use super::topology::Topology;
+use super::upkeep::Rebalance;
+use super::voter_changes::Arrival;
+use super::votes;
+use crate::format::Format;
+use crate::{NodeId, ShardId};
+
+/// The moves that should begin, and whether others must wait for a majority.
+struct Plan {
+    moves: Vec<(ShardId, Group)>,
+    leaves_any_behind: bool,
+}
+
+impl Topology {
+    /// The shards whose target group should change, each with the group that it should have. Balancing adds to these
+    /// once the shards that are moving have arrived.
+    pub fn wanted_moves(&self) -> Vec<(ShardId, Group)> {
+        let mut changes = self.changes().clone();
+        changes.upkeep.is_held = false;
+        self.plan(&changes, &BTreeSet::new(), usize::MAX).moves
+    }
+
+    /// Whether a reconfiguration has steps left. This may plan every shard's placement, so an event loop must not call it.
+    pub fn is_changing(&self) -> bool {
+        self.moving().next().is_some()
+            || self.upkeep().is_held
+            || self.next_step(&BTreeMap::new(), 1).is_some()
+    }
+
+    /// Whether some of those steps are none that the controller takes. An event loop must not call this either.
+    pub fn awaits_operator(&self) -> bool {
+        match self.format() {
+            format if format < Format::FLEET => self.is_changing(),
+            _ => self.upkeep().is_held || !self.changes().leaving.is_empty(),
+        }
+    }
+
+    /// Returns the next config of a reconfiguration, or `None` if there is nothing to do for now. That has the
+    /// [next moves](Topology::next_moves), or else [removes the emptied leaders](Topology::without_emptied_nodes).
+    pub fn next_step(&self, arrivals: &BTreeMap<ShardId, Arrival>, at_once: usize) -> Option<Topology> {
+        self.next_moves(&BTreeSet::new(), arrivals, at_once).or_else(|| self.without_emptied_nodes())
+    }
+
+    /// Returns the config that removes the leaving leaders, if no shard is left to move. This is a step of its own, so that
+    /// they can record the last arrival first, and no move waits for that.
+    pub fn without_emptied_nodes(&self) -> Option<Topology> {
+        if self.changes().leaving.is_empty()
+            || self.moving().next().is_some()
+            || !self.wanted_moves().is_empty()
+        {
+            return None;
+        }
+        let mut draft = Draft::of(self);
+        draft.remove_emptied_nodes();
+        self.successor(draft).expect("a step keeps a config valid")
+    }
+
+    /// Ends the moves of the `arrivals`, and begins others until `at_once` are under way. The `stalled` shards begin no
+    /// move, and take no other shard's turn. Once nothing is left to move, the joining regions have all their copies, and
+    /// become active.
+    pub fn next_moves(
+        &self,
+        stalled: &BTreeSet<ShardId>,
+        arrivals: &BTreeMap<ShardId, Arrival>,
+        at_once: usize,
+    ) -> Option<Topology> {
+        let mut draft = Draft::of(self);
+        let changes = &mut draft.changes;
+        for (&shard, &arrival) in arrivals {
+            changes.shards[usize::from(shard)].finish_move(arrival, self.shards().count());
+        }
+        let plan = self.plan(changes, stalled, at_once);
+        for (shard, target) in plan.moves {
+            changes.upkeep.pinned.retain(|&(pinned, node)| pinned != shard || target.has(node));
+            changes.shards[usize::from(shard)].begin_move(target);
+        }
+        if !plan.leaves_any_behind
+            && !changes.upkeep.is_held
+            && !changes.shards.iter().any(|it| it.is_moving())
+        {
+            changes.conclude();
+        }
+        self.successor(draft).expect("a step keeps a config valid")
+    }
+
+    /// `changes` are this config's, with the latest arrivals.
+    fn plan(&self, changes: &ConfigChanges, stalled: &BTreeSet<ShardId>, at_once: usize) -> Plan {
+        let (upkeep, domains) = (&changes.upkeep, FailureDomains::new(self.spec()));
+        let placement = |shard: ShardId| &changes.shards[usize::from(shard)];
+        let is_waiting = |shard: ShardId| {
+            fail::fail_point!("stalled-shard-takes-a-turn", |_| false);
+            stalled.contains(&shard) || placement(shard).awaited_copies().any(|node| upkeep.is_away(node))
+        };
+        let moving: BTreeSet<_> = self.shards().filter(|&shard| placement(shard).is_moving()).collect();
+        let left = at_once.saturating_sub(moving.iter().filter(|&&shard| !is_waiting(shard)).count());
+        let mut allowance = Allowance { frozen: &moving | stalled, chosen: BTreeSet::new(), left };
+        allowance.frozen.extend(self.shards().filter(|&shard| self.lacks_voters(shard)));
+
+        let mut layout = Layout::required(self, &domains);
+        let mut plan = Plan { moves: Vec::new(), leaves_any_behind: false };
+        let mut is_any_queued = upkeep.is_held;
+        for (shard, target) in self.required_moves(&layout) {
+            let present = self.group(shard);
+            let is_repair = present.replicas().any(|node| upkeep.is_away(node) && !target.has(node));
+            let passed_on = votes::pass_on(self, shard, present.clone());
+            if stalled.contains(&shard) && !moving.contains(&shard) {
+                plan.leaves_any_behind = true;
+            } else if moving.contains(&shard) {
+                // A shard that is already moving is always redirected, because its present target may include a dead node.
+                allowance.chosen.insert(shard);
+            } else if allowance.left > 0 && (is_repair || !upkeep.is_held) {
+                allowance.left -= 1;
+                allowance.chosen.insert(shard);
+            } else {
+                is_any_queued = true;
+                // This copies nothing, so it need not wait for a turn.
+                plan.moves.extend((passed_on != *present).then_some((shard, passed_on)));
+            }
+        }
+        if !is_any_queued {
+            layout.even_out(self.means_of_balance(), &mut allowance);
+        }
+        let chosen = allowance.chosen.into_iter().map(|shard| (shard, layout.group(shard)));
+        plan.moves.extend(chosen.filter(|(shard, target)| target != self.group(*shard)));
+        plan.moves.sort_by_key(|&(shard, _)| shard);
+        plan
+    }
+
+    fn means_of_balance(&self) -> Rebalance {
+        match self.spec().controller.balancing_paused {
+            true => Rebalance::No,
+            false if self.format() < Format::FLEET => Rebalance::Replicas,
+            false => self.upkeep().rebalance,
+        }
+    }
+
+    /// The shards with the fewest replicas in reach come first. Among equals the receivers take turns, so that they all copy
+    /// at once.
+    fn required_moves(&self, layout: &Layout) -> Vec<(ShardId, Group)> {
+        let mut turns = BTreeMap::<Option<NodeId>, usize>::new();
+        let mut moves = Vec::new();
+        for shard in self.shards() {
+            let (present, target) = (self.group(shard), layout.group(shard));
+            if target == *present || (self.lacks_voters(shard) && !self.is_resized_or_evicted(shard, &target))
+            {
+                continue;
+            }
+            let absent = present.replicas().filter(|&node| self.upkeep().is_away(node)).count();
+            let turn = turns.entry(target.replicas().find(|&node| !present.has(node))).or_default();
+            *turn += 1;
+            let urgency =
+                if absent == 0 { (usize::MAX, 0) } else { (present.replicas().count() - absent, *turn) };
+            moves.push((urgency, shard, target));
+        }
+        moves.sort_by_key(|&(urgency, ..)| urgency);
+        moves.into_iter().map(|(_, shard, target)| (shard, target)).collect()
+    }
+
+    /// Whether so many of the shard's voters are away that it can make no move.
+    pub fn lacks_voters(&self, shard: ShardId) -> bool {
+        let voters = &self.group(shard).voters;
+        2 * voters.iter().filter(|&&voter| self.upkeep().is_away(voter)).count() >= voters.len()
+    }
+
+    /// An operator's change is not done without such a move, so it counts as wanted even if it cannot be made.
+    fn is_resized_or_evicted(&self, shard: ShardId, target: &Group) -> bool {
+        let present = self.group(shard);
+        present.replicas().count() != target.replicas().count()
+            || present.replicas().any(|node| !self.changes().is_staying(node))
+    }
+}
+
+impl ConfigChanges {
+    /// Ends the present stage of a change, in which nothing is left to move.
+    fn conclude(&mut self) {
+        if !std::mem::take(&mut self.joining).is_empty() {
+            return;
+        }
+        if std::mem::take(&mut self.upkeep.rebalance) == Rebalance::Replicas {
+            self.upkeep.away.iter_mut().for_each(|absence| absence.has_missed_balancing = true);
+        }
+        self.upkeep.at_once = None;
+    }
+}

@@ -1,0 +1,59 @@
+//! What the controller asks every leader, and what each answers.
+
+use liana_model::cluster::Arrival;
+use liana_model::{Millis, NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// The controller's question.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Survey {
+    /// The leader on which the controller runs.
+    pub controller: NodeId,
+    /// A timestamp from the controller's own clock, which the answer echoes.
+    pub stamp: Millis,
+    /// Whether the answer is to have each replica's load.
+    pub wants_loads: bool,
+    /// The leaders to which the receiver passes the question on, so that the controller needs few connections.
+    pub pass_to: Vec<NodeId>,
+}
+
+/// How one leader is.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SurveyAnswer {
+    /// The question's controller.
+    pub controller: NodeId,
+    /// The question's stamp.
+    pub stamp: Millis,
+    /// The leader that answers.
+    pub leader: NodeId,
+    /// The leaders that share a shard with it, each with whether it is connected.
+    pub neighbours: Vec<(NodeId, bool)>,
+    /// Its disk takes no writes.
+    pub is_read_only: bool,
+    /// How many more bytes it may store, if that is known.
+    pub room: Option<u64>,
+    /// Its primaries that have a working majority.
+    pub primaries: Vec<PrimaryState>,
+    /// Its replicas' loads, if they were asked for.
+    pub loads: Vec<ReplicaLoad>,
+}
+
+/// One primary that has a working majority.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PrimaryState {
+    /// The primary's shard.
+    pub shard: ShardId,
+    /// Present if the shard is moving, and has reached the target that it has in the config of this epoch.
+    pub arrival: Option<(u64, Arrival)>,
+}
+
+/// How much work one replica is.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaLoad {
+    /// The replica's shard.
+    pub shard: ShardId,
+    /// An estimate of its size on the disk.
+    pub bytes: u64,
+    /// How many misses it has served since the leader opened its store.
+    pub misses: u64,
+}

@@ -1,0 +1,190 @@
+//! A run in which the leaders run the real controller, with delays so short that ordinary faults set it to work.
+//!
+//! First leaders are suspected falsely, flap and are cut off, while an operator and a [rival controller](super::rival) change
+//! the config too. The cluster must then settle with every leader back. Last, a leader is gone for good, and promise 10 must hold.
+
+use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
+use liana_model::format::Formats;
+use liana_model::{NodeId, RegionId};
+
+use super::operator::Operator;
+use super::rival::Rival;
+use super::state::Scenario;
+use super::{random_faults, reconfiguration, setup};
+use crate::clients::Expectations;
+use crate::random::Random;
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, check};
+use crate::world::Setup;
+
+/// The controller must have nothing left to do within this time after the faults end, or after a repair is due.
+const SETTLED_WITHIN: Micros = 120 * SECOND;
+/// After this time, a config that has been offered has been committed, or never will be.
+const QUIET: Micros = 6 * SECOND;
+
+pub fn setup(random: &mut Random) -> Setup {
+    let mut setup = setup::draw(random, |random| {
+        let (regions, leaders, copies, survive) = random.pick(&[
+            (3, 2, 1, Survive::Region),
+            (4, 2, 1, Survive::Region),
+            (3, 3, 2, Survive::Region),
+            (1, 5, 1, Survive::Node),
+            (2, 4, 1, Survive::Node),
+        ]);
+        let mut spec =
+            ClusterSpec { shards: 5, copies, ..ClusterSpec::uniform(regions, leaders, 1, survive) };
+        spec.controller.repair_after_seconds = Some(5);
+        spec.controller.balance_after_seconds = random.one_in(2).then_some(5);
+        spec
+    });
+    (setup.spec.format, setup.leader.store.formats) = (Formats::KNOWN.newest, Formats::KNOWN);
+    setup.leader.runs_controller = true;
+    setup
+}
+
+pub fn run(scenario: &mut Scenario) -> Checked {
+    scenario.cluster.boot()?;
+    scenario.traffic.load(&mut scenario.cluster);
+    scenario.run_without_faults()?;
+    scenario.cluster.clients.allow_failures();
+    if scenario.random.one_in(2) {
+        scenario.rival = Some(Rival::new(scenario.random.fork(), &scenario.cluster));
+    }
+    if scenario.random.one_in(4) {
+        let mut operator = Operator::new(scenario.random.in_range(..), &scenario.cluster);
+        operator.random_edits = scenario.random.in_range(1..=3);
+        scenario.operator = Some(operator);
+    }
+    mislead(scenario)?;
+    if scenario.random.one_in(2) {
+        random_faults::run(scenario)?;
+    }
+    scenario.rival = None;
+    scenario.cluster.world.stop_capturing();
+    scenario.cluster.world.heal()?;
+    if scenario.operator.is_some() {
+        reconfiguration::finish(scenario)?;
+    }
+    settle(scenario, |config| config.upkeep().away.is_empty())?;
+    scenario.check_convergence()?;
+    reconfiguration::check_members(scenario)?;
+    lose_a_leader(scenario)
+}
+
+/// Makes leaders look dead that are not. What this leaves in force overlaps with the faults that follow.
+fn mislead(scenario: &mut Scenario) -> Checked {
+    let Scenario { cluster, random, .. } = scenario;
+    let leader = random.pick(&cluster.world.tier(Role::Leader));
+    let outcome = match random.in_range(..4) {
+        0 => {
+            cluster.world.pause(leader);
+            "leaders paused until they were suspected"
+        }
+        1 => {
+            cluster.world.isolate(&[leader]);
+            "leaders cut off until they were suspected"
+        }
+        2 => {
+            let region = cluster.world.region(cluster.world.topology().region_of(leader));
+            cluster.world.isolate(&region);
+            "regions cut off until they were suspected"
+        }
+        _ => {
+            flap(leader, scenario)?;
+            "flapping leaders"
+        }
+    };
+    scenario.totals.count_outcome(outcome);
+    let time = scenario.random.in_range(5 * SECOND..13 * SECOND);
+    scenario.run_for(time)
+}
+
+fn flap(leader: NodeId, scenario: &mut Scenario) -> Checked {
+    for _ in 0..3 {
+        scenario.cluster.world.kill(leader);
+        let (down, up) = (scenario.random.in_range(..8 * SECOND), scenario.random.skewed(12 * SECOND));
+        scenario.run_for(down)?;
+        scenario.cluster.world.start(leader)?;
+        scenario.run_for(up)?;
+    }
+    Ok(())
+}
+
+/// Runs until the config has been `is_done`, with nothing left to move, for a while.
+fn settle(scenario: &mut Scenario, is_done: impl Fn(&Topology) -> bool) -> Checked {
+    let began = scenario.cluster.world.now();
+    let (mut epoch, mut quiet_since) = (0, began);
+    while scenario.cluster.world.now() < quiet_since + QUIET {
+        let (config, now) = (scenario.cluster.world.topology(), scenario.cluster.world.now());
+        if std::mem::replace(&mut epoch, config.epoch()) != config.epoch()
+            || !is_done(config)
+            || config.is_changing()
+        {
+            quiet_since = now;
+        }
+        check!(
+            now < began + SETTLED_WITHIN,
+            Promise::Repair,
+            "the cluster config is stuck at {:?}",
+            config.changes()
+        );
+        check_survive(config)?;
+        scenario.run_for(250 * MS)?;
+    }
+    Ok(())
+}
+
+fn check_survive(config: &Topology) -> Checked {
+    for shard in config.shards() {
+        let voters = &config.group(shard).voters;
+        let count =
+            |region: RegionId| voters.iter().filter(|&&voter| config.region_of(voter) == region).count();
+        let holds = match config.spec().survive {
+            Survive::Region => config.present_regions().all(|(region, _)| 2 * count(region) < voters.len()),
+            _ => 2 * count(config.home(shard)) > voters.len(),
+        };
+        check!(
+            holds,
+            Promise::Repair,
+            "the voters {voters:?} of shard {shard} do not survive what they should"
+        );
+    }
+    Ok(())
+}
+
+fn lose_a_leader(scenario: &mut Scenario) -> Checked {
+    let before = scenario.cluster.world.topology().clone();
+    let lost = scenario.random.pick(&scenario.cluster.world.tier(Role::Leader));
+    let in_region = |node: &NodeId| before.distance(*node, lost) == 0;
+    let leaders = before.staying_leaders().iter().filter(|node| in_region(node)).count();
+    let has_spare = |shard| before.group(shard).replicas().filter(in_region).count() < leaders;
+    scenario.cluster.clients.allow_failures();
+    scenario.cluster.world.destroy(lost);
+    settle(scenario, |config| {
+        let is_rebuilt = |shard| !has_spare(shard) || !config.group(shard).has(lost);
+        config.upkeep().absence(lost).is_some_and(|it| it.is_overdue) && config.shards().all(is_rebuilt)
+    })?;
+    let config = scenario.cluster.world.topology().clone();
+    for shard in config.shards() {
+        let (group, count) = (config.group(shard), before.group(shard).replicas().count());
+        let votes_needlessly = group.rank(lost).is_some() && !group.learners.is_empty();
+        check!(
+            group.replicas().count() == count && !votes_needlessly,
+            Promise::Repair,
+            "shard {shard} is left with {group:?}"
+        );
+    }
+    scenario.totals.count_outcome("leaders replaced by the controller");
+    scenario.totals.config_changes += config.epoch();
+    reconfiguration::check_members(scenario)?;
+    let (reads, writable) = (Some(Promise::Answers), config.shards().collect());
+    scenario.cluster.clients.expect(Expectations {
+        reads,
+        writable,
+        converged: true,
+        ..Expectations::default()
+    });
+    scenario.run_for(SECOND)?;
+    scenario.read_everything()?;
+    scenario.cluster.audit()
+}

@@ -1,0 +1,157 @@
+//! The leaders run the real controller, and nobody else changes the config unless the story says so.
+
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
+use liana_model::{NodeId, ShardId};
+use liana_sim::world::Setup;
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::fixtures::*;
+
+fn start(spec: ClusterSpec) -> Checked<Cluster> {
+    let mut setup = Setup { spec, ..three_regions() };
+    setup.leader.runs_controller = true;
+    let mut cluster = Cluster::ready(setup)?;
+    cluster.clients.allow_failures();
+    Ok(cluster)
+}
+
+fn one_region(leaders: usize, shards: u16, repair_after_seconds: Option<u32>) -> Checked<Cluster> {
+    let mut spec = ClusterSpec { shards, ..ClusterSpec::uniform(1, leaders, 1, Survive::Node) };
+    spec.controller.repair_after_seconds = repair_after_seconds;
+    start(spec)
+}
+
+fn follower(cluster: &Cluster) -> NodeId {
+    cluster.world.tier(Role::Follower)[0]
+}
+
+fn edit(cluster: &mut Cluster, edits: &[Edit]) -> Checked {
+    let next = cluster.world.topology().edited(edits).unwrap().unwrap().encode();
+    let reply = cluster.call(follower(cluster), |cluster, client| {
+        cluster.clients.admin_command(client, &[b"CONFIG.SET", &next], &mut cluster.world)
+    })?;
+    assert_eq!(reply.code(), None);
+    Ok(())
+}
+
+fn held_by(config: &Topology, leader: NodeId) -> Vec<ShardId> {
+    config.shards().filter(|&shard| config.placement(shard).holders().any(|node| node == leader)).collect()
+}
+
+fn write_to_every_shard(cluster: &mut Cluster, data: &str) -> Checked {
+    for shard in 0..cluster.world.topology().catalog_shard() {
+        let id = cluster.ids_on(shard).next().unwrap();
+        save(cluster, follower(cluster), put(id, data))?;
+    }
+    Ok(())
+}
+
+fn warnings(cluster: &Cluster) -> String {
+    cluster.world.status(&cluster.world.nodes()).warnings.join("\n")
+}
+
+#[test]
+fn a_learner_has_a_dead_voter_s_vote_within_a_minute_so_that_another_may_die() -> Checked {
+    let mut cluster = start(ClusterSpec::uniform(4, 1, 1, Survive::Region))?;
+    write_to_every_shard(&mut cluster, "before")?;
+    cluster.world.destroy(NEAR.leader);
+    cluster.run_for(45 * SECOND)?;
+    cluster.world.destroy(FAR.leader);
+    cluster.run_for(5 * SECOND)?;
+    write_to_every_shard(&mut cluster, "after")
+}
+
+#[test]
+fn a_shard_that_survives_a_node_keeps_most_of_its_voters_at_home() -> Checked {
+    let mut spec = ClusterSpec { shards: 4, ..ClusterSpec::uniform(3, 3, 1, Survive::Node) };
+    spec.controller.repair_after_seconds = Some(5);
+    let mut cluster = start(spec)?;
+    for leader in [2, 1] {
+        cluster.world.destroy(leader);
+        cluster.run_for(20 * SECOND)?;
+        write_to_every_shard(&mut cluster, &format!("without {leader}"))?;
+    }
+    let config = cluster.world.topology();
+    let at_home = config.group(SHARD).voters.iter().filter(|&&voter| config.region_of(voter) == 0);
+    assert_eq!((at_home.count(), config.home(SHARD)), (2, 0));
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_was_only_cut_off_is_replaced_and_gets_its_share_back_when_it_returns() -> Checked {
+    let mut cluster = one_region(4, 7, Some(5))?;
+    write_to_every_shard(&mut cluster, "before")?;
+    let primary = cluster.world.primary_of(7).unwrap();
+    cluster.world.isolate(&[primary]);
+    assert!(cluster.run_until(30 * SECOND, |it| held_by(it.world.topology(), primary).is_empty())?);
+    write_to_every_shard(&mut cluster, "meanwhile")?;
+    assert!(cluster.run_until(2 * SECOND, |it| warnings(it).contains("holds no replica"))?);
+
+    cluster.world.heal()?;
+    let has_share = |config: &Topology| held_by(config, primary).len() == 6 && !config.is_changing();
+    assert!(cluster.run_until(60 * SECOND, |it| has_share(it.world.topology()))?);
+    cluster.await_healthy()?;
+    cluster.audit()
+}
+
+#[test]
+fn nothing_is_copied_while_two_of_a_region_s_leaders_are_away() -> Checked {
+    let mut cluster = one_region(8, 8, Some(5))?;
+    let held = held_by(cluster.world.topology(), 1);
+    [1, 4].into_iter().for_each(|leader| cluster.world.kill(leader));
+    cluster.run_for(25 * SECOND)?;
+    assert_eq!(held_by(cluster.world.topology(), 1), held);
+    assert!(warnings(&cluster).contains("nothing is copied"));
+    cluster.world.start(4)?;
+    assert!(cluster.run_until(40 * SECOND, |it| held_by(it.world.topology(), 1).is_empty())?);
+    Ok(())
+}
+
+#[test]
+fn a_leader_is_removed_beside_another_that_is_dead() -> Checked {
+    let mut cluster = one_region(8, 32, None)?;
+    let (gone, away) = (5, 1);
+    let held = held_by(cluster.world.topology(), away);
+    [gone, away].into_iter().for_each(|leader| cluster.world.destroy(leader));
+    cluster.run_for(4 * SECOND)?;
+    edit(&mut cluster, &[Edit::Remove(gone)])?;
+    for _ in 0..200 {
+        cluster.run_for(100 * MS)?;
+        assert_eq!(held_by(cluster.world.topology(), away), held);
+    }
+    assert!(held_by(cluster.world.topology(), gone).is_empty());
+    write_to_every_shard(&mut cluster, "after")
+}
+
+#[test]
+fn a_move_that_has_lost_its_majority_holds_up_no_other() -> Checked {
+    let mut cluster = one_region(9, 9, None)?;
+    let config = cluster.world.topology().clone();
+    let catalog = config.group(config.catalog_shard());
+    let stalled =
+        config.shards().find(|&it| config.group(it).replicas().all(|node| !catalog.has(node))).unwrap();
+    let voters = &config.group(stalled).voters;
+    let leaving = (0..9).find(|&node| !voters.contains(&node) && catalog.voters[1] == node).unwrap();
+    [voters[0], voters[2]].into_iter().for_each(|leader| cluster.world.destroy(leader));
+    let shard_moves = Edit::Move { shard: stalled, from: voters[1], to: catalog.voters[0] };
+    edit(&mut cluster, &[shard_moves, Edit::Remove(leaving), Edit::Resume(1)])?;
+    assert!(cluster.run_until(25 * SECOND, |it| held_by(it.world.topology(), leaving).is_empty())?);
+    assert!(cluster.world.topology().placement(stalled).is_moving());
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_is_redirected_as_it_arrives_keeps_its_old_replica() -> Checked {
+    let mut cluster = one_region(6, 1, None)?;
+    let from = cluster.world.topology().group(SHARD).voters[2];
+    edit(&mut cluster, &[Edit::Move { shard: SHARD, from, to: 4 }])?;
+    let has_arrived = |it: &Cluster| {
+        it.world.store(4).and_then(|stores| stores.replica(SHARD)).is_some_and(|it| it.members().arrived)
+    };
+    assert!(cluster.run_until(20 * SECOND, has_arrived)?);
+    cluster.world.pause(5);
+    edit(&mut cluster, &[Edit::Move { shard: SHARD, from: 4, to: 5 }])?;
+    cluster.run_for(4 * SECOND)?;
+    assert!(held_by(cluster.world.topology(), from).contains(&SHARD));
+    Ok(())
+}

@@ -420,7 +420,13 @@ pub fn version_of_purge(key: &[u8]) -> Version {
 
 /// The version of the last entry in a row of the change feed.
 pub fn version_of_feed_row(key: &[u8]) -> Version {
-    key.last_chunk().map_or(0, |id| (u128::from_be_bytes(*id) >> 64) as Version)
+    id_of_feed_row(key).version
+}
+
+/// The id in the key of a row of the change feed.
+pub fn id_of_feed_row(key: &[u8]) -> FeedId {
+    let id = key.last_chunk().map_or(0, |id| u128::from_be_bytes(*id));
+    FeedId { version: (id >> 64) as Version, sequence: id as u64 }
 }
 
 /// The period and the digest, if this key of the graph space is that of a `ONCE` key's row.

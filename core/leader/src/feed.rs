@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedPage, FeedQuery, PageStamps};
+use liana_model::feed_row::RowPage;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
@@ -27,6 +28,8 @@ const MAX_RUNNING_BYTES: u32 = 2 << 20;
 const RECENT: Millis = 2000;
 /// A follower never asks for more than this. The limit protects the leader from a peer that does.
 const MAX_PAGE_BYTES: u32 = 2 << 20;
+/// The size of a backup's pages.
+const ROW_PAGE_BYTES: u32 = 256 << 10;
 
 /// One follower's request for one page.
 pub struct PageRequest {
@@ -65,7 +68,12 @@ pub struct FeedRead {
 pub struct FeedResult {
     is_recent: bool,
     request: PageRequest,
-    page: Option<StampedPage>,
+    page: Option<ReadPage>,
+}
+
+enum ReadPage {
+    Entries(StampedPage),
+    Rows(RowPage),
 }
 
 type StampedPage = (FeedPage, PageStamps);
@@ -113,9 +121,18 @@ impl FeedReads {
         assert!(queue.running_pages > 0, "a page of the feed was finished that was never started");
         queue.running_pages -= 1;
         queue.running_bytes -= request.max_bytes();
-        queue.sent_bytes +=
-            page.iter().flat_map(|(page, _)| &page.entries).map(FeedEntry::size).sum::<usize>();
-        request.answer(page, connections);
+        match page {
+            Some(ReadPage::Entries(page)) => {
+                queue.sent_bytes += page.0.entries.iter().map(FeedEntry::size).sum::<usize>();
+                request.answer(Some(page), connections);
+            }
+            Some(ReadPage::Rows(page)) => {
+                queue.sent_bytes += page.size();
+                let page = Some(page.encode().into());
+                request.send(&Message::FeedRows { request: request.request, page }, connections);
+            }
+            None => request.answer(None, connections),
+        }
     }
 
     fn queue(&mut self, is_recent: bool) -> &mut Queue {
@@ -179,12 +196,14 @@ impl PageRequest {
         match self.query {
             FeedQuery::Range { max_bytes, .. } => max_bytes,
             FeedQuery::Ends => 0,
+            FeedQuery::Rows { .. } => ROW_PAGE_BYTES,
         }
     }
 
     fn answer(&self, page: Option<StampedPage>, connections: &mut Connections) {
         let request = self.request;
         let reply = match page {
+            _ if matches!(self.query, FeedQuery::Rows { .. }) => Message::FeedRows { request, page: None },
             Some((page, stamps)) if !stamps.is_empty() => {
                 Message::StampedFeedPage { request, page: page.into(), stamps }
             }
@@ -203,7 +222,12 @@ impl PageRequest {
 impl FeedRead {
     pub fn run(self) -> Result<FeedResult> {
         let FeedRead { is_recent, reader, request, feed } = self;
-        let page = unless_damaged(feed.answer(&reader, request.query))?;
+        let page = unless_damaged(match request.query {
+            FeedQuery::Rows { after } => {
+                feed.rows(&reader, after, ROW_PAGE_BYTES as usize).map(ReadPage::Rows)
+            }
+            query => feed.answer(&reader, query).map(ReadPage::Entries),
+        })?;
         Ok(FeedResult { is_recent, request, page })
     }
 }

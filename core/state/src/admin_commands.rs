@@ -38,6 +38,7 @@ impl Applier<'_> {
             AdminCommand::OpenCut(number) => self.report_cut(number),
             AdminCommand::ReadCut { view, page } => self.read_cut(view, page)?.into(),
             AdminCommand::History => self.receipt(self.applied.history.0, version).into(),
+            AdminCommand::Settle => self.settle(),
             AdminCommand::Pause(duration) => self.pause(duration),
             AdminCommand::RaiseFence(fence) => self.raise_fence(fence)?,
             AdminCommand::WatchLink(list, id2) => self.watch_link(list, id2).into(),

@@ -60,6 +60,7 @@ impl Applier<'_> {
                 Verdict::Accepted(writes) => writes,
                 Verdict::Refused(outcome) => return Ok(outcome.into()),
             };
+            self.begin_block();
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
             }
@@ -68,6 +69,7 @@ impl Applier<'_> {
         for (to, writes) in parts {
             pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));
         }
+        self.set_origin(None);
         Ok(CommandResult::AwaitsBlock(pending))
     }
 
@@ -126,6 +128,7 @@ impl Applier<'_> {
         avoid: &[Id],
     ) -> Result<CommandResult> {
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
+        write.iter().for_each(|write| self.begin_block_write(write));
         let result = match write {
             None => self.receipt(0, 0).into(),
             Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, None, avoid)?.into(),
@@ -138,6 +141,7 @@ impl Applier<'_> {
                 self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
             }
         };
+        self.end_block_write();
         self.remember_reply(once, &result);
         self.rows.write_feed_ahead()?;
         Ok(result)

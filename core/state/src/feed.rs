@@ -4,6 +4,7 @@
 //! that they describe, so none can be missing or repeated after a crash, and a snapshot carries them along. All the
 //! changes of one log entry share a row, unless they are large, so a busy shard adds few keys to the engine. A row's
 //! key is the id of its last entry, so the first key above a position is the row that holds the position's successor.
+//! A row that has only [marks](super::feed_marks) has a key just above those of the changes so far.
 //!
 //! As in Kafka, the rows are grouped into *segments*, and only whole segments are dropped:
 //!
@@ -22,20 +23,23 @@
 use liana_engine::{Space, WriteBatch};
 use liana_model::Version;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
+use liana_model::feed_row::{self, Cause, Trailer};
 
 use super::StateMachine;
 use super::applier::Applier;
-use super::feed_row;
 use super::feed_state::{FeedWriter, Segment};
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
 /// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.
-const ROW_BYTES: usize = 32 << 10;
+pub const ROW_BYTES: usize = 32 << 10;
+/// No version has this many changes.
+const ABOVE_CHANGES: u64 = 1 << 32;
 
 impl Applier<'_> {
     /// Must come before the commands of a log entry.
     pub fn begin_feed_entries(&mut self, retention: FeedRetention) {
         self.feed.retention = Some(retention);
+        (self.feed.blocks, self.feed.rows_of_marks) = (0, 0);
     }
 
     /// Appends a change to the feed. `version` is the version that the change has given its item.
@@ -50,6 +54,7 @@ impl Applier<'_> {
             return;
         }
         let entry = FeedEntry { id: info.last, change };
+        self.mark_cause();
         self.feed.unsaved_bytes += entry.size();
         self.feed.unsaved.push(entry);
         if self.feed.unsaved_bytes >= ROW_BYTES {
@@ -64,7 +69,10 @@ impl Applier<'_> {
         let has_closed = self.close_segment_if_due(retention);
         let has_dropped = self.drop_old_segments(retention);
         if has_closed || has_dropped {
-            self.rows.save(self.prefix.feed_segments(), &self.feed.closed);
+            match self.feed.trimmed_marks {
+                Some(last) => self.rows.save(self.prefix.feed_segments(), &(&self.feed.closed, last)),
+                None => self.rows.save(self.prefix.feed_segments(), &self.feed.closed),
+            }
         }
         if !retention.keeps_entries() {
             let info = &mut self.applied.feed.info;
@@ -82,21 +90,29 @@ impl Applier<'_> {
         self.rows.trim_feed(self.prefix.feed_rows(FeedId::default(), self.applied.feed.info.last));
     }
 
-    fn save_feed_row(&mut self) {
-        let Some(last) = self.feed.unsaved.last().map(|entry| entry.id) else { return };
+    pub fn save_feed_row(&mut self) {
+        let last = match self.feed.unsaved.last() {
+            Some(entry) => entry.id,
+            None if self.feed.unsaved_marks.is_empty() => return,
+            None => {
+                self.feed.rows_of_marks += 1;
+                let sequence = ABOVE_CHANGES + self.feed.rows_of_marks;
+                FeedId { version: self.applied.watermark.version, sequence }
+            }
+        };
         let key = self.prefix.feed_row(last);
-        let key_bytes = key.len();
-        let format = self.applied.format;
-        let bytes = (key_bytes
-            + self.rows.append_to_feed(key, &feed_row::encode(&mut self.feed.unsaved, format)))
-            as u64;
+        let marks = std::mem::take(&mut self.feed.unsaved_marks);
+        let mut trailer = Trailer { index: self.applied.index, time_us: self.time_us(), marks };
+        let row = feed_row::encode(last.version, &mut self.feed.unsaved, &mut trailer, self.applied.format);
+        let bytes = (key.len() + self.rows.append_to_feed(key, &row)) as u64;
         let entries = self.feed.unsaved.len() as u64;
         self.feed.unsaved.clear();
         self.feed.unsaved_bytes = 0;
+        self.feed.marked_cause = Cause::default();
 
         let age = self.applied.watermark.age;
         let counters = &mut self.applied.feed;
-        if counters.open.entries == 0 {
+        if counters.open.bytes == 0 {
             counters.opened_at = age;
         }
         counters.open = Segment {
@@ -115,17 +131,24 @@ impl Applier<'_> {
         let is_full = counters.open.bytes >= retention.bytes / SEGMENTS_PER_RETENTION;
         let is_old =
             self.applied.watermark.age - counters.opened_at >= retention.age / SEGMENTS_PER_RETENTION;
-        if counters.open.entries == 0 || !(is_full || is_old) {
+        if counters.open.bytes == 0 || !(is_full || is_old) {
             return false;
         }
-        self.feed.closed.push_back(std::mem::take(&mut counters.open));
+        let open = std::mem::take(&mut counters.open);
+        // Consumers are told only of changes that have been trimmed, so the marks after the last change are a segment apart.
+        if open.entries > 0 && open.last > counters.info.last {
+            self.feed.closed.push_back(Segment { last: counters.info.last, ..open });
+            self.feed.closed.push_back(Segment { entries: 0, bytes: 0, ..open });
+        } else {
+            self.feed.closed.push_back(open);
+        }
         true
     }
 
     /// Returns whether it dropped any segment.
     fn drop_old_segments(&mut self, retention: FeedRetention) -> bool {
         let counters = &mut self.applied.feed;
-        let trimmed_before = counters.info.trimmed_through;
+        let trimmed_before = self.feed.trimmed_rows(&counters.info);
         while let Some(oldest) = self.feed.closed.front() {
             let has_expired = self.applied.watermark.age - oldest.written_at >= retention.age;
             if !has_expired && counters.bytes <= retention.bytes {
@@ -133,10 +156,13 @@ impl Applier<'_> {
             }
             counters.bytes -= oldest.bytes;
             counters.info.length -= oldest.entries;
-            counters.info.trimmed_through = oldest.last;
+            self.feed.trimmed_marks = (oldest.entries == 0).then_some(oldest.last);
+            if oldest.entries > 0 {
+                counters.info.trimmed_through = oldest.last;
+            }
             self.feed.closed.pop_front();
         }
-        let trimmed_through = counters.info.trimmed_through;
+        let trimmed_through = self.feed.trimmed_rows(&counters.info);
         if trimmed_through == trimmed_before {
             return false;
         }
@@ -152,6 +178,11 @@ impl StateMachine {
     /// The extent of the feed, as of the last entry applied.
     pub fn feed_info(&self) -> FeedInfo {
         self.applied.feed.info
+    }
+
+    /// The key of the last row that has been trimmed.
+    pub fn trimmed_feed_rows(&self) -> FeedId {
+        self.feed.trimmed_rows(&self.applied.feed.info)
     }
 
     /// Empties the feed, and makes every position before the present version invalid. A new history may lack changes

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
+use liana_engine::{CopyPrefix, Read, Result, Space, decode};
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedRetention};
+use liana_model::feed_row::{Cause, Mark};
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +31,7 @@ impl FeedCounters {
 /// A run of consecutive rows.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Segment {
-    /// The id of the segment's last entry, and the shard's age when that entry was written.
+    /// The key of the segment's last row, and the shard's age when that row was written.
     pub last: FeedId,
     pub written_at: Millis,
     pub entries: u64,
@@ -41,9 +43,18 @@ pub(super) struct Segment {
 pub(super) struct FeedWriter {
     /// Oldest first. They are one row, which is rewritten only when a segment is closed or dropped.
     pub closed: VecDeque<Segment>,
+    /// The key of the last row that has been trimmed, if that row had only marks. It ends the row of `closed`.
+    pub trimmed_marks: Option<FeedId>,
     /// The entries of the row that is being filled. There are none between two log entries.
     pub unsaved: Vec<FeedEntry>,
+    pub unsaved_marks: Vec<(u32, Mark)>,
     pub unsaved_bytes: usize,
+    /// The cause of the changes that are being made, and the one that is in force at the end of the row.
+    pub cause: Cause,
+    pub marked_cause: Cause,
+    /// How many blocks the log entry has decided so far, and how many of its rows have had only marks.
+    pub blocks: u32,
+    pub rows_of_marks: u64,
     /// The retention of the log entry that is being applied. Changes made outside a log entry are not recorded.
     pub retention: Option<FeedRetention>,
     /// Whether the feed has been trimmed since the replica was opened.
@@ -51,7 +62,19 @@ pub(super) struct FeedWriter {
 }
 
 impl FeedWriter {
-    pub fn new(closed: VecDeque<Segment>) -> FeedWriter {
-        FeedWriter { closed, ..FeedWriter::default() }
+    pub fn open(engine: &dyn Read, prefix: CopyPrefix) -> Result<FeedWriter> {
+        let Some(row) = engine.get(Space::Graph, &prefix.feed_segments())? else {
+            return Ok(FeedWriter::default());
+        };
+        let (closed, trimmed_marks) = match decode(&row) {
+            Ok((closed, trimmed_marks)) => (closed, Some(trimmed_marks)),
+            Err(_) => (decode(&row)?, None),
+        };
+        Ok(FeedWriter { closed, trimmed_marks, ..FeedWriter::default() })
+    }
+
+    /// The key of the last row that has been trimmed.
+    pub fn trimmed_rows(&self, info: &FeedInfo) -> FeedId {
+        info.trimmed_through.max(self.trimmed_marks.unwrap_or_default())
     }
 }

@@ -16,7 +16,7 @@
 //! - [`cut`]: makes a backup's read views consistent. A [`pause`] holds blocks and purges back.
 //! - [`once`]: recognizes a retried write.
 //! - [`fences`], [`link_watches`]: keep a tool's write from overwriting a later one.
-//! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
+//! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_marks`] adds what a backup needs.
 //! - [`load`](mod@load): stages, checks and ingests a bulk load.
 //! - [`admin_commands`]: the operator's commands.
 //! - [`read`]: reads items and scans shards, on any thread.
@@ -37,7 +37,7 @@ mod cut;
 mod entry;
 mod expiry;
 pub(crate) mod feed;
-pub(crate) mod feed_row;
+mod feed_marks;
 mod feed_state;
 mod fences;
 mod ids;
@@ -139,6 +139,10 @@ struct AppliedState {
     /// leaves out whichever of the two would end it with 0.
     #[serde(skip)]
     backlog_checksum: u64,
+    /// From format 11 on, how far the last entry's [time](liana_model::origin) is ahead of its primary's clock. It follows
+    /// `backlog_checksum`, in the same way.
+    #[serde(skip)]
+    lead_us: u64,
 }
 
 impl AppliedState {
@@ -146,6 +150,9 @@ impl AppliedState {
         let Some(row) = engine.get(Space::Graph, &prefix.applied_state())? else {
             return Ok(Self::default());
         };
+        if let Ok((state, catalog_version, backlog_checksum, lead_us)) = decode(&row) {
+            return Ok(AppliedState { catalog_version, backlog_checksum, lead_us, ..state });
+        }
         if let Ok((state, catalog_version, backlog_checksum)) = decode(&row) {
             return Ok(AppliedState { catalog_version, backlog_checksum, ..state });
         }
@@ -157,6 +164,9 @@ impl AppliedState {
 
     fn save(&self, prefix: CopyPrefix, batch: &mut WriteBatch) {
         match (self.catalog_version, self.backlog_checksum) {
+            (version, checksum) if self.lead_us > 0 => {
+                batch.save(Space::Graph, prefix.applied_state(), &(self, version, checksum, self.lead_us))
+            }
             (0, 0) => batch.save(Space::Graph, prefix.applied_state(), self),
             (version, 0) => batch.save(Space::Graph, prefix.applied_state(), &(self, version)),
             (version, checksum) => {
@@ -215,7 +225,7 @@ impl StateMachine {
             load: load(engine, &prefix.load())?.unwrap_or_default(),
             load_after_step: None,
             ids: UpcomingIds::new(prefix.shard),
-            feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),
+            feed: FeedWriter::open(engine, prefix)?,
             lookahead: Lookahead::default(),
             last_entry_cost: 0,
         })
@@ -323,6 +333,7 @@ impl StateMachine {
             let begun_cut = self.cut_begun_by(&payload);
             let mut digests = self.lookahead.take_digests(position).into_iter();
             let mut applier = self.applier(topology, batch, changes);
+            applier.advance_time(&payload);
             applier.advance_clocks(&payload);
             applier.begin_or_expire_cut(begun_cut);
             applier.begin_feed_entries(payload.feed_retention);

@@ -86,6 +86,9 @@ impl Applier<'_> {
         self.note_type_used(key.kind)?;
         let mut tail = Tail::decode(old.tail);
         tail.patch(removed, added.as_ref().map(|(position, _)| *position));
+        if added.is_some() && link_version == version {
+            self.mark_if_spared(key.id);
+        }
         self.record_in_feed(version, feed_change(key, id2, &added));
         let head = self.change_list(key, &old, removed, added, (version, link_version));
         self.rows.put(self.prefix.item(key), with_tail(head, &tail));
@@ -111,6 +114,7 @@ impl Applier<'_> {
         self.note_type_used(key.kind)?;
         self.end_watch(key, position.id2);
         let mut added = Some((position, data));
+        self.mark_if_spared(key.id);
         self.record_in_feed(version, feed_change(key, position.id2, &added));
 
         // The deletes are stored first. Otherwise a list that just fills its head would outgrow it at every add.

@@ -13,6 +13,7 @@ use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
 use liana_model::expiry::{self, Expiry};
 use liana_model::feed::FeedChange;
+use liana_model::feed_row::Mark;
 use liana_model::object::{MAX_DATA, Object};
 use liana_model::{Id, Key, Millis, TypeId, Version, json};
 
@@ -118,7 +119,10 @@ impl Applier<'_> {
         }
         let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse, number) {
-            Ok(true) => _ = self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data(), None),
+            Ok(true) => {
+                self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data(), None);
+                self.mark(Mark::Defined(name.into(), inverse.map(Into::into)));
+            }
             Ok(false) => {}
             Err(reason) => return Ok(Outcome::Invalid(reason)),
         }
@@ -155,6 +159,7 @@ impl Applier<'_> {
         if let Some(deadline) = deadline {
             row = expiry::join(deadline, self.applied.watermark.age, &row);
             self.index_deadline(Expiry { deadline, id: key.id }, row.len());
+            self.mark_next_change(Mark::Ttl(deadline.saturating_sub(self.applied.watermark.age)));
         }
         let row = Bytes::from(row);
         let state = row.slice(row.len() - state_length..);

@@ -14,7 +14,7 @@
 //! | The outbox | A refused write takes no numbers, and the backlogs have no checksum. |
 //! | The catalog | Neither its version nor a shard's highest type is recorded. |
 //! | Tools | Fences and watches are refused, and no cut begins. |
-//! | The feed | Format 8 has [longer rows](super::feed_row). |
+//! | The feed | Format 8 has [longer rows](liana_model::feed_row). |
 
 use super::AppliedState;
 

@@ -112,7 +112,9 @@ impl Applier<'_> {
         *self.backlog_checksum = others.wrapping_add(backlog.hash_of_end(to));
         let sequence = backlog.issued;
         self.note_sequence_used(sequence);
-        self.rows.save(self.prefix.outbox_write(to, sequence), &OutboxWrite::new(payload));
+        let origin = if payload.has_origin() { self.origin() } else { None };
+        let write = OutboxWrite { origin, ..OutboxWrite::new(payload) };
+        self.rows.save(self.prefix.outbox_write(to, sequence), &write);
         sequence
     }
 
@@ -150,9 +152,7 @@ impl Applier<'_> {
         if let Err(position) = cursor.begin_delivery(confirmed, lineage) {
             return Ok(Outcome::LineageUnproven(position).into());
         }
-        let mut versions = Vec::new();
-        let mut parts = Vec::new();
-        let mut late = Vec::new();
+        let (mut versions, mut parts, mut late) = (Vec::new(), Vec::new(), Vec::new());
         let mut needs_data = false;
         let marker = lineage.map(|lineage| lineage.cut).unwrap_or_default();
         let next_expected = cursor.received.saturating_add(1);
@@ -178,6 +178,7 @@ impl Applier<'_> {
                 {
                     late.extend(self.late_inverse(inverse));
                 }
+                self.set_origin(write.origin);
                 match write.payload {
                     OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
                     OutboxPayload::Inverse(inverse) => {
@@ -207,6 +208,7 @@ impl Applier<'_> {
                     }
                 }
             }
+            self.set_origin(None);
             self.save_late_writes(late);
             self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);

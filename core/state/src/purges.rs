@@ -2,8 +2,9 @@
 
 use liana_engine::Result;
 use liana_model::command::{InverseWrite, ObjectEdit, OutboxPayload, Outcome, Refusal};
+use liana_model::feed_row::Mark;
 use liana_model::purge::{Purge, PurgeCursor, PurgeDelete, PurgeStep, PurgeTarget};
-use liana_model::{Key, ShardId, Version};
+use liana_model::{Id, Key, ShardId, Version};
 
 use super::applier::Applier;
 use super::assignments::{LinkId, both_directions};
@@ -48,6 +49,8 @@ impl Applier<'_> {
     pub fn add_purge(&mut self, target: PurgeTarget, links_left: u64, is_expiry: bool) {
         let version = self.next_version();
         self.purges.of_expiries.extend(is_expiry.then_some(version));
+        self.purges.note_begun(version, target.id, self.origin());
+        self.mark(Mark::PurgeBegun(version, target));
         let cursor = PurgeCursor::default();
         self.save_purge(
             version,
@@ -58,9 +61,19 @@ impl Applier<'_> {
     fn save_purge(&mut self, version: Version, purge: Purge) {
         self.purges.unfinished.insert(version, purge);
         fail::fail_point!("purge-not-saved", |_| ());
-        match self.purges.of_expiries.contains(&version) {
-            true => self.rows.save(self.prefix.purge(version), &(purge, true)),
-            false => self.rows.save(self.prefix.purge(version), &purge),
+        let (key, is_expiry) = (self.prefix.purge(version), self.purges.of_expiries.contains(&version));
+        match self.purges.origins.get(&version) {
+            Some(origin) => self.rows.save(key, &(purge, is_expiry, origin)),
+            None if is_expiry => self.rows.save(key, &(purge, is_expiry)),
+            None => self.rows.save(key, &purge),
+        }
+    }
+
+    /// Must come just before a link of this id is set.
+    pub fn mark_if_spared(&mut self, id: Id) {
+        fail::fail_point!("spared-link-not-marked", |_| ());
+        if self.purges.is_purging(id) {
+            self.mark_next_change(Mark::Spared);
         }
     }
 
@@ -80,6 +93,7 @@ impl Applier<'_> {
             }
             return Ok(());
         };
+        self.set_origin(self.purges.origins.get(&step.purge).copied());
         for (kind, ids) in step.links {
             // Only a faulty peer names another list, or type 0, which is the object.
             let is_target = purge.target.kind.is_none_or(|target| target == kind.id);
@@ -93,6 +107,7 @@ impl Applier<'_> {
                 }
             }
         }
+        self.set_origin(None);
         purge.links_left = step.links_left;
         if let Some(cursor) = step.next {
             self.save_purge(step.purge, Purge { cursor, ..purge });
@@ -105,6 +120,8 @@ impl Applier<'_> {
         } else {
             self.purges.unfinished.remove(&step.purge);
             self.purges.of_expiries.remove(&step.purge);
+            self.purges.note_ended(step.purge, step.id);
+            self.mark(Mark::PurgeEnded(step.purge));
             self.rows.delete(self.prefix.purge(step.purge));
         }
         Ok(())

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_engine::{CopyPrefix, Read, Result, Space, decode, keys};
-use liana_model::Version;
+use liana_model::origin::Origin;
 use liana_model::purge::Purge;
+use liana_model::{Id, Version};
 
 /// Objects wait to expire while a shard has this many of their purges. The limit is apart from that of the clients' purges.
 const MAX_EXPIRY_PURGES: usize = 65_536;
@@ -16,6 +17,9 @@ pub struct Purges {
     pub unfinished: BTreeMap<Version, Purge>,
     /// Those that an expiry has begun. Their rows end in one more field.
     pub(crate) of_expiries: BTreeSet<Version>,
+    /// The origins of those that began in format 11 or later. Their rows end in both fields.
+    pub(crate) origins: BTreeMap<Version, Origin>,
+    by_id: BTreeSet<(Id, Version)>,
     /// How many commands with steps this replica has applied since it was opened.
     pub commands_applied: u64,
 }
@@ -28,13 +32,32 @@ impl Purges {
 
     pub fn read(engine: &dyn Read, prefix: CopyPrefix) -> Result<Purges> {
         let mut rows = Vec::new();
-        let mut of_expiries = BTreeSet::new();
+        let mut purges = Purges::default();
         engine.scan(Space::Graph, keys::borrow(&prefix.purges()), &mut |key, value| {
-            rows.push(decode(value).map(|purge| (keys::version_of_purge(key), purge)));
-            of_expiries
-                .extend(postcard::from_bytes::<(Purge, bool)>(value).map(|_| keys::version_of_purge(key)));
+            let version = keys::version_of_purge(key);
+            rows.push(decode(value).map(|purge| (version, purge)));
+            if let Ok((purge, rest)) = postcard::take_from_bytes::<Purge>(value) {
+                let (is_expiry, rest) = postcard::take_from_bytes(rest).unwrap_or((false, rest));
+                purges.of_expiries.extend(is_expiry.then_some(version));
+                purges.note_begun(version, purge.target.id, postcard::from_bytes(rest).ok());
+            }
             true
         })?;
-        Ok(Purges { unfinished: rows.into_iter().collect::<Result<_>>()?, of_expiries, commands_applied: 0 })
+        Ok(Purges { unfinished: rows.into_iter().collect::<Result<_>>()?, ..purges })
+    }
+
+    pub(crate) fn note_begun(&mut self, version: Version, id: Id, origin: Option<Origin>) {
+        self.by_id.insert((id, version));
+        self.origins.extend(origin.map(|origin| (version, origin)));
+    }
+
+    pub(crate) fn note_ended(&mut self, version: Version, id: Id) {
+        self.by_id.remove(&(id, version));
+        self.origins.remove(&version);
+    }
+
+    /// Whether some list of this id is being purged.
+    pub(crate) fn is_purging(&self, id: Id) -> bool {
+        !self.by_id.is_empty() && self.by_id.range((id, 0)..=(id, Version::MAX)).next().is_some()
     }
 }

@@ -102,6 +102,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.LOAD n n BEGIN n",
     "SHARD.LOAD n n STAGE n n",
     "SHARD.LOAD n n ABANDON",
+    "SHARD.SETTLE n",
+    "SHARD.CHANGES n n",
     "SHARD.OPENCUT n n",
     "SHARD.READCUT n n n",
     "SHARD.SCAN n n 0 PURGED",

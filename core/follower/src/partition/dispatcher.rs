@@ -66,6 +66,7 @@ impl Dispatcher {
                 message @ (Message::Scanned { request, .. }
                 | Message::FeedPage { request, .. }
                 | Message::StampedFeedPage { request, .. }
+                | Message::FeedRows { request, .. }
                 | Message::FeedEnd { request, .. }),
             ) => self.pass(self.layout.partition_of_request(request), peer, message),
             ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {

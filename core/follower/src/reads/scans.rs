@@ -1,16 +1,17 @@
-//! Passes each `SHARD.SCAN` to a replica, and its page back to the client. Scans bypass the cache.
+//! Passes each `SHARD.SCAN` and `SHARD.CHANGES` to a replica, and its page back to the client. Scans bypass the cache.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use liana_model::catalog::Catalog;
 use liana_model::expiry;
+use liana_model::feed::FeedQuery;
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::scan::{Page, ScanError};
 use liana_model::{Key, Now};
 use liana_protocol::peer::Message;
-use liana_protocol::resp::{Code, Error, Reply};
+use liana_protocol::resp::{Code, Error, Reply, ScanRequest};
 
 use super::catalog_check;
 use crate::context::PartitionContext;
@@ -53,7 +54,7 @@ impl Scans {
         });
         self.waiting.retain(|&request, (job, sent)| {
             if job.deadline <= now.steady {
-                let reason = format!("the replica of shard {} cannot be reached", job.request.scan.shard);
+                let reason = format!("the replica of shard {} cannot be reached", job.request.shard());
                 answer(job, Err(Code::Unavailable.because(reason)), context);
                 return false;
             }
@@ -86,6 +87,14 @@ impl Scans {
         }
     }
 
+    pub fn rows_arrived(&mut self, request: u64, page: Option<Bytes>, context: &mut PartitionContext) {
+        let Some((job, _)) = self.waiting.remove(&request) else { return };
+        let mut bytes = Vec::new();
+        let page = page.ok_or_else(|| Code::Unavailable.because("the replica may not answer reads yet"));
+        let reply = page.map(|page| _ = Reply::new(&mut bytes, job.protocol).bulk(page));
+        answer(&job, reply.map(|()| bytes), context);
+    }
+
     pub fn catalog_checked(
         &mut self,
         request: u64,
@@ -106,10 +115,15 @@ fn busy() -> Error {
 }
 
 fn send(request: u64, job: &ScanJob, context: &mut PartitionContext) -> bool {
-    let scan = job.request.scan;
-    context.need_stream(scan.shard);
-    let replica = job.request.replica.or(context.source(scan.shard).node());
-    replica.is_some_and(|node| context.connections.send(node, &Message::Scan { request, scan }))
+    let shard = job.request.shard();
+    context.need_stream(shard);
+    let (message, replica) = match job.request {
+        ScanRequest::View(scan, replica) => (Message::Scan { request, scan }, replica),
+        ScanRequest::Changes(_, after) => {
+            (Message::ReadFeed { request, shard, query: FeedQuery::Rows { after } }, None)
+        }
+    };
+    replica.or(context.source(shard).node()).is_some_and(|node| context.connections.send(node, &message))
 }
 
 fn answer(job: &ScanJob, reply: Result<Vec<u8>, Error>, context: &mut PartitionContext) {

@@ -293,6 +293,7 @@ impl AdminCommand {
         match self {
             OpenReadView | DrainOutbox(_) | ReserveIds(_) | CheckArrived(_) | Pause(_) => Format::FIRST,
             RaiseFence(_) | WatchLink(..) | OpenCut(_) | ReadCut { .. } | History => Format::SAFEGUARDS,
+            Settle => Format::FLEET,
         }
     }
 }

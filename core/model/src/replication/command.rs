@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::access::Cost;
 pub use super::once::Write;
 pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Operation, link_digest};
-pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
+pub use super::outbox::{
+    InverseWrite, Lineage, LinkAssignment, OutboxNote, OutboxPayload, OutboxWrite, VersionRequest,
+};
 pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal};
 use crate::expiry::Expiry;
 use crate::pipeline::Pipelining;

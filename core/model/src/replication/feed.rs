@@ -121,6 +121,11 @@ pub enum FeedQuery {
     },
     /// The oldest entry and the newest entry, which may be the same, or nothing if the feed is empty.
     Ends,
+    /// Asks for a [page of whole rows](crate::feed_row::RowPage), for a backup. It is new in format 11.
+    Rows {
+        /// Only the rows whose keys are higher are read.
+        after: FeedId,
+    },
 }
 
 /// A replica's answer to a [`FeedQuery`]. All of it describes one moment.

@@ -1,7 +1,7 @@
 //! What one shard's outbox carries to another shard. These types are exported from [`crate::command`].
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use super::access::{Cost, WRITE_HEADER_BYTES};
@@ -11,16 +11,50 @@ use super::outcome::Receipt;
 use crate::block::BlockPart;
 use crate::cut::CutMarker;
 use crate::history::ShardPosition;
+use crate::origin::Origin;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
 
 /// One row of an outbox. The destination applies a source's rows in order, and each exactly once.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "(OutboxPayload, OutboxNote)")]
 pub struct OutboxWrite {
     /// What the destination must do.
     pub payload: OutboxPayload,
     /// The row's original sequence number, if a recovery has since renumbered it.
     pub first_number: Option<u64>,
+    /// From [`Format::FLEET`](crate::format::Format::FLEET) on, the entry that decided a block's part or a purge's delete.
+    pub origin: Option<Origin>,
+}
+
+/// How an [`OutboxWrite`] stores its last two fields. Without an origin, it has the bytes of an `Option`, as in earlier formats.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of `OutboxWrite`")]
+pub enum OutboxNote {
+    None,
+    FirstNumber(u64),
+    Origin(Origin, Option<u64>),
+}
+
+impl Serialize for OutboxWrite {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let note = match self.origin {
+            Some(origin) => OutboxNote::Origin(origin, self.first_number),
+            None => self.first_number.map_or(OutboxNote::None, OutboxNote::FirstNumber),
+        };
+        (&self.payload, note).serialize(serializer)
+    }
+}
+
+impl From<(OutboxPayload, OutboxNote)> for OutboxWrite {
+    fn from((payload, note): (OutboxPayload, OutboxNote)) -> OutboxWrite {
+        let (first_number, origin) = match note {
+            OutboxNote::None => (None, None),
+            OutboxNote::FirstNumber(number) => (Some(number), None),
+            OutboxNote::Origin(origin, first_number) => (first_number, Some(origin)),
+        };
+        OutboxWrite { payload, first_number, origin }
+    }
 }
 
 /// What a delivery says of the history that it comes from. Sequence numbers identify writes only within one history that
@@ -119,10 +153,17 @@ impl VersionRequest {
     }
 }
 
+impl OutboxPayload {
+    /// Whether the destination's changes count as decided by the source.
+    pub fn has_origin(&self) -> bool {
+        !matches!(self, Self::Inverse(_) | Self::Relayed(_) | Self::Move { .. } | Self::Repair(_))
+    }
+}
+
 impl OutboxWrite {
     /// A row that has not been renumbered.
     pub fn new(payload: OutboxPayload) -> OutboxWrite {
-        OutboxWrite { payload, first_number: None }
+        OutboxWrite { payload, first_number: None, origin: None }
     }
 
     /// What the row counts towards the limits of a delivery, and of the destination's log.

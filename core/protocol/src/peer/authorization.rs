@@ -61,7 +61,9 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Heartbeat { .. } | Seals(_) | Followers(_) | FollowersOf { .. } | TokenKeys(_) | Stream { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        HedgeAnswer(_) | Scanned { .. } | Introduction(_) | Mark(_) => Err(Forbidden::LeadersOnly),
+        HedgeAnswer(_) | Scanned { .. } | FeedRows { .. } | Introduction(_) | Mark(_) => {
+            Err(Forbidden::LeadersOnly)
+        }
         CursorInquiry(_) | CursorAnswer(_) | ConfigQuestion(_) | ConfigAnswer { .. } => {
             Err(Forbidden::LeadersOnly)
         }

@@ -12,7 +12,7 @@
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra` | `Seals`, `FurthestSeen` |
 //! | Scans | `Scan` | `Scanned` |
-//! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd` |
+//! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd`, `FeedRows` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Relay`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
@@ -337,6 +337,14 @@ pub enum Message {
     Survey(Survey),
     /// The reply, which returns by the way that the question came.
     SurveyAnswer(Box<SurveyAnswer>),
+
+    /// The reply to a `ReadFeed` that asks for rows.
+    FeedRows {
+        /// The request's number.
+        request: u64,
+        /// The encoded [page](liana_model::feed_row::RowPage), or `None` if the replica may not answer reads yet.
+        page: Option<Bytes>,
+    },
 }
 
 impl Message {

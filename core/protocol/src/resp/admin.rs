@@ -2,7 +2,8 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Fence, Operation};
-use liana_model::format::Formats;
+use liana_model::feed::FeedId;
+use liana_model::format::{Format, Formats};
 use liana_model::load::{Load, LoadCommand, chunk};
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{Key, NodeId, ShardId};
@@ -10,13 +11,23 @@ use liana_model::{Key, NodeId, ShardId};
 use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
 use super::error::{Code, ParseError, invalid, quoted};
 
-/// A parsed `SHARD.SCAN`.
+/// A request for one page from a replica.
 #[derive(Clone, Copy, Debug)]
-pub struct ScanRequest {
-    /// The page to read.
-    pub scan: Scan,
-    /// The node to read from. If none is named, it is the follower's source for the shard.
-    pub replica: Option<NodeId>,
+pub enum ScanRequest {
+    /// `SHARD.SCAN`, and the node to read from. If none is named, it is the follower's source for the shard.
+    View(Scan, Option<NodeId>),
+    /// `SHARD.CHANGES`, which reads the feed's rows after a position.
+    Changes(ShardId, FeedId),
+}
+
+impl ScanRequest {
+    /// The shard to read.
+    pub fn shard(self) -> ShardId {
+        match self {
+            ScanRequest::View(scan, _) => scan.shard,
+            ScanRequest::Changes(shard, _) => shard,
+        }
+    }
 }
 
 /// Parses a shard's number, which may be the catalog's.
@@ -42,6 +53,7 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         }
         b"SHARD.OPENCUT" => AdminCommand::OpenCut(arguments.number("the cut's number")?),
         b"SHARD.HISTORY" => AdminCommand::History,
+        b"SHARD.SETTLE" => AdminCommand::Settle,
         b"SHARD.READCUT" => AdminCommand::ReadCut {
             view: arguments.number("the read view")?,
             page: arguments.number("the page")?,
@@ -113,10 +125,18 @@ pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
             _ => return Err(unexpected(word)),
         }
     }
-    Ok(ScanRequest {
-        scan: Scan { shard, read_view, cursor, digest: digest.is_some(), purged: purged.is_some() },
-        replica,
-    })
+    let scan = Scan { shard, read_view, cursor, digest: digest.is_some(), purged: purged.is_some() };
+    Ok(ScanRequest::View(scan, replica))
+}
+
+pub(super) fn changes(arguments: &mut Arguments) -> Parsed<ScanRequest> {
+    let shard = shard(arguments)?;
+    let after = FeedId::parse(arguments.word("the position")?, u64::MAX);
+    let after = after.ok_or_else(|| invalid("the position must be VERSION or VERSION-SEQUENCE"))?;
+    if arguments.topology.format() < Format::FLEET {
+        return Err(invalid("SHARD.CHANGES needs format 11; run `liana upgrade finalize`"));
+    }
+    arguments.end().map(|()| ScanRequest::Changes(shard, after))
 }
 
 fn replica_of(shard: ShardId, arguments: &mut Arguments) -> Parsed<NodeId> {

@@ -28,7 +28,7 @@ pub enum Request<'w> {
     Read,
     /// A command that goes through a shard's log.
     Write(Box<WriteRequest>),
-    /// `SHARD.SCAN`, which a leader answers.
+    /// `SHARD.SCAN` or `SHARD.CHANGES`, which a leader answers.
     Scan(Box<ScanRequest>),
     /// A read of the change feed, which leaders answer.
     Feed(Box<FeedRequest>),
@@ -121,6 +121,9 @@ impl<'w> Request<'w> {
         }
         if keyword.as_bytes() == b"SHARD.SCAN" {
             return admin::scan(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
+        }
+        if keyword.as_bytes() == b"SHARD.CHANGES" {
+            return admin::changes(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
         }
         if let Some(request) = feed::parse(keyword.as_bytes(), &mut arguments)? {
             return Ok(Request::Feed(Box::new(request)));

@@ -70,9 +70,8 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         }),
         b"LINK.DEFINE" => definition(arguments)?,
         b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE"
-        | b"SHARD.FENCE" | b"SHARD.WATCH" | b"SHARD.OPENCUT" | b"SHARD.READCUT" | b"SHARD.HISTORY" => {
-            admin::admin_command(name, arguments)?
-        }
+        | b"SHARD.FENCE" | b"SHARD.WATCH" | b"SHARD.OPENCUT" | b"SHARD.READCUT" | b"SHARD.HISTORY"
+        | b"SHARD.SETTLE" => admin::admin_command(name, arguments)?,
         b"SHARD.LOAD" => admin::load(arguments)?,
         b"CONFIG.SET" => admin::reconfigure(arguments)?,
         _ => return Ok(None),

@@ -18,15 +18,15 @@
 
 use std::sync::Arc;
 
-use liana_engine::{CopyPrefix, Result, Space, keys};
+use liana_engine::{CopyPrefix, DiskError, Result, Space, keys};
 use liana_lineage::ended_nonce_at;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery, PageStamps};
+use liana_model::feed_row::{self, RowPage};
 use liana_model::gaps::VersionGaps;
 use liana_model::history::HistoryId;
-use liana_model::{Version, Watermark};
+use liana_model::{Id, Key, Version, Watermark};
 
 use super::items::Reader;
-use crate::feed_row;
 
 /// A position that is this far above both a current replica's watermark and its primary's clock is reported as lost. The
 /// versions may just have leapt, so the follower believes that report only after a barrier.
@@ -40,6 +40,9 @@ const EARLIEST_VERSION: u64 = 1_000_000_000_000_000;
 pub struct FeedView {
     pub prefix: CopyPrefix,
     pub info: FeedInfo,
+    /// The key of the last row that has been trimmed.
+    pub trimmed_rows: FeedId,
+    pub last_id: Id,
     pub watermark: Watermark,
     pub follows_lost_history: bool,
     pub gaps: Arc<VersionGaps>,
@@ -66,6 +69,42 @@ impl FeedView {
         Ok((page, stamps))
     }
 
+    /// Answers [`FeedQuery::Rows`], and may block. The page ends with the row that brings it to `max_bytes`.
+    pub fn rows(&self, reader: &Reader, after: FeedId, max_bytes: usize) -> Result<RowPage> {
+        let (watermark, is_trimmed) = (self.watermark.version, after < self.trimmed_rows);
+        let end = FeedId::end_of(watermark);
+        let (mut rows, mut next, mut bytes) = (Vec::new(), end.max(after), 0);
+        if after < end && !is_trimmed {
+            reader.view.scan(
+                Space::Feed,
+                keys::borrow(&self.prefix.feed_rows(after, end)),
+                &mut |key, row| {
+                    rows.push((keys::version_of_feed_row(key), row.to_vec().into()));
+                    bytes += key.len() + row.len();
+                    if bytes >= max_bytes {
+                        next = keys::id_of_feed_row(key);
+                    }
+                    bytes < max_bytes
+                },
+            )?;
+        }
+        let stamp_of = |id: FeedId| match id.version {
+            version if version > watermark => Ok(None),
+            version if self.gaps.remembers(version) => Ok(self.gaps.nonce_at(version)),
+            version => ended_nonce_at(&*reader.view, self.prefix, version),
+        };
+        Ok(RowPage {
+            rows,
+            next,
+            watermark,
+            is_trimmed,
+            history: self.history,
+            stamps: [stamp_of(after)?, stamp_of(next)?],
+            last_id: self.last_id,
+            catalog: reader.view.get(Space::Graph, &self.prefix.item(Key::CATALOG))?.unwrap_or_default(),
+        })
+    }
+
     /// The version of the query's position, if this history has passed it in a term that is no longer in memory.
     fn position_of_forgotten_term(&self, query: FeedQuery) -> Option<Version> {
         fail::fail_point!("old-stamps-forgotten", |_| None);
@@ -82,6 +121,7 @@ impl FeedView {
                 count == 0 || after.max(self.info.trimmed_through) >= through.min(self.info.last)
             }
             FeedQuery::Ends => self.info.length == 0,
+            FeedQuery::Rows { .. } => false,
         };
         if !is_empty {
             return None;
@@ -105,6 +145,7 @@ impl FeedView {
                 ends.extend(self.range(reader, self.info.last.previous(), FeedId::END, 1, 0)?);
                 ends
             }
+            FeedQuery::Rows { .. } => Vec::new(),
         };
         let is_position_lost = match self.position_to_check(query) {
             Some(after) => !self.is_at_a_change(reader, after)?,
@@ -180,17 +221,16 @@ impl FeedView {
             bytes < max_bytes && (entries.len() as u64) < count
         };
         let mut decoded = Ok(());
-        reader.view.scan(
-            Space::Feed,
-            keys::borrow(&rows),
-            &mut |key, row| match feed_row::decode(key, row) {
-                Ok(row) => row.into_iter().filter(|entry| follows(entry.id, after)).all(&mut take),
-                Err(error) => {
-                    decoded = Err(error);
-                    false
-                }
-            },
-        )?;
+        reader.view.scan(Space::Feed, keys::borrow(&rows), &mut |key, row| match feed_row::decode(
+            keys::version_of_feed_row(key),
+            row,
+        ) {
+            Ok(row) => row.into_iter().filter(|entry| follows(entry.id, after)).all(&mut take),
+            Err(error) => {
+                decoded = Err(DiskError::Invalid(format!("a row of the feed: {error}")));
+                false
+            }
+        })?;
         decoded.map(|()| entries)
     }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod blocks;
 mod cut;
+mod feed_marks;
 mod golden;
 mod late_writes;
 mod list_repair;

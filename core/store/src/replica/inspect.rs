@@ -7,6 +7,7 @@ use std::ops::Range;
 use liana_engine::{Result, Space, keys};
 use liana_model::command::Digest;
 use liana_model::feed::FeedId;
+use liana_model::feed_row;
 use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, TypeId, Version};
 use liana_state::once_periods::periods_remembered;
@@ -49,15 +50,16 @@ impl Replica {
         last.and_then(|entry| EntryPayload::format_of(&entry.data)).unwrap_or_default().max(self.format())
     }
 
-    /// The encoded rows of the change feed.
-    pub fn feed_rows(&self, reader: &Reader) -> Result<Vec<Vec<u8>>> {
-        let range = self.prefix().feed_rows(FeedId::START, self.state.feed_info().last);
+    /// The encoded rows of the change feed, each after the version in its key.
+    pub fn feed_rows(&self, reader: &Reader) -> Result<Vec<(u64, Vec<u8>)>> {
+        let range = self.prefix().feed_rows(FeedId::START, FeedId::end_of(self.watermark().version));
         let mut rows = Vec::new();
-        reader.view.scan(Space::Feed, keys::borrow(&range), &mut |_, row| {
-            rows.push(row.to_vec());
+        reader.view.scan(Space::Feed, keys::borrow(&range), &mut |key, row| {
+            rows.push((keys::version_of_feed_row(key), row.to_vec()));
             true
         })?;
-        assert_eq!(rows.is_empty(), self.state.feed_info().length == 0, "a feed with entries has rows");
+        let only_marks = rows.iter().all(|(last, row)| feed_row::decode(*last, row) == Ok(Vec::new()));
+        assert_eq!(only_marks, self.state.feed_info().length == 0, "a feed with entries has rows");
         Ok(rows)
     }
 

@@ -37,6 +37,7 @@ mod lost_writes;
 mod membership_changes;
 mod mesh;
 mod moves;
+mod origins;
 mod outbox_numbers;
 mod outdated_configs;
 mod pipelines;

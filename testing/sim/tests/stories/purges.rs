@@ -11,7 +11,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
-fn add(id1: Id, kind: LinkType, id2: Id, note: &str) -> Operation {
+pub fn add(id1: Id, kind: LinkType, id2: Id, note: &str) -> Operation {
     let data = format!("{note} {id1} {} {id2}", kind.id).into();
     Operation::Link { id1, kind, id2, edit: LinkEdit::Add { time: None, data } }
 }
@@ -38,7 +38,7 @@ fn pipeline(cluster: &mut Cluster, operations: impl IntoIterator<Item = Operatio
 }
 
 /// A cluster whose purges delete ten links in a tick, and a person with 100 links of each of three types.
-fn cluster_with_a_person() -> Checked<(Cluster, Id)> {
+pub fn cluster_with_a_person() -> Checked<(Cluster, Id)> {
     let mut setup = three_regions();
     setup.leader.purge_links_per_tick = 10;
     let (mut cluster, person) = start_cluster(setup)?;

@@ -61,6 +61,7 @@ impl PartitionState {
                 &earlier,
                 &mut self.context,
             ),
+            Message::FeedRows { request, page } => self.scans.rows_arrived(request, page, &mut self.context),
             Message::Scanned { request, page } => self.scans.scanned(request, page, &mut self.context),
             _ => {}
         }

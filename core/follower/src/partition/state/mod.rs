@@ -144,7 +144,7 @@ impl PartitionState {
             }
             JobKind::Write(write) => self.writes.submit(write, view, &mut self.context),
             JobKind::Scan(scan) => {
-                self.context.need_stream(scan.request.scan.shard);
+                self.context.need_stream(scan.request.shard());
                 self.scans.submit(*scan, &mut self.context)
             }
             JobKind::Feed(feed) => self.feed_reads.submit(*feed, &mut self.context),

@@ -5,13 +5,13 @@ use liana_engine::{Read, Space, keys};
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::ObjectEdit;
 use liana_model::feed::{FeedEntry, FeedId};
+use liana_model::feed_row;
 use liana_model::format::{Format, Formats};
 use liana_model::once::Once;
 use liana_model::purge::PurgeTarget;
 
 use super::super::*;
 use super::{assert_frozen, hex};
-use crate::feed_row;
 
 const NOON_US: u64 = 1_800_000_000_000_000;
 /// More links than fit in a list's head.
@@ -99,7 +99,10 @@ fn compact_feed_rows_hold_the_same_entries_in_fewer_bytes() {
     let feed = |format| -> (Vec<FeedEntry>, usize) {
         let [shard, _] = run(format);
         let rows = rows_of(&shard, shard.state.prefix.feed_rows(FeedId::START, FeedId::END));
-        let entries = rows.iter().flat_map(|(key, row)| feed_row::decode(key, row).unwrap()).collect();
+        let entries = rows
+            .iter()
+            .flat_map(|(key, row)| feed_row::decode(keys::version_of_feed_row(key), row).unwrap())
+            .collect();
         (entries, rows.iter().map(|(_, row)| row.len()).sum())
     };
     let ((plain, plain_bytes), (compact, compact_bytes)) = (feed(Format::FIRST), feed(Format::COMPACT_FEED));

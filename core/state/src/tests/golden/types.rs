@@ -3,7 +3,7 @@
 use std::fmt::Write as _;
 
 use liana_model::command::{self, AdminCommand, Command, LinkEdit, ObjectEdit, Operation, Outcome, Refusal};
-use liana_model::{block, change, feed, purge, query, recovery, scan, subscriptions};
+use liana_model::{block, change, feed, feed_row, purge, query, recovery, scan, subscriptions};
 use liana_protocol::peer::{self, raft};
 use serde_reflection::{ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat};
 
@@ -24,11 +24,12 @@ fn the_types_of_all_records_and_messages_are_frozen() {
     let registry = trace![
         // Commands, which are both stored and sent.
         Command, Operation, AdminCommand, ObjectEdit, LinkEdit, block::BlockWrite,
-        liana_model::once::EncodedOnce, command::OutboxPayload, command::VersionRequest, liana_model::pipeline::Handling,
+        liana_model::once::EncodedOnce, command::OutboxPayload, command::OutboxNote, command::VersionRequest, liana_model::pipeline::Handling,
         // Records.
         EntryPayload, liana_log::Header, liana_store::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
         purge::Purge, state::cut::Cut, liana_model::cut::LateWrite, state::link_watches::Watch, feed::FeedEntry, feed::FeedChange,
+        feed_row::Mark, feed_row::Trailer,
         liana_model::incarnation::Incarnations, liana_model::seal::SealKey,
         liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
         liana_model::load::LoadCommand, liana_model::load::Phase, state::LoadState,

@@ -123,6 +123,10 @@ impl Applier<'_> {
                 Some(refusal) => return Ok(refusal.into()),
                 None => write.to_operation(),
             },
+            Operation::Watched { watch, write } => match self.watch_refusal(watch, &write)? {
+                Some(refusal) => return Ok(refusal.into()),
+                None => write.to_operation(),
+            },
             operation => operation,
         };
         let once = self.once_key_of(once, &operation)?;
@@ -161,7 +165,10 @@ impl Applier<'_> {
                 self.add_object(&kind, &data, Some(ttl), &[])?.into()
             }
             Operation::NewId => self.new_id()?.into(),
-            Operation::Block(_) | Operation::Place(_) | Operation::Fenced { .. } => {
+            Operation::Block(_)
+            | Operation::Place(_)
+            | Operation::Fenced { .. }
+            | Operation::Watched { .. } => {
                 unreachable!("the caller handles these")
             }
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),

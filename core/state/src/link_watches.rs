@@ -1,11 +1,13 @@
-//! Lets a repair make sure that nobody has written a link since it looked.
+//! Lets a repair make sure that nobody has written a link since it looked, and an undo the same of a link or an object.
 //!
 //! The link itself cannot show that: a delete changes nothing on the side that lacks the link, and an add may write the
 //! same value again. So the repair first sets a *watch*, which is a row that any write to that side deletes. Watches are
 //! filed with the [`ONCE` keys](super::once), and are dropped with them.
 
 use liana_engine::Result;
+use liana_model::block::BlockWrite;
 use liana_model::command::{InverseWrite, Outcome};
+use liana_model::format::Format;
 use liana_model::{Id, Key, Millis, Version};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,25 @@ impl Applier<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns a conflict unless the item that the write names has this watch. So does the retry of a write that has been made.
+    pub fn watch_refusal(&self, watch: u64, write: &BlockWrite) -> Result<Option<Outcome>> {
+        let is_watched = match *write {
+            BlockWrite::Object { id, .. } => self.is_watched(Key::object(id), 0, watch)?,
+            BlockWrite::Link { id1, kind, id2, .. } => {
+                self.is_watched(Key::list(id1, kind.id), id2, watch)?
+            }
+            _ => false,
+        };
+        Ok((!is_watched).then_some(Outcome::Conflict(0)))
+    }
+
+    /// Must be called for each write to an object, even if it changes nothing.
+    pub fn end_object_watch(&mut self, object: Key) {
+        if self.applied.format >= Format::FLEET {
+            self.end_watch(object, 0);
+        }
     }
 
     /// Applies the inverse write of a repair, and returns the version that it asks for, or 0.

@@ -40,6 +40,7 @@ impl Applier<'_> {
         avoid: &[Id],
     ) -> Result<Receipt> {
         let id = self.allocate_id(avoid)?;
+        self.end_object_watch(Key::object(id));
         let version =
             self.set_object(Key::object(id), kind.as_bytes(), data, ttl.map(|ttl| self.deadline_after(ttl)));
         Ok(self.receipt(id, version))
@@ -91,6 +92,7 @@ impl Applier<'_> {
     }
 
     fn replace_object(&mut self, key: Key, row: &[u8], edit: ObjectEdit) -> Receipt {
+        self.end_object_watch(key);
         let (deadline, state) = expiry::split(row);
         if let Some(deadline) = deadline {
             self.rows.delete(self.prefix.expiry(Expiry { deadline, id: key.id }));

@@ -32,7 +32,7 @@ impl Applier<'_> {
                 let parts: BTreeSet<_> = shards.clone().map(|it| it.0).filter(|&it| it != own).collect();
                 shards.filter_map(inverse_from_here).chain(parts).collect()
             }
-            (_, Operation::Link { .. } | Operation::Fenced { .. }) => {
+            (_, Operation::Link { .. } | Operation::Fenced { .. } | Operation::Watched { .. }) => {
                 self.topology.shards_for(operation).and_then(inverse_from_here).into_iter().collect()
             }
             _ => Destinations::new(),

@@ -103,6 +103,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.LOAD n n STAGE n n",
     "SHARD.LOAD n n ABANDON",
     "SHARD.SETTLE n",
+    "SHARD.WATCH n n",
+    "OBJ.DEL n WATCHED n",
     "SHARD.CHANGES n n",
     "SHARD.OPENCUT n n",
     "SHARD.READCUT n n n",

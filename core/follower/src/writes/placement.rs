@@ -17,6 +17,10 @@ impl WriteJob {
             let write = BlockWrite::new(operation.clone()).expect("only a plain write takes a fence");
             return Operation::Fenced { fence, write: Box::new(write) };
         }
+        if let Some(watch) = self.request.watch {
+            let write = BlockWrite::new(operation.clone()).expect("only a plain write takes a watch");
+            return Operation::Watched { watch, write: Box::new(write) };
+        }
         let (once, shards, delegate) = match (self.request.once, &self.placing, self.path) {
             (Some(once), Placing::Proposed(shards), _) => (once, shards.to_vec(), None),
             (Some(once), _, Path::Delegating(delegate)) => (once, Vec::new(), Some(delegate)),

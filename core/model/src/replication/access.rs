@@ -150,6 +150,9 @@ impl Operation {
                 let cost = Cost { bytes: WRITE_HEADER_BYTES + write.cost.bytes, ..write.cost };
                 SingleAccess { cost, format: write.format.max(Format::SAFEGUARDS), ..write }
             }
+            Operation::Watched { watch: _, write } => {
+                SingleAccess { is_conditional: true, format: Format::FLEET, ..write.access() }
+            }
             Operation::Place(placement) => {
                 let bytes = size_of_val(&placement.shards[..]);
                 outside_graph(Target::Placement(placement.key_shard), bytes, Format::SAFEGUARDS)

@@ -85,6 +85,10 @@ pub enum Operation {
     AddWithTtl { kind: String, data: Bytes, ttl: Millis },
     /// A command of a [bulk load](crate::load).
     Load(Load),
+    /// A write to an object or a link, which is a conflict unless the item that it names still has this
+    /// [watch](AdminCommand::WatchLink). It is new in format 11.
+    #[expect(missing_docs, reason = "the variant's comment says it")]
+    Watched { watch: u64, write: Box<BlockWrite> },
 }
 
 /// The writes of a block, in the order in which the client sent them.
@@ -159,7 +163,8 @@ pub enum AdminCommand {
     /// the fence's number, and the version is the shard's. The number 0 removes the fence.
     RaiseFence(Fence),
     /// Starts to watch the link to this id in this list. The result is an odd number, which [`LinkEdit::AddIf`] takes in
-    /// place of that side's digest, and which is good for half a minute or until that side is next written.
+    /// place of that side's digest, and which is good for half a minute or until that side is next written. From
+    /// format 11 on, the key may be an object's, with the id 0.
     WatchLink(Key, Id),
     /// Begins the [cut](crate::cut) with this number, unless the shard has reached that number. The version is the shard's
     /// latest number. If it has the cut, the result is the read view's id, and is sent once the outbox has been delivered.
@@ -283,6 +288,11 @@ impl Operation {
         matches!(self, Operation::AdminCommand { admin_command: OpenReadView | OpenCut(_), .. })
     }
 
+    /// Whether a write of this kind can be [watched](Operation::Watched).
+    pub fn takes_watch(&self) -> bool {
+        self.takes_fence() || matches!(self, Operation::Object { edit: ObjectEdit::PutWithTtl { .. }, .. })
+    }
+
     /// Whether the operation has been added in [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) for the tools.
     pub fn is_fence_or_watch(&self) -> bool {
         use AdminCommand::{RaiseFence, WatchLink};
@@ -317,6 +327,7 @@ impl BlockWrite {
             | Operation::Purge(_)
             | Operation::Place(_)
             | Operation::Fenced { .. }
+            | Operation::Watched { .. }
             | Operation::Define { .. }
             | Operation::DefineLost { .. }
             | Operation::AdminCommand { .. }

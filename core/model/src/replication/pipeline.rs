@@ -77,7 +77,9 @@ impl Operation {
     pub fn can_be_relayed(&self) -> bool {
         let write = match self.access() {
             Access::Block(block) => return block.can_be_delegated(),
-            Access::Single(_) if matches!(self, Operation::Fenced { .. }) => return false,
+            Access::Single(_) if matches!(self, Operation::Fenced { .. } | Operation::Watched { .. }) => {
+                return false;
+            }
             Access::Single(write) => write,
         };
         match write.target {

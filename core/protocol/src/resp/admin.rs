@@ -48,8 +48,12 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         b"SHARD.PAUSE" => AdminCommand::Pause(arguments.number("the milliseconds")?),
         b"SHARD.FENCE" => AdminCommand::RaiseFence(fence(arguments)?),
         b"SHARD.WATCH" => {
-            let list = Key::list(arguments.number("id1")?, arguments.link_type()?.id);
-            AdminCommand::WatchLink(list, arguments.number("id2")?)
+            let id = arguments.number("the id")?;
+            if arguments.words.is_empty() {
+                AdminCommand::WatchLink(Key::object(id), 0)
+            } else {
+                AdminCommand::WatchLink(Key::list(id, arguments.link_type()?.id), arguments.number("id2")?)
+            }
         }
         b"SHARD.OPENCUT" => AdminCommand::OpenCut(arguments.number("the cut's number")?),
         b"SHARD.HISTORY" => AdminCommand::History,

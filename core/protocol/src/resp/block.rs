@@ -86,9 +86,10 @@ impl BlockBuilder {
 
     /// Adds a write. After an error, the block must be dropped.
     pub fn push(&mut self, request: WriteRequest) -> Result<(), InvalidBlock> {
-        let WriteRequest { operation, place, once, session, priority, fence } = request;
-        let write =
-            BlockWrite::new(operation).filter(|_| fence.is_none()).ok_or(InvalidBlock::ForbiddenCommand)?;
+        let WriteRequest { operation, place, once, session, priority, fence, watch } = request;
+        let write = BlockWrite::new(operation)
+            .filter(|_| fence.is_none() && watch.is_none())
+            .ok_or(InvalidBlock::ForbiddenCommand)?;
         self.data_bytes += write.data_len();
         if self.writes.len() == block::MAX_WRITES || self.data_bytes > block::MAX_BYTES {
             return Err(InvalidBlock::TooLarge);
@@ -132,6 +133,7 @@ impl BlockBuilder {
             session: Some(self.session),
             priority: self.priority,
             fence: None,
+            watch: None,
         })
     }
 

@@ -5,6 +5,7 @@ use std::mem::take;
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::command::{Fence, LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::list::{Link, MAX_KEEP};
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
@@ -34,6 +35,8 @@ pub struct WriteRequest {
     pub priority: Option<Priority>,
     /// The `FENCE` option.
     pub fence: Option<Fence>,
+    /// The argument of `WATCHED`.
+    pub watch: Option<u64>,
 }
 
 impl WriteRequest {
@@ -225,13 +228,14 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     let mut session = None;
     let mut data_given = None;
     let mut priority = None;
-    let mut fence = None;
+    let (mut fence, mut watch) = (None, None);
     let mut edit_options = EditOptions::default();
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
+            (b"WATCHED", _) => set_once(&mut watch, arguments.number("the watch")?, word)?,
             (b"FENCE", _) => set_once(&mut fence, admin::fence(arguments)?, word)?,
             (b"HOME" | b"NEAR", Operation::Add { .. } | Operation::NewId) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
@@ -275,17 +279,27 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
         }
     }
     edit_options.apply(&mut operation)?;
-    if fence.is_some() && !operation.takes_fence() {
-        return Err(invalid(
-            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and TTL",
-        ));
-    }
-    let format = operation.access().format();
+    let format = check_guards(&operation, fence.is_some(), watch.is_some())?;
     if format > arguments.topology.format() {
         return Err(invalid(format!("this write needs format {format}; see liana upgrade finalize")));
     }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
-    Ok(WriteRequest { operation, place, once, session, priority, fence })
+    Ok(WriteRequest { operation, place, once, session, priority, fence, watch })
+}
+
+/// Returns the format that the write needs, with the options `FENCE` and `WATCHED` if it has them.
+fn check_guards(operation: &Operation, is_fenced: bool, is_watched: bool) -> Parsed<Format> {
+    if is_fenced && !operation.takes_fence() {
+        return Err(invalid(
+            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and TTL",
+        ));
+    }
+    if is_watched && (is_fenced || !operation.takes_watch()) {
+        return Err(invalid(
+            "WATCHED goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and FENCE",
+        ));
+    }
+    Ok(if is_watched { Format::FLEET } else { operation.access().format() })
 }
 
 fn link_digests(arguments: &mut Arguments) -> Parsed<[u64; 2]> {

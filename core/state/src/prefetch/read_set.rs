@@ -96,6 +96,9 @@ impl ReadSet<'_> {
             self.lookups.push(Lookup::Row(self.prefix.fence(fence.name)));
             return self.add_write(&Write { operation: inner.to_operation(), ..write.clone() });
         }
+        if let Operation::Watched { watch: _, write: inner } = &write.operation {
+            return self.add_write(&Write { operation: inner.to_operation(), ..write.clone() });
+        }
         let digest = write.once.map(|once| strong_digest(once, &write.operation));
         if let Some((once, digest)) = write.once.zip(digest) {
             self.add_once(&once.digest);

@@ -132,7 +132,7 @@ impl Read {
 pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
     let mut words = CommandBuilder::default();
     match operation {
-        Operation::Fenced { .. } => unreachable!("only the tools use fences"),
+        Operation::Watched { .. } | Operation::Fenced { .. } => unreachable!("only the tools use fences"),
         Operation::Purge(PurgeTarget { id, kind: None }) => words.data("OBJ.PURGE").word(id),
         Operation::Purge(PurgeTarget { id, kind: Some(kind) }) => {
             words.data("LINK.CLEAR").word(id).data(name(*kind))

@@ -269,7 +269,7 @@ impl Model {
             Operation::Purge(target) => Some(self.start_purge(shard, target)),
             Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
             Operation::Block(_) => unreachable!("a block is executed write by write"),
-            Operation::Fenced { .. } => unreachable!("only the tools use fences"),
+            Operation::Watched { .. } | Operation::Fenced { .. } => unreachable!("only the tools use fences"),
             Operation::Define { name, .. } | Operation::DefineLost { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);

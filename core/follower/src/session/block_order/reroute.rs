@@ -22,6 +22,7 @@ pub fn reroute(job: &mut WriteJob, via: ShardId, cluster: &Cluster) {
         || matches!(job.placing, Placing::Proposed(_))
         || !job.request.operation.can_be_relayed()
         || job.request.fence.is_some()
+        || job.request.watch.is_some()
         || !(cluster.may_reroute)(via)
     {
         return;

@@ -30,6 +30,7 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         session: None,
         priority: None,
         fence: None,
+        watch: None,
     });
     // Here each id has a shard of its own.
     let shard = match &request.operation {

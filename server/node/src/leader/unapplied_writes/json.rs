@@ -91,7 +91,9 @@ fn of_operation(operation: Operation) -> Vec<Value> {
         Operation::Block(block) => {
             return block.0.iter().map(BlockWrite::to_operation).flat_map(of_operation).collect();
         }
-        Operation::Fenced { write, .. } => return of_operation(write.to_operation()),
+        Operation::Fenced { write, .. } | Operation::Watched { write, .. } => {
+            return of_operation(write.to_operation());
+        }
         Operation::AdminCommand { .. }
         | Operation::Reconfigure { .. }
         | Operation::Load(_)

@@ -93,6 +93,14 @@ postgres)
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
+seaweedfs)
+    folder=$HOME/.cache/liana/seaweedfs
+    if ! has weed && [ ! -x "$folder/bin/weed" ]; then
+        echo "Installing SeaweedFS in $folder."
+        conda=$(command -v micromamba || command -v conda) || fail "SeaweedFS is missing; put its weed on the PATH, or install micromamba"
+        "$conda" create --yes --quiet --prefix "$folder" --override-channels --channel conda-forge seaweedfs >/dev/null
+    fi
+    ;;
 defects)
     has ip || install iproute2 iproute2 iproute iproute2mac
     "$0" postgres
@@ -119,6 +127,6 @@ shells)
     has fish || install fish fish fish fish
     ;;
 *)
-    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres|defects|deb|image|containers|shells"
+    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres|seaweedfs|defects|deb|image|containers|shells"
     ;;
 esac

@@ -43,10 +43,12 @@ enum Command {
     Export(liana_data::export::Args),
     /// Print the change feed as JSON lines, from a checkpoint or after a snapshot
     Changes(liana_data::changes::Args),
-    /// Back up a live cluster to a folder, including every write acknowledged so far
+    /// Back up a live cluster to a folder or to object storage, once or continuously
     Backup(liana_data::backup::create::Args),
     /// Restore a backup into an empty cluster of any size
     Restore(liana_data::backup::restore::Args),
+    /// Give what changed between two times its earlier state, from a continuous backup
+    Undo(liana_data::backup::undo::Args),
     /// Check that a live cluster's replicas, counts and inverse links are consistent
     Check(liana_data::check::Args),
     /// List the surviving copies of lost shards, and restart those shards from a chosen copy
@@ -79,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Changes(args) => liana_data::changes::run(args),
         Command::Backup(args) => liana_data::backup::create::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),
+        Command::Undo(args) => liana_data::backup::undo::run(args),
         Command::Check(args) => liana_data::check::run(args),
         Command::Recover(args) => liana_admin::recover::run(args),
         Command::Reconfigure(args) => liana_admin::reconfigure::run(args),

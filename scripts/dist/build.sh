@@ -15,13 +15,13 @@ stage() {
     "$liana" completions fish >"$share/fish/vendor_completions.d/liana.fish"
     install -D -m 644 -t "$share/doc/liana-server" LICENSE
     scripts/dist/licenses.py >"$share/doc/liana-server/THIRD-PARTY-LICENSES"
-    install -D -m 644 -t "$share/liana" deploy/alerts.yml deploy/grafana/liana.json
+    install -D -m 644 -t "$share/liana" deploy/{,backup-}alerts.yml deploy/grafana/liana.json
 }
 
 build_archive() {
     local name=liana-$version-linux-$(uname -m)
     stage "$scratch/$name"
-    install -D -m 644 -t "$scratch/$name/lib/systemd/system" deploy/liana@.service
+    install -D -m 644 -t "$scratch/$name/lib/systemd/system" deploy/liana{,-backup}@.service
     install -D -m 644 deploy/liana.sysusers "$scratch/$name/lib/sysusers.d/liana.conf"
     pack "$dist/$name.tar.gz" "$scratch" "$name"
 }
@@ -41,7 +41,7 @@ build_deb() {
     local documents=$root/usr/share/doc/liana-server
     stage "$root/usr"
     mv "$root"/usr/share/zsh/{site-functions,vendor-completions}
-    install -D -m 644 -t "$root/lib/systemd/system" deploy/liana@.service
+    install -D -m 644 -t "$root/lib/systemd/system" deploy/liana{,-backup}@.service
     install -d "$root/etc/liana"
     rm "$documents/LICENSE"
     install -m 644 deploy/debian/copyright "$documents"
@@ -62,7 +62,7 @@ build_image() {
     local suite container
     suite=${DEBIAN_SUITE:-$(. /etc/os-release && [ "$ID" = debian ] && echo "$VERSION_CODENAME")} ||
         fail "this is not Debian; set DEBIAN_SUITE to a release of Debian whose C library is no older than this machine's"
-    mmdebstrap --quiet --variant=essential --include=libstdc++6,passwd \
+    mmdebstrap --quiet --variant=essential --include=libstdc++6,passwd,ca-certificates \
         --dpkgopt='path-exclude=/usr/share/'{man,info,locale,doc}'/*' --dpkgopt='path-include=/usr/share/doc/*/copyright' \
         --customize-hook='rm "$1/etc/hostname" "$1/etc/resolv.conf"' "$suite" "$scratch/base.tar"
     container=$(buildah from scratch)

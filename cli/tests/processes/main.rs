@@ -5,7 +5,9 @@
 
 mod absent_leaders;
 mod backup;
+mod backup_continuous;
 mod backup_cut;
+mod backup_moments;
 mod backup_random;
 mod bad_input;
 mod bench;
@@ -54,4 +56,5 @@ mod tokens;
 mod tools_beside_writers;
 mod tools_under_faults;
 mod unapplied_writes;
+mod undo;
 mod upgrade;

@@ -83,6 +83,25 @@ proxy:
     limits: {memory: 1Gi}
   extraArgs: []
 
+# A continuous backup; see docs/operate/backups.md. Turn it on in one release of a cluster only.
+backup:
+  # Such as s3://bucket/liana. An empty place runs no backup.
+  place: ""
+  # Some followers of one region, as HOST:PORT.
+  connect: []
+  # A Secret of environment variables: an admin's LIANA_PASSWORD, and the store's, such as AWS_ACCESS_KEY_ID.
+  secret: liana-backup
+  # For a store that knows the pod by its service account.
+  serviceAccountName: ""
+  # How many processes share the shards.
+  parts: 1
+  fullEvery: 1d
+  keep: 7d
+  nodeSelector: {}
+  resources:
+    requests: {cpu: "1", memory: 512Mi}
+    limits: {memory: 2Gi}
+
 # A PodMonitor for the Prometheus Operator.
 podMonitor:
   enabled: false

@@ -16,7 +16,7 @@ use crate::Nodes;
 const RETRY_FOR: Duration = Duration::from_secs(20);
 
 /// The connection flags that `liana reconfigure` and the data commands share.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectArgs {
     /// Any follower, as HOST:PORT or `redis[s]://[USER:PASSWORD@]HOST:PORT`

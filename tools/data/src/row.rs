@@ -4,7 +4,7 @@ use liana_client::{Id, Link};
 
 /// An object or a link, without its type. A link with no time gets the time at which it is written.
 /// Only a backup has TTLs, which are in milliseconds.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Row {
     Object { id: Id, data: Vec<u8>, ttl: Option<u64> },
     Link { id1: Id, id2: Id, time: Option<u64>, data: Vec<u8> },

@@ -1,7 +1,8 @@
-//! `liana backup`: copies a live cluster to a folder.
+//! `liana backup`: copies a live cluster to a folder or to object storage.
 
 use std::cell::RefCell;
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::io::BufWriter;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
@@ -10,12 +11,16 @@ use liana_admin::ConnectArgs;
 use liana_client::{Error, Id};
 use liana_model::new_ids::follows_lost_history;
 
+use super::archive::{self, NewFull};
 use super::cut::Cut;
-use super::folder::{BackupFolder, FORMAT, FORMAT_WITH_TTLS, LockedFolder, Manifest};
+use super::folder::{BackupFolder, Base, LockedFolder, Manifest, SavedRows};
 use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::late_writes::{Redo, is_saved_side};
+use super::place::{Place, Store, Upload};
 use super::purged_links::PurgedLinks;
+use super::time::Time;
 use super::unsaved_links::UnsavedLinks;
+use super::{continuous, tail};
 use crate::check::{check_inverses, check_suspects};
 use crate::cluster::{Cluster, Scan};
 use crate::files::{OutputFile, json};
@@ -31,70 +36,122 @@ const REPAIR_ADVICE: &str =
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// A new or empty folder, or the folder of an interrupted backup
-    dir: PathBuf,
+    /// A folder, or s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX. It must be new or empty, or hold an
+    /// interrupted backup. A URL, or the place of a continuous backup, takes any number of backups of one cluster
+    place: Place,
+    /// Read the backup back, and say which times it covers. It needs no cluster
+    #[arg(long, conflicts_with = "continuous")]
+    verify: bool,
+    /// Take a full backup, and then save every change until stopped
+    #[arg(long)]
+    continuous: bool,
+    #[command(flatten)]
+    options: continuous::Options,
     #[command(flatten)]
     connect: ConnectArgs,
 }
 
-/// What one shard's file holds.
-#[derive(Default)]
-struct SavedRows {
-    objects: u64,
-    links: u64,
-    has_ttls: bool,
+/// Where a full backup's files go.
+#[derive(Clone, Copy)]
+enum Target<'t> {
+    Folder(&'t LockedFolder<'t>),
+    Archive(&'t NewFull<'t>),
 }
 
-/// Writes a complete backup, or fails and leaves a folder that `liana restore` refuses.
-pub fn run(Args { dir, connect }: Args) -> Result<()> {
-    let folder = BackupFolder(dir);
-    let began = UNIX_EPOCH.elapsed()?.as_secs();
+/// One shard's file.
+enum Output<'t> {
+    Nowhere,
+    File(Box<BufWriter<OutputFile>>),
+    Upload(&'t NewFull<'t>, Box<Upload>),
+}
+
+/// Writes a complete backup, or fails and leaves nothing that `liana restore` would take for one.
+pub fn run(Args { place, verify, continuous, options, connect }: Args) -> Result<()> {
+    if verify {
+        return super::block_on(super::verify::run(&place));
+    } else if continuous {
+        return continuous::run(&place, options, &connect);
+    }
     connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::new(client).await?;
-        let locked = folder.prepare()?;
-        eprintln!(
-            "Copying the {} shards of cluster {} to {}",
-            cluster.shards.len(),
-            cluster.id,
-            folder.0.display()
-        );
-        let progress = Progress::new(cluster.shards.len() as u64);
-        let result = back_up(cluster, &locked, began, &progress).await;
+        let begin = || {
+            eprintln!("Copying the {} shards of cluster {} to {place}", cluster.shards.len(), cluster.id);
+            Progress::new(cluster.shards.len() as u64)
+        };
+        let (result, progress, size) = match &place {
+            Place::Folder(path) if !archive::is_archive(&place) => {
+                let folder = BackupFolder(path.clone());
+                let (locked, progress) = (folder.prepare()?, begin());
+                let result = back_up(cluster, Target::Folder(&locked), None, &progress).await;
+                (result, progress, format!("{}, ", HumanBytes(folder.bytes())))
+            }
+            _ => {
+                let store = place.create()?;
+                archive::claim(&store, &cluster.id).await.with_context(|| format!("cannot use {place}"))?;
+                let progress = begin();
+                (add_full(cluster, &store, None, &progress).await, progress, String::new())
+            }
+        };
         let Manifest { objects, links, .. } = result.context("the backup is incomplete; run it again")?;
         let time = progress.finish();
-        let size = HumanBytes(folder.bytes());
-        println!("Backed up {} objects and {} links, {size}, {time}", HumanCount(objects), HumanCount(links));
+        println!("Backed up {} objects and {} links, {size}{time}", HumanCount(objects), HumanCount(links));
         Ok(())
     })
 }
 
-async fn back_up(
+/// Adds a full backup to an archive. A continuous backup gives the [segments](Base::segments) that will follow it.
+pub(super) async fn add_full(
     cluster: &Cluster,
-    folder: &LockedFolder<'_>,
-    began: u64,
+    store: &Store,
+    segments: Option<Vec<u64>>,
     progress: &Progress,
 ) -> Result<Manifest> {
+    let full = NewFull::new(store, Time::now());
+    let result = back_up(cluster, Target::Archive(&full), segments, progress).await;
+    if result.is_err() {
+        full.discard().await;
+    }
+    result
+}
+
+async fn back_up(
+    cluster: &Cluster,
+    target: Target<'_>,
+    segments: Option<Vec<u64>>,
+    progress: &Progress,
+) -> Result<Manifest> {
+    let began = UNIX_EPOCH.elapsed()?.as_secs();
     let histories = Histories::read(cluster).await?;
     let was_recovered = follows_lost_history(last_id(cluster).await?);
     check_links(cluster, was_recovered, progress).await?;
-    let copy = async || read_shards(cluster, Cut::open(cluster).await?, Some(folder), progress).await;
-    let counts = retrying(copy).await?;
+    let copy = async || {
+        let cut = Cut { leaves_blocks_partial: segments.is_some(), ..Cut::open(cluster).await? };
+        let mut base = None;
+        if let Some(segments) = segments.clone() {
+            // No view has a change that was decided later than this.
+            let times =
+                cluster.on_every_shard(async |shard| Ok(tail::settle(cluster, shard).await?.time)).await?;
+            let (from, views) =
+                (times.into_iter().max().unwrap_or_default(), cut.views.iter().map(|it| it.index).collect());
+            base = Some(Base { from, views, segments, rows: Vec::new() });
+        }
+        Ok((read_shards(cluster, cut, Some(target), progress).await?, base))
+    };
+    let (rows, base) = retrying(copy).await?;
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
     let last_id = last_id(cluster).await?;
     ensure!(was_recovered || !follows_lost_history(last_id), RECOVERED_MEANWHILE);
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
     histories.check_unchanged(cluster).await?;
-    let manifest = Manifest {
-        format: if counts.iter().any(|count| count.has_ttls) { FORMAT_WITH_TTLS } else { FORMAT },
-        cluster: cluster.id.clone(),
-        began,
-        shards: cluster.shards.end,
-        link_types,
-        last_id,
-        objects: counts.iter().map(|count| count.objects).sum(),
-        links: counts.iter().map(|count| count.links).sum(),
-    };
-    folder.finish(&manifest)?;
+    let (cluster, shards) = (cluster.id.clone(), cluster.shards.end);
+    let base = base.map(|base| Base { rows: rows.clone(), ..base });
+    let manifest =
+        Manifest { format: 0, cluster, began, shards, link_types, last_id, objects: 0, links: 0, base }
+            .with_rows(&rows);
+    match target {
+        Target::Folder(folder) => folder.finish(&manifest)?,
+        Target::Archive(full) => full.finish(&manifest).await?,
+    }
     Ok(manifest)
 }
 
@@ -127,12 +184,12 @@ async fn last_id(cluster: &Cluster) -> Result<Id> {
     Ok(cluster.for_each_shard(cluster.shards.clone(), ask).await?.into_iter().max().unwrap_or(0))
 }
 
-/// Fails if a link lacks the side that is saved. If given a folder, it writes every shard's file there, and returns the
-/// numbers of objects and links in each.
+/// Fails if a link lacks the side that is saved. If given a target, it writes every shard's file there, and returns the
+/// numbers of objects and links in each, by shard.
 async fn read_shards(
     cluster: &Cluster,
     cut: Cut,
-    folder: Option<&LockedFolder<'_>>,
+    target: Option<Target<'_>>,
     progress: &Progress,
 ) -> Result<Vec<SavedRows>> {
     progress.bar.set_position(0);
@@ -142,7 +199,7 @@ async fn read_shards(
         let copy_one = async |shard| {
             let scan = cluster.scan_view(cut.views[usize::from(shard)]);
             let redo = cut.redo(shard)?;
-            read_shard(scan, redo, &purged, &unsaved, folder, progress).await
+            Ok((shard, read_shard(scan, redo, &purged, &unsaved, target, progress).await?))
         };
         cluster.for_each_shard(cluster.shards.clone(), copy_one).await
     };
@@ -155,7 +212,7 @@ async fn read_shards(
         Some(suspects) => check_suspects(cluster, suspects, progress).await.context(REPAIR_ADVICE)?,
         None => check_inverses(cluster).await.context(REPAIR_ADVICE)?,
     }
-    Ok(counts)
+    Ok(BTreeMap::from_iter(counts).into_values().collect())
 }
 
 /// Does the work of [`read_shards`] for one shard.
@@ -164,23 +221,30 @@ async fn read_shard(
     mut redo: Redo<'_>,
     purged: &PurgedLinks,
     unsaved: &RefCell<UnsavedLinks>,
-    folder: Option<&LockedFolder<'_>>,
+    target: Option<Target<'_>>,
     progress: &Progress,
 ) -> Result<SavedRows> {
     let shard = scan.read_view.shard;
-    let mut output = folder.map(|it| it.create_rows(shard)).transpose()?;
+    let mut output = match target {
+        None => Output::Nowhere,
+        Some(Target::Folder(folder)) => Output::File(folder.create_rows(shard)?.into()),
+        Some(Target::Archive(full)) => Output::Upload(full, full.create_rows(shard).into()),
+    };
     let mut saved = SavedRows::default();
-    let mut save = |kind: &str, row: Row| {
-        *if matches!(row, Row::Object { .. }) { &mut saved.objects } else { &mut saved.links } += 1;
-        saved.has_ttls |= matches!(row, Row::Object { ttl: Some(_), .. });
-        output.as_mut().map_or(Ok(()), |output| json::write(output, Some(kind), &row))
+    let mut save = |output: &mut Output, kind: &str, row: Row| {
+        saved.count(&row);
+        match output {
+            Output::Nowhere => Ok(()),
+            Output::File(file) => json::write(file, Some(kind), &row),
+            Output::Upload(_, upload) => json::write(&mut upload.unsent, Some(kind), &row),
+        }
     };
     while let Some(page) = scan.next_page().await? {
-        progress.add_rows(if folder.is_some() { page.rows() } else { 0 });
+        progress.add_rows(if target.is_some() { page.rows() } else { 0 });
         for (id, object) in page.objects {
             let ttl = page.ttls.get(&id).copied();
             if !redo.takes_object(id, &object, ttl) {
-                save(&object.kind, Row::Object { id, data: object.data, ttl })?;
+                save(&mut output, &object.kind, Row::Object { id, data: object.data, ttl })?;
             }
         }
         for mut list in page.lists {
@@ -193,13 +257,20 @@ async fn read_shard(
                     sides.add(link.id2, is_saved);
                 }
                 if is_saved && !redo.takes_link(&list, &link, is_doomed) && !is_doomed {
-                    save(&list.kind.name, Row::link(list.id, link))?;
+                    save(&mut output, &list.kind.name, Row::link(list.id, link))?;
                 }
             }
         }
+        if let Output::Upload(_, upload) = &mut output {
+            upload.send().await?;
+        }
     }
-    redo.finish()?.into_iter().try_for_each(|(kind, row)| save(&kind, row))?;
-    output.map(OutputFile::finish).transpose()?;
+    redo.finish()?.into_iter().try_for_each(|(kind, row)| save(&mut output, &kind, row))?;
+    match output {
+        Output::Nowhere => {}
+        Output::File(file) => OutputFile::finish(*file)?,
+        Output::Upload(full, upload) => full.finish_rows(shard, *upload).await?,
+    }
     progress.bar.inc(1);
     Ok(saved)
 }

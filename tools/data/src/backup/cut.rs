@@ -28,6 +28,8 @@ pub struct Cut {
     pub late_writes: Vec<Vec<LateWrite>>,
     /// Every type that the late writes name.
     pub link_types: Vec<LinkType>,
+    /// The late writes of blocks are not redone, since a continuous backup has them among its changes.
+    pub leaves_blocks_partial: bool,
 }
 
 impl Cut {
@@ -55,7 +57,12 @@ impl Cut {
         // Every outbox has drained since its view, so all the late writes have arrived.
         let read = cluster.on_every_shard(async |shard| cluster.read_cut(views[usize::from(shard)]).await);
         let Some(late_writes) = read.await?.into_iter().collect() else { return Ok(None) };
-        Ok(Some(Cut { views, late_writes, link_types: cluster.link_types().await? }))
+        Ok(Some(Cut {
+            views,
+            late_writes,
+            link_types: cluster.link_types().await?,
+            leaves_blocks_partial: false,
+        }))
     }
 
     /// Opens the views at nearly the same moment, and no more. So they may hold parts of blocks and purges.
@@ -65,7 +72,8 @@ impl Cut {
     }
 
     pub fn redo(&self, shard: Shard) -> Result<Redo<'_>> {
-        Redo::new(self.late_writes.get(usize::from(shard)).map_or(&[], Vec::as_slice), &self.link_types)
+        let writes = self.late_writes.get(usize::from(shard)).filter(|_| !self.leaves_blocks_partial);
+        Redo::new(writes.map_or(&[], Vec::as_slice), &self.link_types)
     }
 
     /// Keeps the views open on every replica, so that a scan that starts late, or that loses its replica, can go on.

@@ -13,21 +13,25 @@ use liana_model::volume::is_system_entry;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::time::Time;
 use crate::cluster::Shard;
 use crate::files::{OutputFile, ensure_still_at, lock_for_writing};
+use crate::row::Row;
 
 pub const FORMAT: u32 = 1;
 /// The format of a backup in which some object expires. An earlier program would take its TTL for data.
 pub const FORMAT_WITH_TTLS: u32 = 2;
-const MANIFEST: &str = "manifest.json";
+/// The format of a full backup that has a [`Base`]. An earlier program would restore it without its changes, and tear blocks.
+pub const FORMAT_WITH_BASE: u32 = 3;
+pub const MANIFEST: &str = "manifest.json";
 /// This file has the format that `sha256sum --check` reads.
-const CHECKSUMS: &str = "SHA256SUMS";
+pub const CHECKSUMS: &str = "SHA256SUMS";
 
 /// Each link type, with its inverse.
 pub type LinkTypes = BTreeMap<String, Option<String>>;
 
 /// The description of a backup, in `manifest.json`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Manifest {
     pub format: u32,
     pub cluster: String,
@@ -40,6 +44,61 @@ pub struct Manifest {
     pub objects: u64,
     /// The number of links. A link and its inverse count as one.
     pub links: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<Base>,
+}
+
+/// What joins a continuous backup's full backup to the changes after it. Such a backup has only the shards' views, and the
+/// changes complete the blocks that those have in part.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Base {
+    /// The earliest time to which it can be restored.
+    pub from: Time,
+    /// For each shard, the last log index that its view has.
+    pub views: Vec<u64>,
+    /// For each part, a checkpoint from before the views were opened.
+    pub segments: Vec<u64>,
+    /// By shard.
+    pub rows: Vec<SavedRows>,
+}
+
+/// What one shard's file holds.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SavedRows {
+    pub objects: u64,
+    pub links: u64,
+    pub has_ttls: bool,
+}
+
+impl SavedRows {
+    pub fn count(&mut self, row: &Row) {
+        *if matches!(row, Row::Object { .. }) { &mut self.objects } else { &mut self.links } += 1;
+        self.has_ttls |= matches!(row, Row::Object { ttl: Some(_), .. });
+    }
+}
+
+impl Manifest {
+    pub fn parse(text: &[u8]) -> Result<Manifest> {
+        let manifest: serde_json::Value = serde_json::from_slice(text)?;
+        let is_known = (FORMAT..=FORMAT_WITH_BASE).any(|format| manifest["format"] == format);
+        ensure!(
+            is_known,
+            "its format is {}, and this program reads {FORMAT} to {FORMAT_WITH_BASE}",
+            manifest["format"]
+        );
+        Ok(serde_json::from_value(manifest)?)
+    }
+
+    /// Sets the totals and the format, from what each shard's file holds.
+    pub fn with_rows(self, rows: &[SavedRows]) -> Manifest {
+        let plain = if rows.iter().any(|it| it.has_ttls) { FORMAT_WITH_TTLS } else { FORMAT };
+        Manifest {
+            format: if self.base.is_some() { FORMAT_WITH_BASE } else { plain },
+            objects: rows.iter().map(|it| it.objects).sum(),
+            links: rows.iter().map(|it| it.links).sum(),
+            ..self
+        }
+    }
 }
 
 pub struct BackupFolder(pub PathBuf);
@@ -94,8 +153,8 @@ impl BackupFolder {
         files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
     }
 
-    /// Verifies every file's checksum. Returns the manifest, and a checksum that identifies the whole backup.
-    pub fn verify(&self, bar: &ProgressBar) -> Result<(Manifest, String)> {
+    /// Verifies every file's checksum. Returns the manifest.
+    pub fn verify(&self, bar: &ProgressBar) -> Result<Manifest> {
         let sums =
             fs::read(self.0.join(CHECKSUMS)).with_context(|| format!("cannot read its {CHECKSUMS}"))?;
         let mut lines = sums.split_inclusive(|&byte| byte == b'\n');
@@ -105,16 +164,10 @@ impl BackupFolder {
             Ok(())
         };
         check(MANIFEST)?;
-        let manifest: serde_json::Value = serde_json::from_slice(&fs::read(self.0.join(MANIFEST))?)?;
-        ensure!(
-            manifest["format"] == FORMAT || manifest["format"] == FORMAT_WITH_TTLS,
-            "its format is {}, and this program reads {FORMAT} and {FORMAT_WITH_TTLS}",
-            manifest["format"]
-        );
-        let manifest = serde_json::from_value(manifest)?;
+        let manifest = Manifest::parse(&fs::read(self.0.join(MANIFEST))?)?;
         names(&manifest).skip(1).try_for_each(|name| check(&name))?;
         ensure!(lines.next().is_none(), "{CHECKSUMS} has extra lines");
-        Ok((manifest, format!("{:x}", Sha256::digest(&sums))))
+        Ok(manifest)
     }
 
     fn checksum_line(&self, name: &str, bar: &ProgressBar) -> Result<String> {
@@ -122,7 +175,7 @@ impl BackupFolder {
         let read =
             File::open(self.0.join(name)).and_then(|file| std::io::copy(&mut bar.wrap_read(file), &mut hash));
         read.with_context(|| format!("cannot read {name}"))?;
-        Ok(format!("{:x}  {name}\n", hash.finalize()))
+        Ok(checksum_line(&format!("{:x}", hash.finalize()), name))
     }
 }
 
@@ -150,11 +203,15 @@ impl LockedFolder<'_> {
     }
 }
 
-fn rows_name(shard: Shard) -> String {
+pub fn checksum_line(hash: &str, name: &str) -> String {
+    format!("{hash}  {name}\n")
+}
+
+pub fn rows_name(shard: Shard) -> String {
     format!("shard-{shard}.jsonl.gz")
 }
 
-fn names(manifest: &Manifest) -> impl Iterator<Item = String> {
+pub fn names(manifest: &Manifest) -> impl Iterator<Item = String> {
     std::iter::once(MANIFEST.into()).chain((0..manifest.shards).map(rows_name))
 }
 

@@ -98,6 +98,15 @@ impl<'c> Redo<'c> {
         held.map(|(_, held)| *held = Some((link.clone(), is_doomed))).is_some()
     }
 
+    /// As [`Redo::takes_link`], for a caller that has a list's links in no order. All those of a capped list are held back.
+    pub fn takes_link_in_any_order(&mut self, id1: Id, kind: &str, link: &Link, is_doomed: bool) -> bool {
+        let capped = self.capped.range((id1, "")..).take_while(|(key, _)| key.0 == id1).map(|(key, _)| key.1);
+        let named =
+            self.links.range((id1, link.id2, "")..).take_while(|(key, _)| (key.0, key.1) == (id1, link.id2));
+        let held = capped.chain(named.map(|(key, _)| key.2)).find(|&name| name == kind);
+        held.map(|kind| self.links.insert((id1, link.id2, kind), Some((link.clone(), is_doomed)))).is_some()
+    }
+
     /// Returns the rows that the late writes leave, each with its type.
     pub fn finish(mut self) -> Result<Vec<(String, Row)>> {
         for write in self.writes {

@@ -1,15 +1,44 @@
-//! `liana backup` and `liana restore`.
+//! `liana backup`, `liana restore` and `liana undo`.
 //!
 //! A backup is logical: it holds rows instead of a node's files, so it can be restored into a cluster with any number
 //! of shards and regions. It includes every write that was acknowledged before it began. Each shard is copied from its
 //! own read view, so the backup is consistent within a shard, but is not one point in time across shards. The views are
 //! a consistent cut all the same: the backup has all of each block and each purge, or none of it.
+//!
+//! | Job | Modules |
+//! |---|---|
+//! | A full backup | [`create`] reads a [`cut`], and writes it to a [`folder`], or to the [`archive`] in any [`place`]. |
+//! | Saving every change | [`continuous`] reads the feed's [`tail`], and saves its [`records`] in a chain of [`segment`]s. Beside it run the [`schedule`] of full backups, and [`retention`]. |
+//! | Going back | [`history`] fetches what is needed, and [`moment`] replays it. [`source`] hands that to [`restore`], and [`undo`] writes it to a live cluster. |
 
+#![allow(rustdoc::private_intra_doc_links, reason = "the documentation is built with the private items")]
+
+mod archive;
+mod continuous;
 pub mod create;
 mod cut;
 mod folder;
 mod histories;
+mod history;
 mod late_writes;
+mod metrics;
+mod moment;
+mod place;
 mod purged_links;
+mod records;
 pub mod restore;
+mod retention;
+mod schedule;
+mod segment;
+mod source;
+mod spill;
+mod tail;
+mod time;
+pub mod undo;
 mod unsaved_links;
+mod verify;
+
+/// Runs a job that needs no cluster.
+fn block_on<T>(job: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(job)
+}

@@ -1,7 +1,6 @@
 //! `liana restore`: loads a backup into an empty cluster. It is a [bulk load](crate::bulk), which sorts the rows for
 //! the new cluster's shards, and adds each link's inverse.
 
-use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -11,6 +10,9 @@ use liana_model::command::AdminCommand;
 use liana_model::new_ids::IdClock;
 
 use super::folder::{BackupFolder, Manifest};
+use super::place::Place;
+use super::source::Source;
+use super::time::Time;
 use crate::bulk::{self, BulkArgs, Sorter};
 use crate::cluster::{Cluster, InFlightArgs, Page};
 use crate::files::{Lines, json};
@@ -20,8 +22,11 @@ use crate::progress::Progress;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// The folder that `liana backup` wrote
-    dir: PathBuf,
+    /// The folder or the URL that `liana backup` wrote
+    place: Place,
+    /// Restore a continuous backup as of this time, in RFC 3339 [default: the latest]
+    #[arg(long, value_name = "TIME")]
+    until: Option<Time>,
     #[command(flatten)]
     in_flight: InFlightArgs,
     #[command(flatten)]
@@ -31,12 +36,8 @@ pub struct Args {
 }
 
 /// Verifies the backup, checks that the cluster is empty or holds part of the same backup, and loads it.
-pub fn run(Args { dir, in_flight, sorting, connect }: Args) -> Result<()> {
-    let folder = BackupFolder(dir);
-    eprintln!("Checking the backup in {}", folder.0.display());
-    let verified = folder.verify(&Progress::new(folder.bytes()).bar);
-    let (manifest, _checksum) =
-        verified.context("nothing was written, since the backup is damaged or partial")?;
+pub fn run(Args { place, until, in_flight, sorting, connect }: Args) -> Result<()> {
+    let Source { folder, manifest, temporary: _kept } = Source::open(&place, until, &sorting)?;
     let contents =
         format!("{} objects and {} links", HumanCount(manifest.objects), HumanCount(manifest.links));
     connect.run_on_every_shard(async |client| {

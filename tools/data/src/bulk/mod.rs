@@ -22,8 +22,8 @@ pub use self::status::Statuses;
 pub struct BulkArgs {
     /// Where a bulk load sorts its rows. It needs about twice their size. [default: $TMPDIR, or /tmp]
     #[arg(long, value_name = "DIR")]
-    sort_dir: Option<PathBuf>,
+    pub(crate) sort_dir: Option<PathBuf>,
     /// The memory in which a bulk load sorts its rows, in MiB
     #[arg(long, value_name = "MIB", default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..=8192))]
-    sort_memory: u32,
+    pub(crate) sort_memory: u32,
 }

@@ -1,0 +1,97 @@
+#!/usr/bin/env bash
+# A continuous backup into a folder. The first part uses a standalone server, and links with inverses whose ends are spread
+# unevenly: the backup's CPU and memory, its bytes after 1% of the links change, a restore, and the undo of a purge. The second
+# offers the feed benchmark at 70% of its highest rate, alternately without a backup and during full ones. Linux only.
+#
+#   LINKS   links in the first part    2000000
+#   RUNS    rounds of each part        3
+#   ONLY    `data` or `renders`, to run one part
+. "$(dirname "$0")/../lib/measure.sh"
+
+links=${LINKS:-2000000}
+connect=(--connect "127.0.0.1:$port")
+backup=
+trap 'trap "" INT TERM; kill -KILL $backup 2>/dev/null || true; stop_server; rm -rf "$scratch"' EXIT
+
+now() { date --utc +%Y-%m-%dT%H:%M:%S.%6NZ; }
+millis() { date +%s%3N; }
+metric() { curl --silent "http://127.0.0.1:$((port + 900))/metrics" | awk -v name="liana_backup_$1" '$1 == name { printf "%d", $2 }'; }
+await_changes() { until [ "$(metric changes_total)" -ge "$1" ]; do sleep 0.1; done; }
+cpu_millis() { awk -v hertz="$(getconf CLK_TCK)" '{ print int(1000 * ($14 + $15) / hertz) }' "/proc/$backup/stat"; }
+import() { "$liana" import "${connect[@]}" --links follows --inverse fans "$1" >/dev/null 2>&1; }
+stop_backup() { kill "$backup" && wait "$backup"; }
+
+start_backup() {
+    rm -rf "$scratch/place"
+    start_process backup "$scratch/backup.log" backup "$scratch/place" --continuous "${connect[@]}" --metrics "127.0.0.1:$((port + 900))" "$@" >/dev/null
+}
+
+# restore WHAT restores the latest moment into a second server.
+restore() {
+    local second began
+    start_process second "$scratch/second.log" serve --data "$scratch/second" --port $((port + 500)) >/dev/null
+    began=$(millis)
+    "$liana" restore "$scratch/place" --connect "127.0.0.1:$((port + 500))" >"$scratch/restore.log" 2>&1 || cat "$scratch/restore.log"
+    echo "    A restore $1: $((1000 * links / ($(millis) - began))) links/s"
+    kill "$second" && wait "$second"
+    rm -rf "$scratch/second"
+}
+
+measure_data() {
+    # Each id1 has 20 links, which differ in id2 modulo 20. One id in a thousand has a tenth of the followers.
+    awk -v links="$links" -v seed="$RANDOM" 'BEGIN { srand(seed); print "id1,id2,time"
+        for (n = 0; n < links; n++) printf "%d,%d,%.0f\n", 1e8 + n / 20, 20 * int(links / 400 * rand() ^ 3) + n % 20, 1.7e12 + 1e11 * rand() }' >"$scratch/all.csv"
+    awk -F, -v now="$(millis)" 'NR == 1 { print; next } rand() < 0.01 { printf "%s,%s,%.0f\n", $1, $2, now + NR / 100 }' "$scratch/all.csv" >"$scratch/some.csv"
+    start_server serve --data "$scratch/data" --port "$port" --feed-size 4GiB >/dev/null
+
+    start_backup
+    kill -STOP "$backup"
+    import "$scratch/all.csv"
+    cpu=$(cpu_millis) began=$(millis)
+    kill -CONT "$backup"
+    await_changes "$links"
+    echo "    A backlog: $((1000 * links / ($(cpu_millis) - cpu))) changes for each second of CPU, $((1000 * links / ($(millis) - began))) a second," \
+        "in $(awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/$backup/status") MiB"
+    stop_backup
+    restore "from changes alone"
+
+    start_backup
+    before=$(metric change_bytes_total)
+    import "$scratch/some.csv"
+    await_changes $(($(wc -l <"$scratch/some.csv") - 1))
+    full=$(du --summarize --bytes "$scratch/place/full" | cut -f 1)
+    awk -v full="$full" -v more=$(($(metric change_bytes_total) - before)) \
+        'BEGIN { printf "    After 1%% of the links change: %d bytes, which is %.2f%% of a full backup\n", more, 100 * more / full }'
+
+    from=$(now)
+    for id in $(seq 0 19); do redis-cli -p "$port" OBJ.PURGE "$id" >/dev/null; done
+    to=$(now) began=$(millis)
+    until "$liana" undo "$scratch/place" "${connect[@]}" --from "$from" --to "$to" >"$scratch/undo.log" 2>&1; do
+        grep -q 'is not covered' "$scratch/undo.log" || { cat "$scratch/undo.log" && exit 1; }
+        sleep 0.5
+    done
+    echo "    $(($(millis) - began)) ms after a purge of the 20 most followed: $(tail -n 1 "$scratch/undo.log" | cut -d . -f 1)"
+    stop_backup
+    restore "from a full backup and those changes"
+    stop_server
+    rm -rf "$scratch/data"
+}
+
+measure_renders() {
+    start_and_load >/dev/null
+    find_peak
+    for _ in $(seq "${RUNS:-3}"); do
+        offer 70 20 >/dev/null
+        echo "    With no backup: $(benchmarks/python/summary.py on-time "$scratch/run.json")"
+        start_backup --full-every 1s
+        offer 70 20 >/dev/null
+        echo "    During full backups, one after another: $(benchmarks/python/summary.py on-time "$scratch/run.json")"
+        stop_backup
+    done
+}
+
+if [ "${ONLY:-data}" = data ]; then
+    scripts/install.sh demo
+    for run in $(seq "${RUNS:-3}"); do echo "Run $run, with $links links:" && measure_data; done
+fi
+[ "${ONLY:-renders}" != renders ] || measure_renders

@@ -1,0 +1,242 @@
+//! `liana backup --continuous`, `--verify`, and `liana restore --until`.
+
+use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::process::Signal;
+
+use crate::backup::count;
+use crate::harness::{Client, Process, Seaweed, TestEnv, eventually, incompressible, scrape, wait_for};
+
+/// In Unix microseconds.
+pub fn now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+}
+
+pub fn rfc3339(time: u64) -> String {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time)).to_string()
+}
+
+/// The first and the last time of each range that `--verify` has printed. Their texts sort as the times do.
+fn covered(verified: &str) -> Vec<(&str, &str)> {
+    verified.lines().filter_map(|line| line.strip_prefix("Covered: ")?.split_once(" to ")).collect()
+}
+
+pub fn await_covered(env: &TestEnv, place: &str, time: u64) {
+    eventually("the time is covered", || {
+        let mut verify = env.spawn(&format!("backup {place} --verify"));
+        verify.wait().success()
+            && covered(&verify.output()).last().is_some_and(|range| *range.1 >= *rfc3339(time))
+    });
+}
+
+pub fn start_backup(env: &TestEnv, flags: &str) -> Process {
+    env.spawn(&format!("backup place --continuous --connect {} {flags}", env.address())).await_ready()
+}
+
+/// Also returns the flag that connects to it.
+fn empty_server(env: &TestEnv) -> (Process, Client, String) {
+    _ = fs::remove_dir_all(env.path("second"));
+    let address = format!("127.0.0.1:{}", env.port + 40);
+    let server = env.spawn(&format!("serve --data second --port {}", env.port + 40)).await_ready();
+    (server, Client::connect(&address), format!("--connect {address}"))
+}
+
+pub fn restored_at(env: &TestEnv, arguments: &str, time: Option<u64>) -> (Process, Client) {
+    let (server, db, connect) = empty_server(env);
+    let until = time.map_or(String::new(), |time| format!("--until {}", rfc3339(time)));
+    env.run(&format!("restore {arguments} {connect} {until}"));
+    (server, db)
+}
+
+#[test]
+fn a_restore_has_the_types_ids_and_ttls_of_its_moment_and_refuses_other_times() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.write("OBJ.PUT 1 story old TTL 3600000");
+    let too_early = now();
+    let mut backup = start_backup(&env, &format!("--metrics 127.0.0.1:{}", env.port + 20));
+    db.call::<()>("LINK.DEFINE unused");
+    db.write("OBJ.PUT 2 story brief TTL 1500");
+    let id = db.write("OBJ.NEWID").0;
+    let moment = now();
+    db.call::<()>("LINK.DEFINE later");
+    db.write("LINK.ADD 1 later 2");
+    eventually("the story expires", || db.data(2).is_none());
+    eventually("changes are counted", || {
+        scrape(&format!("127.0.0.1:{}", env.port + 20), "liana_backup_changes_total") == 3
+    });
+    for word in include_str!("../../../deploy/backup-alerts.yml").split([' ', '(', '[']) {
+        if word.starts_with("liana_") && !word.ends_with("lag_seconds") {
+            assert_eq!(scrape(&format!("127.0.0.1:{}", env.port + 20), word), 0);
+        }
+    }
+    db.write("OBJ.PUT 3 post last");
+    assert!(backup.stop(Signal::TERM).success());
+
+    let (server, mut restored) = restored_at(&env, "place", Some(moment));
+    assert_eq!([1, 2, 3].map(|id| restored.data(id)), [Some("old".into()), Some("brief".into()), None]);
+    assert_eq!(restored.call::<Vec<(String, Option<String>)>>("LINK.TYPES"), [("unused".into(), None)]);
+    assert!(restored.write("OBJ.ADD post new").0 > id);
+    eventually("the story expires again", || restored.data(2).is_none());
+    drop(server);
+    let (server, mut restored) = restored_at(&env, "place", None);
+    assert_eq!(
+        (restored.data(2), restored.data(3), count(&mut restored, 1, "later")),
+        (None, Some("last".into()), 1)
+    );
+    drop(server);
+
+    let (_server, mut empty, connect) = empty_server(&env);
+    for time in [too_early, now()] {
+        let refusal = env.run_failing(&format!("restore place {connect} --until {}", rfc3339(time)));
+        assert!(refusal.contains("is not covered; the backup covers"), "{refusal}");
+    }
+    assert!(
+        env.run_failing(&format!("backup place --continuous {connect}")).contains("holds the backups of")
+    );
+    assert_eq!(empty.data(1), None);
+}
+
+#[test]
+fn any_damaged_or_missing_file_is_found_and_nothing_is_restored() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut backup = start_backup(&env, "");
+    Client::connect(&env.address()).write_all((0..100).map(|id| format!("OBJ.PUT {id} post text")));
+    assert!(backup.stop(Signal::TERM).success());
+    let (_second, mut empty, connect) = empty_server(&env);
+    let end = covered(&env.run("backup place --verify"))[0].1.to_owned();
+    let files = env.contents("place");
+    let newest =
+        files.keys().rfind(|path| path.is_file() && path.starts_with(env.path("place/changes"))).unwrap();
+    for (path, whole) in files.iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        for damaged in [Some(&flipped[..]), Some(&whole[..whole.len() - 1]), None] {
+            damaged.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
+            let refusal = env.run_failing(&format!("restore place {connect} --until {end}"));
+            assert!(refusal.contains("nothing was written"), "{}: {refusal}", path.display());
+            // Without its newest segment, a backup is only a little older.
+            if damaged.is_some() || path != newest {
+                assert!(
+                    env.run_failing("backup place --verify").contains("damaged or partial"),
+                    "{}",
+                    path.display()
+                );
+            }
+        }
+        fs::write(path, whole).unwrap();
+    }
+    assert_eq!(empty.data(1), None);
+}
+
+#[test]
+fn trimmed_changes_leave_a_gap_and_the_times_on_both_sides_are_covered() {
+    let env = TestEnv::new();
+    let _server = env.serve("--feed-size 64KiB");
+    let mut db = Client::connect(&env.address());
+    let mut backup = start_backup(&env, "");
+    db.write("OBJ.PUT 1 post before");
+    let before = now();
+    assert!(backup.stop(Signal::TERM).success());
+    (0..2).for_each(|_| db.put_a_megabyte(1, "x"));
+    let in_gap = now();
+    db.write("OBJ.PUT 1 post after");
+    let mut backup = start_backup(&env, "");
+    assert!(backup.output().contains("has a gap"));
+    assert!(backup.stop(Signal::TERM).success());
+
+    assert_eq!(covered(&env.run("backup place --verify")).len(), 2);
+    assert_eq!(restored_at(&env, "place", Some(before)).1.data(1).unwrap(), "before");
+    assert_eq!(restored_at(&env, "place", None).1.data(1).unwrap(), "after");
+    let (_server, _, connect) = empty_server(&env);
+    assert!(
+        env.run_failing(&format!("restore place {connect} --until {}", rfc3339(in_gap)))
+            .contains("not covered")
+    );
+}
+
+#[test]
+fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.write("OBJ.PUT 1 post kept");
+    let fulls = || {
+        let folders = fs::read_dir(env.path("place/full")).unwrap().map(|entry| entry.unwrap().path());
+        folders.filter(|folder| folder.join("SHA256SUMS").exists()).collect::<std::collections::BTreeSet<_>>()
+    };
+    let mut backup = start_backup(&env, "--full-every 1s");
+    let second = wait_for("a second full backup", || fulls().into_iter().nth(1));
+    assert!(backup.stop(Signal::TERM).success());
+    let first = fulls().pop_first().unwrap();
+    fulls().range(second..).for_each(|folder| fs::write(folder.join("shard-0.jsonl.gz"), "damaged").unwrap());
+
+    let backup = start_backup(&env, "--keep 1s");
+    eventually("the damage is reported", || backup.output().contains("cannot delete the old backups"));
+    assert!(first.join("SHA256SUMS").exists());
+    drop(backup);
+    let old = fulls();
+    // The segment with this is one from which a later full backup's changes can be read.
+    db.put_a_megabyte(2, "x");
+    let mut backup = start_backup(&env, "--keep 1s --full-every 1s");
+    eventually("the old ones are gone", || old.iter().all(|folder| !folder.exists()));
+    eventually("so are their changes", || !env.path("place/changes/1-of-1/000000000001").exists());
+    assert!(backup.stop(Signal::TERM).success());
+    assert_eq!(restored_at(&env, "place", None).1.data(1).unwrap(), "kept");
+}
+
+#[test]
+fn backups_go_to_s3_and_back_through_errors_lost_replies_and_an_outage() {
+    let env = TestEnv::new();
+    let (_server, s3) = (env.serve(""), Seaweed::start(&env));
+    let mut db = Client::connect(&env.address());
+    let run = |arguments: String| {
+        let (has_succeeded, output) = s3.run(&env, &arguments);
+        assert!(has_succeeded, "{output}");
+        output
+    };
+    let continuous = format!("backup s3://backups/live --continuous --connect {}", env.address());
+    s3.faults.ignores_conditions.store(true, Relaxed);
+    assert!(s3.run(&env, &continuous.replace("live", "lax")).1.contains("ignores If-None-Match"));
+    s3.faults.ignores_conditions.store(false, Relaxed);
+
+    // One shard's file is large enough to be uploaded in pieces.
+    let large: Vec<_> = (0..36).map(|n| incompressible(n << 16..(n << 16) + 60_000)).collect();
+    let ids = db.write_all(large.iter().map(|data| format!("OBJ.ADD large {data} NEAR 1")));
+    let mut backup = s3.spawn(&env, &continuous).await_ready();
+    s3.faults.is_flaky.store(true, Relaxed);
+    db.write("OBJ.PUT 1 post first");
+    let moment = now();
+    s3.faults.is_down.store(true, Relaxed);
+    db.write("OBJ.PUT 1 post second");
+    std::thread::sleep(Duration::from_secs(3));
+    s3.faults.is_down.store(false, Relaxed);
+    let last = now();
+    eventually("the outage is made up for", || {
+        covered(&s3.run(&env, "backup s3://backups/live --verify").1).iter().any(|it| *it.1 >= *rfc3339(last))
+    });
+    backup.stop(Signal::KILL);
+
+    for (until, data) in [(format!("--until {}", rfc3339(moment)), "first"), (String::new(), "second")] {
+        let (_server, mut restored, connect) = empty_server(&env);
+        run(format!("restore s3://backups/live {connect} {until}"));
+        assert_eq!(restored.data(1).unwrap(), data);
+        assert!(ids.iter().zip(&large).all(|(id, data)| restored.data(id).as_ref() == Some(data)));
+    }
+    assert!(s3.faults.further_pages.load(Relaxed) > 0 && s3.faults.cut_pieces.load(Relaxed) > 0);
+
+    s3.faults.is_flaky.store(false, Relaxed);
+    db.write_all(ids.iter().map(|id| format!("OBJ.DEL {id}")));
+    for data in ["monday", "tuesday"] {
+        db.write(&format!("OBJ.PUT 1 post {data}"));
+        run(format!("backup s3://backups/daily --connect {}", env.address()));
+    }
+    let (_server, mut restored, connect) = empty_server(&env);
+    assert!(!s3.run(&env, &format!("restore s3://backups/nothing {connect}")).0);
+    run(format!("restore s3://backups/daily {connect}"));
+    assert_eq!(restored.data(1).unwrap(), "tuesday");
+}

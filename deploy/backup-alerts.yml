@@ -1,0 +1,34 @@
+# Alert rules for a continuous backup. They assume that each process's --metrics address is a target of the job `liana-backup`.
+# docs/operate/backups.md explains the metrics.
+groups:
+  - name: liana-backup
+    rules:
+      - alert: LianaBackupLagging
+        expr: liana_backup_lag_seconds > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The last {{ $value | humanizeDuration }} cannot be restored."
+          action: Read the log of each backup process. Once the feed has been trimmed, that time is lost for good. A first full backup also shows as lag.
+
+      - alert: LianaBackupDown
+        expr: up{job="liana-backup"} == 0 or absent(up{job="liana-backup"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A process of the continuous backup does not answer."
+          action: Start it again. It continues where it stopped, if the feed still reaches back that far.
+
+      - alert: LianaBackupHasGap
+        expr: increase(liana_backup_gaps_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has missed changes, so some times cannot be restored."
+          action: Run `liana backup PLACE --verify` to see which. Unless a recovery or a bulk load was the cause, raise --feed-size or add processes.
+
+      - alert: LianaFullBackupOverdue
+        expr: liana_backup_full_overdue_seconds > 6 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The next full backup is {{ $value | humanizeDuration }} overdue, so old data is kept for too long."
+          action: The log of the first process says why. If a full backup simply takes this long, raise this limit.

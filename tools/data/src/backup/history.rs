@@ -1,0 +1,157 @@
+//! A full backup and the changes since, checked and copied to a temporary folder, from which [any moment](super::moment) of them
+//! can be worked out.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use indicatif::ProgressBar;
+use liana_client::Id;
+use liana_model::catalog::Catalog;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::archive::{self, Full, Reach};
+use super::folder::{BackupFolder, Base, Manifest};
+use super::records::{self, Event};
+use super::spill::Spill;
+use super::time::Time;
+use crate::cluster::Shard;
+use crate::files::{Lines, json};
+use crate::row::Row;
+
+const DEFAULT_MEMORY: u64 = 512 << 20;
+/// Records take about this many times their size while they are replayed.
+const EXPANSION: u64 = 10;
+const MAX_THREADS: usize = 8;
+
+pub struct History {
+    pub manifest: Manifest,
+    pub base: Base,
+    /// The full backup's files of rows.
+    pub folder: BackupFolder,
+    /// Names every type that the changes have.
+    pub catalog: Catalog,
+    /// The highest id that had been handed out.
+    pub last_id: Id,
+    /// The runs of records, by shard. The last is the catalog's.
+    runs: Spill,
+    /// The bytes in which all threads together replay. A shard with too many changes is replayed in slices.
+    pub memory: u64,
+}
+
+/// Some of a shard's ids, with their rows in the full backup and their events.
+pub struct Slice<'h> {
+    history: &'h History,
+    pub shard: Shard,
+    /// The events and the rows of all the shard's slices, and this one's number. `None` if this is the whole shard.
+    share: Option<(&'h Spill, &'h Spill, usize)>,
+}
+
+impl History {
+    /// Reads the changes until `time` is covered, or to the end of the reach.
+    pub async fn download(full: &Full, reach: &Reach, time: Time, folder: &Path) -> Result<History> {
+        let manifest = full.manifest.clone();
+        let mut history = History {
+            base: manifest.base.clone().context("a single backup has no changes")?,
+            folder: BackupFolder(folder.into()),
+            catalog: Catalog::default(),
+            last_id: manifest.last_id,
+            runs: Spill::new(folder, "changes", usize::from(manifest.shards) + 1),
+            memory: DEFAULT_MEMORY,
+            manifest,
+        };
+        full.download(|shard| Ok(File::create(history.folder.rows_path(shard))?)).await?;
+        for ((chain, start), end) in full.chains().into_iter().zip(&reach.ends) {
+            let mut segments = std::pin::pin!(archive::segments(&chain, start..=end.number));
+            while let Some((header, body)) = segments.try_next().await? {
+                history.last_id = history.last_id.max(body.last_id);
+                history.add(body.changes, body.catalog.as_deref())?;
+                if header.covered > time {
+                    break;
+                }
+            }
+        }
+        Ok(history)
+    }
+
+    /// Appends runs of records.
+    pub fn add(&mut self, runs: Vec<(Shard, Bytes)>, catalog: Option<&[u8]>) -> Result<()> {
+        if let Some(catalog) = catalog.map(Catalog::decode).filter(|it| it.version > self.catalog.version) {
+            self.catalog = catalog;
+        }
+        runs.iter().try_for_each(|(shard, run)| self.runs.push(usize::from(*shard), run))
+    }
+
+    pub fn has_events(&self, shard: Shard) -> bool {
+        self.runs.size(shard.into()) > 0
+    }
+
+    /// The shard's events, in order. The first may be from before the full backup's view.
+    pub fn events(&self, shard: Shard, mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
+        self.runs.read(shard.into(), |run: Bytes| records::decode(shard, &run, &mut visit))
+    }
+
+    /// Whether the full backup has the event's effect already.
+    pub fn is_in_base(&self, shard: Shard, event: &Event) -> bool {
+        self.base.views.get(usize::from(shard)).is_some_and(|&view| event.index <= view)
+    }
+
+    /// Runs `job` for every data shard, on several threads. The results are in no particular order.
+    pub fn for_each_shard<T: Send>(&self, job: impl Fn(Shard) -> Result<T> + Sync) -> Result<Vec<T>> {
+        let waiting = Mutex::new(0..self.manifest.shards);
+        let next = || waiting.lock().expect("nothing panics with it").next();
+        let work = || std::iter::from_fn(next).map(&job).collect::<Result<Vec<T>>>();
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let results: Result<Vec<_>> = std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+            threads.into_iter().map(|thread| thread.join().expect("a replay does not panic")).collect()
+        });
+        Ok(results?.into_iter().flatten().collect())
+    }
+
+    /// Divides the shard, so that the events of one slice fit in memory.
+    pub fn for_each_slice(&self, shard: Shard, mut job: impl FnMut(&Slice) -> Result<()>) -> Result<()> {
+        let whole = Slice { history: self, shard, share: None };
+        let count =
+            self.runs.size(shard.into()).div_ceil(self.memory / MAX_THREADS as u64 / EXPANSION) as usize;
+        if count <= 1 {
+            return job(&whole);
+        }
+        let slice_of = |id: Id| (xxh3_64(&id.to_le_bytes()) % count as u64) as usize;
+        let [mut events, mut rows] =
+            ["events", "rows"].map(|name| Spill::new(&self.folder.0, &format!("{name}-{shard}"), count));
+        whole.events(|event| event.id().map_or(Ok(()), |id| events.push(slice_of(id), &event)))?;
+        whole.rows(|kind, row| {
+            let (Row::Object { id, .. } | Row::Link { id1: id, .. }) = row;
+            rows.push(slice_of(id), &(kind, row))
+        })?;
+        (0..count).try_for_each(|number| job(&Slice { share: Some((&events, &rows, number)), ..whole }))
+    }
+}
+
+impl Slice<'_> {
+    /// It may leave out the events that write no item.
+    pub fn events(&self, visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
+        match self.share {
+            Some((events, _, number)) => events.read(number, visit),
+            None => self.history.events(self.shard, visit),
+        }
+    }
+
+    /// The rows in the full backup, each with its type.
+    pub fn rows(&self, mut visit: impl FnMut(String, Row) -> Result<()>) -> Result<()> {
+        if let Some((_, rows, number)) = self.share {
+            return rows.read(number, |(kind, row)| visit(kind, row));
+        }
+        let mut lines = Lines::open(&self.history.folder.rows_path(self.shard), &ProgressBar::hidden())?;
+        while let Some(line) = lines.next()? {
+            let (kind, row) =
+                json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
+            visit(kind, row)?;
+        }
+        Ok(())
+    }
+}

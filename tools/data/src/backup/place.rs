@@ -1,0 +1,296 @@
+//! Where a backup is kept: a folder, or a prefix in S3, Google Cloud Storage or Azure.
+
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{env, fmt, fs};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::buffered::BufWriter;
+use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    BackoffConfig, ClientConfigKey, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
+use sha2::{Digest, Sha256};
+use tokio::io::AsyncWriteExt;
+use url::Url;
+
+/// A large file travels in pieces of this size, so that each request ends within the client's timeout. S3 allows 10,000.
+const PIECE_BYTES: usize = 16 << 20;
+
+/// The argument that names a backup.
+#[derive(Clone, Debug)]
+pub enum Place {
+    Folder(PathBuf),
+    Url(Url),
+}
+
+/// The files of a place, by their names within it.
+#[derive(Clone)]
+pub struct Store {
+    files: Arc<dyn ObjectStore>,
+    folder: Option<PathBuf>,
+}
+
+/// A gzipped file on its way to a store, where it appears only once it is finished.
+pub struct Upload {
+    /// The caller appends to this, and then calls [`Upload::send`].
+    pub unsent: Vec<u8>,
+    gzip: GzEncoder<Vec<u8>>,
+    hash: Sha256,
+    writer: BufWriter,
+}
+
+impl FromStr for Place {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Place, String> {
+        // A script that has handled the URL as a path has already made one slash of the two.
+        if text.split_once(":/").is_none_or(|(scheme, _)| scheme.contains('/')) {
+            return if text.is_empty() { Err("it is empty".into()) } else { Ok(Place::Folder(text.into())) };
+        }
+        let is_usable = |url: &Url| {
+            matches!(url.scheme(), "s3" | "gs" | "az")
+                && url.host_str().is_some_and(|bucket| !bucket.is_empty())
+                && (url.username(), url.password(), url.port()) == ("", None, None)
+                && (url.query(), url.fragment()) == (None, None)
+        };
+        let url = Url::parse(text).ok().filter(is_usable);
+        url.map(Place::Url).ok_or_else(|| {
+            "that is a URL, but not s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX".into()
+        })
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Place::Folder(folder) => folder.display().fmt(formatter),
+            Place::Url(url) => url.fmt(formatter),
+        }
+    }
+}
+
+impl Place {
+    /// Makes the folder if it is missing. Only its owner can read it.
+    pub fn create(&self) -> Result<Store> {
+        if let Place::Folder(folder) = self {
+            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+            made.with_context(|| format!("cannot make the folder {self}"))?;
+        }
+        self.open()
+    }
+
+    pub fn open(&self) -> Result<Store> {
+        let open = || match self {
+            Place::Folder(folder) => {
+                let files =
+                    LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true);
+                anyhow::Ok(Store { files: Arc::new(files), folder: Some(folder.clone()) })
+            }
+            Place::Url(url) => Ok(Store { files: open_bucket(url)?, folder: None }),
+        };
+        open().with_context(|| format!("cannot use {self}"))
+    }
+}
+
+fn open_bucket(url: &Url) -> Result<Arc<dyn ObjectStore>> {
+    // The library's default would still be waiting long after an outage had ended.
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: 15, retry_timeout: Duration::from_secs(60) };
+    let bucket = &url[..url::Position::BeforePath];
+    let store: Box<dyn ObjectStore> = match url.scheme() {
+        "gs" => Box::new(GoogleCloudStorageBuilder::from_env().with_url(bucket).with_retry(retry).build()?),
+        "az" => Box::new(MicrosoftAzureBuilder::from_env().with_url(bucket).with_retry(retry).build()?),
+        _ => {
+            let mut builder = AmazonS3Builder::from_env().with_url(bucket).with_retry(retry);
+            // Amazon's own tools need no further setting for such an endpoint.
+            let is_plain =
+                |name| env::var(name).is_ok_and(|endpoint: String| endpoint.starts_with("http://"));
+            if ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"].into_iter().any(is_plain) {
+                builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true");
+            }
+            Box::new(builder.build()?)
+        }
+    };
+    Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(url.path())?)))
+}
+
+impl Store {
+    /// Returns `None` if there is no such file.
+    pub async fn read(&self, name: &str) -> Result<Option<Bytes>> {
+        if_found(async { self.files.get(&name.into()).await?.bytes().await }.await)
+    }
+
+    /// As [`Store::read`], for the first bytes alone.
+    pub async fn read_start(&self, name: &str, bytes: usize) -> Result<Option<Bytes>> {
+        if_found(self.files.get_range(&name.into(), 0..bytes as u64).await)
+    }
+
+    /// Copies a file of any size, and returns its SHA-256.
+    pub async fn download(&self, name: &str, mut output: impl Write) -> Result<String> {
+        let path = name.into();
+        let size =
+            if_found(self.files.head(&path).await)?.with_context(|| format!("{name} is missing"))?.size;
+        let mut hash = Sha256::new();
+        for start in (0..size).step_by(PIECE_BYTES) {
+            let piece = self.files.get_range(&path, start..size.min(start + PIECE_BYTES as u64)).await?;
+            hash.update(&piece);
+            output.write_all(&piece)?;
+        }
+        Ok(format!("{:x}", hash.finalize()))
+    }
+
+    /// Writes a file in one step, unless it exists. Returns false if it does, which may be the work of this very call's
+    /// first attempt.
+    pub async fn create(&self, name: &str, contents: Vec<u8>) -> Result<bool> {
+        match self.files.put_opts(&name.into(), contents.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Writes a file in one step. No other writer may have its name.
+    pub async fn write(&self, name: &str, contents: Vec<u8>) -> Result<()> {
+        Ok(self.files.put(&name.into(), contents.into()).await.map(drop)?)
+    }
+
+    /// Starts a file. No other writer may have its name.
+    pub fn upload(&self, name: &str) -> Upload {
+        Upload {
+            unsent: Vec::new(),
+            gzip: GzEncoder::new(Vec::new(), Compression::fast()),
+            hash: Sha256::new(),
+            writer: BufWriter::with_capacity(self.files.clone(), name.into(), PIECE_BYTES)
+                .with_max_concurrency(1),
+        }
+    }
+
+    /// The names of the files and the folders that are directly in a folder, in order.
+    pub async fn entries(&self, folder: &str) -> Result<Vec<String>> {
+        let listed = self.files.list_with_delimiter(Some(&folder.into())).await?;
+        let paths = listed.objects.iter().map(|file| &file.location).chain(&listed.common_prefixes);
+        let mut names: Vec<_> = paths.filter_map(|path| Some(path.filename()?.to_owned())).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// The files below a folder whose names sort after `after`, in no particular order.
+    pub async fn files(&self, folder: &str, after: &str) -> Result<Vec<ObjectMeta>> {
+        let folder = Some(folder.into());
+        let files = match after {
+            "" => self.files.list(folder.as_ref()),
+            _ => self.files.list_with_offset(folder.as_ref(), &after.into()),
+        };
+        Ok(files.try_collect().await?)
+    }
+
+    /// A file that is already gone is no error.
+    pub async fn delete(&self, paths: Vec<Path>) -> Result<()> {
+        let mut outcomes = self.files.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            if_found(outcome)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes what killed writers have left two levels below these folders. The library gives an unfinished file a `#` and a
+    /// number, and never lists it. A bucket needs a rule of its own.
+    pub fn delete_unfinished(&self, folders: [&str; 2], older_than: Duration) -> Result<()> {
+        let entries =
+            |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+        let tops = self.folder.iter().flat_map(|root| folders.map(|folder| root.join(folder)));
+        for file in tops.flat_map(entries).flat_map(entries) {
+            let is_old = || {
+                fs::metadata(&file)
+                    .and_then(|it| it.modified())
+                    .is_ok_and(|it| it.elapsed().is_ok_and(|age| age > older_than))
+            };
+            if file.file_name().is_some_and(|name| name.to_string_lossy().contains('#')) && is_old() {
+                fs::remove_file(&file)?;
+                _ = file.parent().map(fs::remove_dir);
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates an empty file, and fails if the store would let a second writer replace it.
+    pub async fn claim(&self, name: &str) -> Result<()> {
+        let is_ignored = self.create(name, Vec::new()).await? && self.create(name, Vec::new()).await?;
+        ensure!(
+            !is_ignored,
+            "the store ignores If-None-Match, so two backups could overwrite each other's files"
+        );
+        Ok(())
+    }
+}
+
+fn if_found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::NotFound { .. }) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
+impl Upload {
+    /// Waits while an earlier piece is on its way.
+    pub async fn send(&mut self) -> Result<()> {
+        self.gzip.write_all(&self.unsent)?;
+        self.unsent.clear();
+        self.send_zipped().await
+    }
+
+    /// Returns the file's SHA-256.
+    pub async fn finish(mut self) -> Result<String> {
+        self.gzip.write_all(&self.unsent)?;
+        self.gzip.try_finish()?;
+        self.send_zipped().await?;
+        self.writer.shutdown().await?;
+        Ok(format!("{:x}", self.hash.finalize()))
+    }
+
+    async fn send_zipped(&mut self) -> Result<()> {
+        let zipped = std::mem::take(self.gzip.get_mut());
+        self.hash.update(&zipped);
+        Ok(self.writer.put(zipped.into()).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_is_never_taken_for_a_folder() {
+        for url in ["s3://bucket", "s3://bucket/a/b/", "gs://bucket/a", "az://container/a"] {
+            assert!(matches!(url.parse(), Ok(Place::Url(_))), "{url}");
+        }
+        for bad in [
+            "",
+            "s3:/bucket/a",
+            "s3://",
+            "ftp://host/a",
+            "s3://key:secret@bucket",
+            "s3://b:9/a",
+            "s3://b/a?x",
+        ] {
+            assert!(bad.parse::<Place>().is_err(), "{bad}");
+        }
+        for folder in ["copy", "/backups/12:00", "./s3://a"] {
+            assert!(matches!(folder.parse(), Ok(Place::Folder(_))), "{folder}");
+        }
+    }
+}

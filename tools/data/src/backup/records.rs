@@ -1,0 +1,154 @@
+//! Turns the feed's rows into the records that a backup saves, and those into events to replay.
+//!
+//! Of a link with an inverse, only [the side that orders it](super::late_writes::is_saved_side) is kept, as in a full backup.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use liana_client::{Id, Version};
+use liana_model::Key;
+use liana_model::block::BlockWrite;
+use liana_model::catalog::Catalog;
+use liana_model::cluster::Topology;
+use liana_model::feed::FeedChange;
+use liana_model::feed_row::{self, Cause, Mark};
+use liana_model::origin::Origin;
+use serde::{Deserialize, Serialize};
+
+use super::time::Time;
+use crate::cluster::Shard;
+
+/// It is stored, so its fields and variants must keep their order.
+#[derive(Serialize, Deserialize)]
+enum Record {
+    /// Begins a row, by how far its log index and its time are from those of the row before it in the run.
+    Row(i64, i64),
+    Change(FeedChange),
+    Mark(Mark),
+    /// Stands for [`Mark::Spared`] and the link that it is about, whichever side that is.
+    Spared(Key, Id),
+}
+
+/// Something that a shard has done, with all that its row says of it.
+#[derive(Serialize, Deserialize)]
+pub struct Event {
+    /// The index and the time of the log entry that made it.
+    pub index: u64,
+    pub made: Time,
+    pub origin: Origin,
+    pub what: What,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum What {
+    /// `ttl` is in milliseconds. See [`Cause`] for `is_redone`.
+    Change { change: FeedChange, ttl: Option<u64>, is_redone: bool },
+    /// Any mark but those that are about the next changes.
+    Mark(Mark),
+    /// The list's link to this id has been set, and so outlives the purges that have begun.
+    Spared(Key, Id),
+}
+
+impl Event {
+    pub fn decided(&self) -> Time {
+        Time(self.origin.time_us)
+    }
+
+    /// The id under which the item that the event writes is saved.
+    pub fn id(&self) -> Option<Id> {
+        match &self.what {
+            What::Change { change, .. } => Some(item_of(change).0.id),
+            What::Mark(Mark::Redo(BlockWrite::Object { id, .. })) => Some(*id),
+            What::Mark(Mark::Redo(BlockWrite::Link { id1, kind, id2, .. })) => {
+                Some(if kind.inverse.is_some() { Topology::ordering_id_first(*id1, *id2).0 } else { *id1 })
+            }
+            What::Mark(_) | What::Spared(..) => None,
+        }
+    }
+}
+
+/// An object's key and 0, or a link's list and its id2.
+pub type Item = (Key, Id);
+
+pub fn item_of(change: &FeedChange) -> Item {
+    match *change {
+        FeedChange::Put { id, .. } | FeedChange::Delete { id, .. } => (Key::object(id), 0),
+        FeedChange::Link { list, id2, .. } | FeedChange::Unlink { list, id2 } => (list, id2),
+    }
+}
+
+/// Encodes consecutive rows of one shard as a run, and counts its changes. The catalog must be newer than the rows.
+pub fn encode(rows: &[(Version, Bytes)], catalog: &Catalog) -> Result<(Bytes, u64)> {
+    let (mut run, mut changes) = (Vec::new(), 0);
+    let (mut index, mut time_us) = (0, 0);
+    let mut records = Vec::new();
+    for (last, row) in rows {
+        let (entries, trailer) =
+            feed_row::decode_with_trailer(*last, row).context("a row of the feed is garbled")?;
+        let mut marks = trailer.marks.into_iter().peekable();
+        for (place, entry) in (0..).zip(entries) {
+            while let Some((_, mark)) = marks.next_if(|(before, _)| *before <= place) {
+                records.push(match (mark, &entry.change) {
+                    (Mark::Spared, FeedChange::Link { list, id2, .. }) => Record::Spared(*list, *id2),
+                    (mark, _) => Record::Mark(mark),
+                });
+            }
+            if is_saved(&entry.change, catalog) {
+                changes += 1;
+                records.push(Record::Change(entry.change));
+            }
+        }
+        records.extend(marks.map(|(_, mark)| Record::Mark(mark)));
+        if !records.is_empty() {
+            let step = |from: &mut u64, to: u64| to.wrapping_sub(std::mem::replace(from, to)) as i64;
+            let start = Record::Row(step(&mut index, trailer.index), step(&mut time_us, trailer.time_us));
+            run = std::iter::once(start)
+                .chain(records.drain(..))
+                .try_fold(run, |run, it| postcard::to_extend(&it, run))?;
+        }
+    }
+    Ok((run.into(), changes))
+}
+
+/// No client can read a list whose type has lost its name, so nothing of it is saved.
+fn is_saved(change: &FeedChange, catalog: &Catalog) -> bool {
+    let (key, id2) = item_of(change);
+    let is_ordering = || Topology::ordering_id_first(key.id, id2).0 == key.id;
+    key.is_object()
+        || (catalog.name(key.kind).is_some() && (catalog.inverse_name(key.kind).is_none() || is_ordering()))
+}
+
+/// Visits the events of one run.
+pub fn decode(shard: Shard, mut run: &[u8], mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
+    let mut own = Origin { shard, ..Origin::default() };
+    let (mut cause, mut ttl) = (Cause::default(), None);
+    while !run.is_empty() {
+        let record;
+        (record, run) = postcard::take_from_bytes(run)?;
+        let what = match record {
+            Record::Row(index, time_us) => {
+                own.index = own.index.wrapping_add_signed(index);
+                own.time_us = own.time_us.wrapping_add_signed(time_us);
+                cause = Cause::default();
+                continue;
+            }
+            Record::Mark(Mark::Cause(next)) => {
+                cause = next;
+                continue;
+            }
+            Record::Mark(Mark::Ttl(millis)) => {
+                ttl = Some(millis);
+                continue;
+            }
+            Record::Mark(mark) => What::Mark(mark),
+            Record::Spared(list, id2) => What::Spared(list, id2),
+            Record::Change(change) => What::Change { change, ttl: ttl.take(), is_redone: cause.is_redone },
+        };
+        visit(Event {
+            index: own.index,
+            made: Time(own.time_us),
+            origin: cause.origin.unwrap_or(own),
+            what,
+        })?;
+    }
+    Ok(())
+}

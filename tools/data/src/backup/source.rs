@@ -1,0 +1,139 @@
+//! Turns a place and a time into one ordinary backup in a folder, all of which has been checked, for a restore to load.
+
+use std::collections::HashSet;
+use std::fs::{File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, ensure};
+use liana_model::feed_row::Mark;
+use tempfile::TempDir;
+
+use super::archive;
+use super::folder::{BackupFolder, Manifest, SavedRows};
+use super::history::History;
+use super::moment::Moment;
+use super::place::Place;
+use super::records::What;
+use super::time::Time;
+use crate::bulk::BulkArgs;
+use crate::files::{OutputFile, json};
+use crate::progress::Progress;
+use crate::row::Row;
+
+const DAMAGED: &str = "nothing was written, since the backup is damaged or partial";
+const POISON: &str = "nothing panics while holding it";
+
+pub struct Source {
+    pub folder: BackupFolder,
+    pub manifest: Manifest,
+    /// Holds `folder`, unless that is the place itself.
+    pub temporary: Option<TempDir>,
+}
+
+/// Is private, and is deleted when it is dropped.
+pub fn temporary_folder(parent: Option<&Path>) -> Result<TempDir> {
+    let parent = parent.map_or_else(std::env::temp_dir, Into::into);
+    let folder = tempfile::Builder::new()
+        .prefix("liana-")
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(&parent);
+    folder.with_context(|| format!("cannot make a temporary folder in {}", parent.display()))
+}
+
+impl Source {
+    /// With no time, it takes the latest.
+    pub fn open(place: &Place, until: Option<Time>, room: &BulkArgs) -> Result<Source> {
+        eprintln!("Checking the backup in {place}");
+        match place {
+            Place::Folder(path) if !archive::is_archive(place) => {
+                let folder = BackupFolder(path.clone());
+                let manifest = folder.verify(&Progress::new(folder.bytes()).bar).context(DAMAGED)?;
+                ensure!(
+                    manifest.base.is_none(),
+                    "this is a piece of a continuous backup; name its whole place"
+                );
+                ensure!(
+                    until.is_none(),
+                    "the time is not covered, since only a continuous backup covers any"
+                );
+                Ok(Source { folder, manifest, temporary: None })
+            }
+            _ => super::block_on(Source::download(place, until, room)),
+        }
+    }
+
+    async fn download(place: &Place, until: Option<Time>, room: &BulkArgs) -> Result<Source> {
+        let (full, reach) = archive::choose(&place.open()?, until).await.context("nothing was written")?;
+        let temporary = temporary_folder(room.sort_dir.as_deref())?;
+        let folder = BackupFolder(temporary.path().into());
+        let manifest = if full.manifest.base.is_some() {
+            let time = until.unwrap_or(*reach.times.end());
+            let mut history = History::download(&full, &reach, time, &folder.0).await.map_err(blame)?;
+            history.memory = u64::from(room.sort_memory) << 20;
+            eprintln!("Replaying the changes from {} until {time}", history.base.from);
+            bring_forward(&history, time)?
+        } else {
+            full.download(|shard| Ok(File::create(folder.rows_path(shard))?)).await.map_err(blame)?;
+            full.manifest.clone()
+        };
+        Ok(Source { folder, manifest, temporary: Some(temporary) })
+    }
+}
+
+/// Says whether the backup is at fault, or only the way to it.
+pub fn blame(error: anyhow::Error) -> anyhow::Error {
+    let is_damage = !error.is::<object_store::Error>() && !error.is::<std::io::Error>();
+    error.context(if is_damage { DAMAGED } else { "nothing was written, since the backup cannot be copied" })
+}
+
+/// Replaces the full backup's files of rows with those of the moment.
+fn bring_forward(history: &History, time: Time) -> Result<Manifest> {
+    let moment = Moment::new(history, time)?;
+    let later_types = Mutex::new(types_defined_after(history, time)?);
+    let has_later_types = !later_types.lock().expect(POISON).is_empty();
+    let rewrite = |shard| {
+        if moment.is_unchanged(shard) {
+            return Ok(history.base.rows[usize::from(shard)]);
+        }
+        let (mut output, mut saved) =
+            (OutputFile::create(&history.folder.rows_path(shard))?, SavedRows::default());
+        let mut used_types = HashSet::new();
+        history.for_each_slice(shard, |slice| {
+            moment.rows(slice, |kind, row| {
+                saved.count(&row);
+                if has_later_types && matches!(row, Row::Link { .. }) && !used_types.contains(kind) {
+                    used_types.insert(kind.to_owned());
+                }
+                Ok(json::write(&mut output, Some(kind), &row)?)
+            })
+        })?;
+        OutputFile::finish(output)?;
+        // Skew between clocks can date a link before its type.
+        let is_unused = |pair: &[String; 2]| !pair.iter().any(|name| used_types.contains(name));
+        later_types.lock().expect(POISON).retain(is_unused);
+        Ok(saved)
+    };
+    let rows = history.for_each_shard(rewrite)?;
+    let mut link_types = history.manifest.link_types.clone();
+    link_types
+        .extend(history.catalog.names().map(|(_, name, inverse)| (name.into(), inverse.map(Into::into))));
+    later_types.into_inner().expect(POISON).iter().flatten().for_each(|name| _ = link_types.remove(name));
+    let (began, last_id) = (time.0 / 1_000_000, history.last_id);
+    Ok(Manifest { began, link_types, last_id, base: None, ..history.manifest.clone() }.with_rows(&rows))
+}
+
+/// Each type with its inverse, or with itself if it has none.
+fn types_defined_after(history: &History, time: Time) -> Result<Vec<[String; 2]>> {
+    let mut types = Vec::new();
+    history.events(history.manifest.shards, |event| {
+        if let What::Mark(Mark::Defined(name, inverse)) = event.what
+            && event.made > time
+        {
+            types.push([inverse.unwrap_or_else(|| name.clone()), name]);
+        }
+        Ok(())
+    })?;
+    Ok(types)
+}

@@ -1,0 +1,50 @@
+//! Moments, as the commands take and show them.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, UNIX_EPOCH};
+
+use chrono::{DateTime, SecondsFormat};
+use serde::{Deserialize, Serialize};
+
+/// Unix microseconds. Its text is RFC 3339.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub const END: Time = Time(u64::MAX);
+
+    pub fn now() -> Time {
+        Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+    }
+
+    /// Is zero if `earlier` is later.
+    pub fn since(self, earlier: Time) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+
+    pub fn plus_millis(self, millis: u64) -> Time {
+        Time(self.0.saturating_add(millis.saturating_mul(1000)))
+    }
+}
+
+impl FromStr for Time {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Time, &'static str> {
+        let micros =
+            DateTime::parse_from_rfc3339(text).ok().and_then(|it| it.timestamp_micros().try_into().ok());
+        micros
+            .map(Time)
+            .ok_or("give a time after 1970 in RFC 3339, with its zone, such as 2027-01-08T14:30:00Z")
+    }
+}
+
+impl fmt::Display for Time {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let time = i64::try_from(self.0).ok().and_then(DateTime::from_timestamp_micros);
+        formatter.write_str(
+            &time.unwrap_or(DateTime::<chrono::Utc>::MAX_UTC).to_rfc3339_opts(SecondsFormat::Micros, true),
+        )
+    }
+}

@@ -1,0 +1,317 @@
+//! `liana undo`: gives each object and link that changed in a window of time its earlier state, on the live cluster.
+//!
+//! The backup says what has changed, and what it was. An item that has been written since is left alone, and no such write is
+//! missed, even an add and then a delete:
+//!
+//! 1. The command sets a *watch* on the item, which any write ends.
+//! 2. It reads the feeds up to the present, and so learns of every write from before the watch.
+//! 3. Its own write is refused if the watch has ended.
+
+mod plan;
+
+use std::collections::{BTreeMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::{HumanCount, ProgressBar};
+use liana_admin::ConnectArgs;
+use liana_client::{Error, Id};
+use liana_model::catalog::Catalog;
+use liana_model::feed_row::Mark;
+use redis::{Cmd, Value, cmd};
+
+use self::plan::{Plan, Planned, Verdict, Window, describe};
+use super::archive;
+use super::history::History;
+use super::place::Place;
+use super::records::{self, Event, Item, What};
+use super::source::{blame, temporary_folder};
+use super::tail::Tail;
+use super::time::Time;
+use crate::cluster::{Cluster, Shard};
+use crate::files::Lines;
+use crate::progress::Progress;
+use crate::row::Row;
+
+/// So many items are watched together. A watch lasts half a minute, and a group is halved if that has not been enough.
+const GROUP: usize = 16_384;
+const IN_FLIGHT: usize = 4096;
+const PURGE_POLL: Duration = Duration::from_millis(500);
+const WRITTEN_SINCE_UNKNOWN: &str = "it cannot be told what has been written since";
+
+/// The arguments of `liana undo`.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// The folder or the URL of a continuous backup of this cluster
+    place: Place,
+    /// Items get the state that they had at this time, in RFC 3339
+    #[arg(long, value_name = "TIME")]
+    from: Time,
+    /// Items that have been written after this time are left alone
+    #[arg(long, value_name = "TIME")]
+    to: Time,
+    /// Undo only the objects of this type, or the links of this type and its inverse
+    #[arg(long = "type", value_name = "TYPE")]
+    kind: Option<String>,
+    /// A file with an id on each line. No object of those ids, and no link from or to one, is brought back
+    #[arg(long, value_name = "FILE")]
+    keep_erased: Option<PathBuf>,
+    /// Change nothing, and only count and list
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+struct Undo<'c> {
+    cluster: &'c Cluster,
+    tail: Tail,
+    catalog: Catalog,
+    plan: Plan,
+}
+
+/// Undoes the window, or fails and can be run again.
+pub fn run(Args { place, from, to, kind, keep_erased, dry_run, connect }: Args) -> Result<()> {
+    ensure!(from < to, "--from must be before --to");
+    let erased = keep_erased.as_deref().map(read_ids).transpose()?.unwrap_or_default();
+    connect.run_on_every_shard(async |client| {
+        let (cluster, window, temporary) =
+            (&Cluster::new(client).await?, Window { from, to }, temporary_folder(None)?);
+        eprintln!("Reading the backup in {place}");
+        let read = read_history(cluster, &place, window, temporary.path()).await;
+        let (history, tail) = read.context("nothing was changed")?;
+        let plan = Plan::new(&history, window, kind.as_deref(), erased)?;
+        let mut undo = Undo { cluster, tail, catalog: history.catalog.clone(), plan };
+        drop((history, temporary));
+        if !dry_run {
+            undo.write_all().await.context("the undo has stopped; run it again")?;
+        }
+        undo.report(dry_run);
+        Ok(())
+    })
+}
+
+fn read_ids(path: &Path) -> Result<HashSet<Id>> {
+    let (mut lines, mut ids) = (Lines::open(path, &ProgressBar::hidden())?, HashSet::new());
+    while let Some(line) = lines.next()? {
+        let id = str::from_utf8(line.trim_ascii()).ok().and_then(|text| text.parse().ok());
+        ids.insert(id.with_context(|| format!("{}:{}: the line is not an id", lines.name, lines.number))?);
+    }
+    Ok(ids)
+}
+
+/// Returns the history up to the present, in which every purge of the window has ended.
+async fn read_history(
+    cluster: &Cluster,
+    place: &Place,
+    window: Window,
+    folder: &Path,
+) -> Result<(History, Tail)> {
+    let (full, reach) = archive::choose(&place.open()?, Some(window.from)).await?;
+    ensure!(
+        full.manifest.cluster == cluster.id,
+        "the backup is of cluster {}, and this is {}",
+        full.manifest.cluster,
+        cluster.id
+    );
+    let end = *reach.times.end();
+    ensure!(
+        window.to <= end,
+        "{} is not covered; from {} on, the backup reaches {end}",
+        window.to,
+        window.from
+    );
+    ensure!(reach.is_current, "the backup has a gap after {end}, so {WRITTEN_SINCE_UNKNOWN}");
+    let mut history = History::download(&full, &reach, Time::END, folder).await.map_err(blame)?;
+    let mut positions = BTreeMap::new();
+    for ((chain, _), end) in full.chains().into_iter().zip(&reach.ends) {
+        positions.extend(chain.positions_after(end.number).await??.1);
+    }
+    let mut tail = Tail::new(positions);
+
+    // A purge that went on would delete links that the plan knows nothing of.
+    let mut purges = HashSet::new();
+    let note = |purges: &mut HashSet<_>, shard, event: Event| {
+        match event.what {
+            What::Mark(Mark::PurgeBegun(version, _))
+                if window.from < event.made && event.made <= window.to =>
+            {
+                _ = purges.insert((shard, version))
+            }
+            What::Mark(Mark::PurgeEnded(version)) => _ = purges.remove(&(shard, version)),
+            _ => {}
+        }
+        Ok(())
+    };
+    cluster
+        .shards
+        .clone()
+        .try_for_each(|shard| history.events(shard, |event| note(&mut purges, shard, event)))?;
+    for attempt in 0.. {
+        let take = |shard, run: Bytes| {
+            records::decode(shard, &run, |event| note(&mut purges, shard, event))?;
+            history.add(vec![(shard, run)], None)
+        };
+        catch_up(cluster, &mut tail, take).await?;
+        if purges.is_empty() {
+            break;
+        } else if attempt % 20 == 0 {
+            eprintln!("Waiting for {} purges of that time to end", purges.len());
+        }
+        tokio::time::sleep(PURGE_POLL).await;
+    }
+    history.add(Vec::new(), Some(&tail.catalog))?;
+    Ok((history, tail))
+}
+
+/// Reads all that has been committed so far.
+async fn catch_up(
+    cluster: &Cluster,
+    tail: &mut Tail,
+    mut take: impl FnMut(Shard, Bytes) -> Result<()>,
+) -> Result<()> {
+    let read = async {
+        let mut round = tail.begin_round(cluster).await?;
+        while round.has_more() {
+            tail.next_batch(cluster, &mut round)
+                .await?
+                .runs
+                .into_iter()
+                .try_for_each(|(shard, run)| take(shard, run))?;
+        }
+        round.finish().map(drop)
+    };
+    read.await.context(WRITTEN_SINCE_UNKNOWN)
+}
+
+impl Undo<'_> {
+    fn is_to_do(&self, item: Item) -> bool {
+        self.plan.verdict(item, &self.catalog) == Verdict::Undo
+    }
+
+    async fn write_all(&mut self) -> Result<()> {
+        let mut waiting: Vec<_> =
+            self.plan.items.keys().copied().filter(|&item| self.is_to_do(item)).collect();
+        // Neighbouring items lie on one shard, which would otherwise take a whole group.
+        rand::seq::SliceRandom::shuffle(&mut waiting[..], &mut rand::rng());
+        let progress = Progress::new(waiting.len() as u64);
+        let mut size = GROUP;
+        while !waiting.is_empty() {
+            let group = waiting.split_off(waiting.len().saturating_sub(size));
+            let refused = self.write_group(&group).await?;
+            progress.bar.inc((group.len() - refused.len()) as u64);
+            progress.add_rows(group.len() - refused.len());
+            if 2 * refused.len() > group.len() {
+                size /= 2;
+                ensure!(
+                    size > 0,
+                    "the cluster keeps refusing the write of {}",
+                    describe(group[0], &self.catalog)
+                );
+            }
+            waiting.extend(refused);
+        }
+        Ok(())
+    }
+
+    /// Returns the items whose watches have ended. The next attempt finds out whether they have been written.
+    async fn write_group(&mut self, group: &[Item]) -> Result<Vec<Item>> {
+        let (cluster, catalog) = (self.cluster, &self.catalog);
+        let watch = async |&item: &Item| {
+            let mut command = cmd("SHARD.WATCH");
+            command.arg(cluster.shard_of(item.0.id).await?);
+            let (number, _, _): (u64, Value, Value) =
+                cluster.client.call(name(&mut command, item, catalog)).await?;
+            anyhow::Ok((item, number))
+        };
+        let watched: Vec<_> =
+            stream::iter(group).map(&watch).buffer_unordered(IN_FLIGHT).try_collect().await?;
+        let note = |shard, run: Bytes| {
+            records::decode(shard, &run, |event| {
+                self.plan.note(&event);
+                Ok(())
+            })
+        };
+        catch_up(cluster, &mut self.tail, note).await?;
+
+        let write = async |(item, number)| {
+            let mut command = write_of(item, &self.plan.items[&item], &self.catalog);
+            match cluster.client.call::<Value>(command.arg("WATCHED").arg(number)).await {
+                Ok(_) => Ok((item, true)),
+                Err(Error::Conflict(_)) => Ok((item, false)),
+                Err(error) => bail!("{}: {error}", describe(item, &self.catalog)),
+            }
+        };
+        let to_do = watched.into_iter().filter(|&(item, _)| self.is_to_do(item));
+        let outcomes: Vec<_> =
+            stream::iter(to_do).map(&write).buffer_unordered(IN_FLIGHT).try_collect().await?;
+        let mut refused = Vec::new();
+        for (item, is_undone) in outcomes {
+            self.plan.items.get_mut(&item).expect("the item is in the plan").is_undone = is_undone;
+            refused.extend((!is_undone).then_some(item));
+        }
+        Ok(refused)
+    }
+
+    fn report(&self, is_dry_run: bool) {
+        let mut counts = BTreeMap::<_, u64>::new();
+        for (&item, planned) in &self.plan.items {
+            let verdict = self.plan.verdict(item, &self.catalog);
+            match verdict {
+                Verdict::WrittenSince => {
+                    println!("Written since, and left alone: {}", describe(item, &self.catalog))
+                }
+                Verdict::StaysErased => println!("Stays erased: {}", describe(item, &self.catalog)),
+                _ => {}
+            }
+            let verdict = if verdict == Verdict::Undo { Verdict::Undone } else { verdict };
+            *counts.entry((verdict, item.0.is_object())).or_default() += u64::from(planned.is_of_type);
+        }
+        let blocks = self.plan.partial_blocks(&self.catalog);
+        for (time, left) in &blocks {
+            let left: Vec<_> = left.iter().map(|&item| describe(item, &self.catalog).to_string()).collect();
+            println!("Undone in part: the block of {time}, without {}", left.join(", "));
+        }
+        let count = |verdict, is_object| counts.get(&(verdict, is_object)).copied().unwrap_or(0);
+        let total = |verdict| HumanCount(count(verdict, true) + count(verdict, false));
+        println!(
+            "{} {} objects and {} links. {} already had their earlier state, {} have been written since, {} stay erased, \
+             and {} blocks are undone in part.",
+            if is_dry_run { "Would undo" } else { "Undid" },
+            HumanCount(count(Verdict::Undone, true)),
+            HumanCount(count(Verdict::Undone, false)),
+            total(Verdict::AsBefore),
+            total(Verdict::WrittenSince),
+            total(Verdict::StaysErased),
+            HumanCount(blocks.len() as u64),
+        );
+    }
+}
+
+/// Adds an object's id, or a link's id1, type and id2.
+fn name<'c>(command: &'c mut Cmd, (key, id2): Item, catalog: &Catalog) -> &'c mut Cmd {
+    command.arg(key.id).arg(catalog.name(key.kind).map(|kind| (kind, id2)))
+}
+
+fn write_of(item: Item, planned: &Planned, catalog: &Catalog) -> Cmd {
+    let verb = match planned.earlier {
+        None if item.0.is_object() => "OBJ.DEL",
+        None => "LINK.DEL",
+        Some((_, Row::Object { .. })) => "OBJ.PUT",
+        Some((_, Row::Link { .. })) => "LINK.ADD",
+    };
+    let mut command = cmd(verb);
+    let named = name(&mut command, item, catalog);
+    match &planned.earlier {
+        Some((kind, Row::Object { data, .. })) => {
+            named.arg(kind).arg(data).arg(planned.ttl().map(|ttl| ("TTL", ttl)))
+        }
+        Some((_, Row::Link { time, data, .. })) => named.arg("TIME").arg(time).arg("DATA").arg(data),
+        None => named,
+    };
+    command
+}

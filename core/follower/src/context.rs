@@ -18,7 +18,7 @@ use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
-use crate::source::{HeartbeatRequests, LocalLeaders, Outage, Source};
+use crate::source::{CatalogWords, HeartbeatRequests, LocalLeaders, Outage, Source};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY};
 
@@ -44,6 +44,7 @@ pub struct PartitionContext {
     /// Outgoing messages for the leaders.
     pub connections: Connections,
     pub local_leaders: LocalLeaders,
+    pub catalog_words: CatalogWords,
     /// Indexed by shard. Only the sources of this partition's shards are used.
     pub sources: Vec<Source>,
     /// Whether any shard has two replicas in this region.
@@ -94,6 +95,7 @@ impl PartitionContext {
             me,
             connections: Connections::new(topology.nodes().len()),
             local_leaders: LocalLeaders::new(topology, me),
+            catalog_words: CatalogWords::default(),
             has_second_copies: sources.iter().any(Source::has_second_copy),
             sources,
             active_shards: ActiveShards::new(stream_policy, topology, owns, now),
@@ -161,18 +163,29 @@ impl PartitionContext {
         if !self.owns(shard) {
             self.jobs.push(PartitionJob(JobKind::Activate(shard)));
         } else if self.active_shards.activate(shard, self.now) {
-            // The last shard is the catalog. Its stream is always open, so it already knows whether the
-            // region is cut off.
-            let cut_off = self.route_status((self.sources.len() - 1) as ShardId).is_cut_off;
+            // The catalog is active whenever its local replicas are not current, so it knows whether the region is cut off.
+            let cut_off = shard != self.catalog_shard() && self.route_status(self.catalog_shard()).is_cut_off;
             self.sources[usize::from(shard)].activate(cut_off, self.now);
             self.to_poll.insert(shard);
         }
+    }
+
+    fn catalog_shard(&self) -> ShardId {
+        (self.sources.len() - 1) as ShardId
+    }
+
+    /// Whether this partition has the catalog, and relies on its replicas' word instead of a stream.
+    pub fn is_catalog_at_rest(&self) -> bool {
+        self.owns(self.catalog_shard()) && !self.active_shards.contains(self.catalog_shard())
     }
 
     /// Schedules a poll of every active shard, and of the inactive ones when that is due. Those are polled together, so
     /// that each leader gets one message, which takes the place of a ping.
     pub fn tick(&mut self) {
         self.local_leaders.want(&mut self.connections);
+        if self.owns(self.catalog_shard()) && self.catalog_words.take_need(self.now) {
+            self.need_stream(self.catalog_shard());
+        }
         self.deactivate_unused_shards();
         self.to_poll.extend(self.active_shards.shards());
         let period = self.now.steady / INACTIVE_HEARTBEAT_EVERY;

@@ -62,7 +62,6 @@ pub struct Router {
     pub store: Store,
     pub connections: Connections,
     pub overlay: Overlay,
-    fully_connected_leaders: usize,
     /// For an origin whose last delivery to one of this worker's shards was relayed, the route of the outcomes.
     pub routes_back: Map<(NodeId, ShardId), Vec<NodeId>>,
     /// Messages for this node's other workers.
@@ -80,12 +79,11 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(me: NodeId, topology: Arc<Topology>, store: Store, fully_connected_leaders: usize) -> Router {
+    pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
         Router {
             me,
             connections: Connections::new(topology.nodes().len()),
-            overlay: Overlay::new(me, &topology, fully_connected_leaders),
-            fully_connected_leaders,
+            overlay: Overlay::new(me, &topology),
             routes_back: Map::default(),
             topology,
             store,
@@ -99,7 +97,7 @@ impl Router {
     }
 
     pub fn adopt_config(&mut self, topology: Arc<Topology>) {
-        self.overlay = Overlay::new(self.me, &topology, self.fully_connected_leaders);
+        self.overlay = Overlay::new(self.me, &topology);
         self.topology = topology;
     }
 

@@ -4,44 +4,50 @@
 //! region, and after a few failovers to every other leader too. Instead it keeps two kinds of *link*:
 //!
 //! - One to each of its *neighbours*, the leaders with which it shares a shard. Raft needs those, and they reach every region.
-//! - A region's leaders form a square *grid*, and each is linked to the others of its row and of its column.
+//! - One to each other leader of its [cell](liana_model::cluster::cells), and to its counterpart in each other cell. A region's
+//!   leaders thus form a grid, whose rows are the cells.
 //!
 //! So two leaders of one region are at most two links apart, and any two at most three. With 80 leaders in a region, each has 16
-//! links in the grid. A small region is a single row.
+//! links in the grid.
 
 use std::collections::BTreeSet;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Format;
-use liana_model::{NodeId, RegionId, mix64};
+use liana_model::{Map, NodeId, RegionId, mix64};
 
 /// One leader's view of the links.
 pub struct Overlay {
     me: NodeId,
     neighbours: BTreeSet<NodeId>,
-    /// Indexed by region. Format 10 has no relays, and so no grids.
-    grids: Vec<Grid>,
+    /// Each leader's place in its region's grid. Format 10 has no relays, and so no grids.
+    places: Map<NodeId, Place>,
     links: BTreeSet<NodeId>,
 }
 
-struct Grid {
-    /// Row by row, in rising order. The last row may be short.
-    leaders: Vec<NodeId>,
-    width: usize,
+struct Place {
+    cell: usize,
+    counterparts: Vec<NodeId>,
 }
 
 impl Overlay {
-    /// A region with no more than `single_row` leaders has them all in one row.
-    pub fn new(me: NodeId, topology: &Topology, single_row: usize) -> Overlay {
-        let regions = if topology.format() >= Format::FLEET { topology.regions().len() } else { 0 };
-        let grid = |region| Grid::new(topology.present_in(region, Role::Leader).collect(), single_row);
-        let grids = Vec::from_iter((0..regions as RegionId).map(grid));
+    pub fn new(me: NodeId, topology: &Topology) -> Overlay {
         let neighbours = neighbours_of(me, topology);
-        let mut links = neighbours.clone();
-        if let Some(grid) = grids.get(usize::from(topology.region_of(me))) {
-            links.extend(grid.leaders.iter().filter(|&&other| other != me && grid.is_linked(me, other)));
+        let (mut places, mut links) = (Map::default(), neighbours.clone());
+        let regions = if topology.format() >= Format::FLEET { topology.regions().len() } else { 0 };
+        for (cell, leaders) in (0..regions as RegionId).flat_map(|it| topology.cells(it).iter().enumerate()) {
+            let place = |&leader| (leader, Place { cell, counterparts: topology.counterparts(leader) });
+            places.extend(leaders.iter().map(place));
+            if leaders.contains(&me) {
+                links.extend(leaders.iter().filter(|&&other| other != me).chain(&places[&me].counterparts));
+            }
         }
-        Overlay { me, neighbours, grids, links }
+        Overlay { me, neighbours, places, links }
+    }
+
+    /// The leaders of the region's other cells to which this one is linked.
+    pub fn counterparts(&self) -> &[NodeId] {
+        self.places.get(&self.me).map_or(&[], |place| &place.counterparts)
     }
 
     /// The leaders to which this one stays connected.
@@ -60,46 +66,32 @@ impl Overlay {
     ) -> Option<Vec<NodeId>> {
         fail::fail_point!("deliveries-not-relayed", |_| None);
         let region = topology.region_of(to);
-        let grid = self.grids.get(usize::from(region)).filter(|_| !self.links.contains(&to))?;
+        let end = self.places.get(&to).filter(|_| !self.links.contains(&to))?;
         let choice = mix64(u64::from(attempt) << 32 | u64::from(self.me) << 16 | u64::from(to)) as usize;
         if region == topology.region_of(self.me) {
-            let corner = pick(grid.corners(self.me, to).filter(|&corner| is_up(corner)), choice)?;
+            let corner =
+                pick(self.corners(self.places.get(&self.me)?, end).filter(|&corner| is_up(corner)), choice)?;
             return Some(vec![self.me, corner, to]);
         }
         let is_gateway = |&node: &NodeId| topology.region_of(node) == region && is_up(node);
         let gateway = pick(self.neighbours.iter().copied().filter(is_gateway), choice)?;
-        match grid.is_linked(gateway, to) {
+        let start = self.places.get(&gateway)?;
+        match start.cell == end.cell || start.counterparts.contains(&to) {
             true => Some(vec![self.me, gateway, to]),
-            false => Some(vec![self.me, gateway, pick(grid.corners(gateway, to), choice >> 16)?, to]),
+            false => Some(vec![self.me, gateway, pick(self.corners(start, end), choice >> 16)?, to]),
         }
+    }
+
+    /// The leaders that are in the cell of one of the two, and are counterparts of the other.
+    fn corners<'a>(&'a self, one: &'a Place, other: &'a Place) -> impl Iterator<Item = NodeId> + Clone {
+        [(one, other.cell), (other, one.cell)].into_iter().flat_map(move |(from, cell)| {
+            from.counterparts.iter().copied().filter(move |node| self.places[node].cell == cell)
+        })
     }
 }
 
 fn pick(nodes: impl Iterator<Item = NodeId> + Clone, choice: usize) -> Option<NodeId> {
     nodes.clone().nth(choice.checked_rem(nodes.count())?)
-}
-
-impl Grid {
-    fn new(leaders: Vec<NodeId>, single_row: usize) -> Grid {
-        let count = leaders.len().max(1);
-        Grid { leaders, width: if count <= single_row { count } else { (count - 1).isqrt() + 1 } }
-    }
-
-    fn row_and_column(&self, leader: NodeId) -> Option<(usize, usize)> {
-        self.leaders.binary_search(&leader).ok().map(|index| (index / self.width, index % self.width))
-    }
-
-    fn is_linked(&self, one: NodeId, other: NodeId) -> bool {
-        let places = self.row_and_column(one).zip(self.row_and_column(other));
-        places.is_some_and(|(one, other)| one.0 == other.0 || one.1 == other.1)
-    }
-
-    /// The leaders that are in the row of one of the two, and in the column of the other. A short last row may lack one.
-    fn corners(&self, one: NodeId, other: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        let places = self.row_and_column(one).zip(self.row_and_column(other));
-        let corners = places.into_iter().flat_map(|(one, other)| [(one.0, other.1), (other.0, one.1)]);
-        corners.filter_map(|(row, column)| self.leaders.get(row * self.width + column).copied())
-    }
 }
 
 /// The leaders with which `me` shares a shard.
@@ -117,12 +109,12 @@ mod tests {
 
     #[test]
     fn any_two_leaders_are_joined_by_links_that_both_of_their_ends_keep() {
-        for (count, most_links) in [(3, 9), (17, 14), (31, 18), (80, 23)] {
+        for (count, most_links) in [(3, 9), (17, 16), (31, 20), (80, 23)] {
             let spec = ClusterSpec::uniform(3, count, 1, Survive::Region);
             let topology =
                 Topology::new(ClusterSpec { shards: 12 * count as u16, copies: 2, ..spec }).unwrap();
             let overlays = Vec::from_iter(
-                (0..topology.nodes().len() as NodeId).map(|node| Overlay::new(node, &topology, 16)),
+                (0..topology.nodes().len() as NodeId).map(|node| Overlay::new(node, &topology)),
             );
             let is_link = |one: NodeId, other| overlays[usize::from(one)].links.contains(&other);
             let leaders = topology.staying_leaders();

@@ -14,8 +14,6 @@ pub struct Settings {
     pub hot_threshold: u64,
     /// How many links each worker's purges may delete in a tick. It must be at least 1.
     pub purge_links_per_tick: usize,
-    /// A region with no more leaders than this has them all connected to each other. A larger one relays inverse writes.
-    pub fully_connected_leaders: usize,
     /// Whether the node runs the controller while it has the catalog's primary. Only tests that make every config
     /// themselves turn this off.
     pub runs_controller: bool,
@@ -29,8 +27,6 @@ impl Settings {
     pub const HOT_THRESHOLD: u64 = 64;
     /// The server's `purge_links_per_tick`, which is 10,000 links a second.
     pub const PURGE_LINKS_PER_TICK: usize = 1000;
-    /// The server's `fully_connected_leaders`. Up to here, a grid would save too few connections to pay for its extra hop.
-    pub const FULLY_CONNECTED_LEADERS: usize = 16;
     /// The server's `largest_replay_bytes`: three quarters of what the connections may buffer before one is closed.
     pub const LARGEST_REPLAY_BYTES: usize = 96 << 20;
 

@@ -291,7 +291,6 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         runs_controller: false,
         largest_replay_bytes: 8 << 10,
         hot_threshold: 2,
-        fully_connected_leaders: 1,
         purge_links_per_tick: 8,
         store,
     };

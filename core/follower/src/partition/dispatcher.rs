@@ -59,6 +59,9 @@ impl Dispatcher {
                 | Message::LastReported { shard, .. }
                 | Message::FurthestSeen { shard, .. }),
             ) => self.pass(self.partition_of(shard), peer, message),
+            ConnectionEvent::Message(word @ Message::CatalogWord { .. }) => {
+                self.pass(self.partition_of(self.mux.topology().catalog_shard()), peer, word)
+            }
             ConnectionEvent::Message(Message::HedgeAnswer(answer)) => {
                 self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))
             }

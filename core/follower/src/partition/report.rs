@@ -27,7 +27,7 @@ pub fn status_of_shards(context: &PartitionContext, view: &PartitionView, now: N
     }
     let homes = topology.regions().iter().zip(lags);
     report.lag_ms = homes.filter_map(|(home, lag)| Some((home.clone(), lag?))).collect();
-    let expected = context.active_shards.expected(now).count();
+    let expected = context.active_shards.expected(now).count() + usize::from(context.is_catalog_at_rest());
     Status { is_ready: is_ready(context, view, now), seen: seen(context, view), expected, report }
 }
 

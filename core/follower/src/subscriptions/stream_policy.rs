@@ -125,10 +125,10 @@ impl ActiveShards {
         }
     }
 
-    /// The shards that were activated on demand, and have brought no fill since.
+    /// The graph's shards that were activated on demand, and have brought no fill since.
     pub fn unfilled(&self) -> Vec<ShardId> {
         let is_unfilled = |activity: &ShardActivity| activity.activated_at.is_some() && activity.fills == 0;
-        self.shards.iter().filter(|(_, activity)| is_unfilled(activity)).map(|(&shard, _)| shard).collect()
+        self.shards.range(..self.catalog).filter(|(_, it)| is_unfilled(it)).map(|(&shard, _)| shard).collect()
     }
 
     /// Deactivates the shard if its stream is no longer worth keeping, and returns whether it did.
@@ -136,9 +136,10 @@ impl ActiveShards {
         let StreamPolicy::OnDemand { linger } = self.stream_policy else { return false };
         let idle = |activity: &ShardActivity| match activity.fills {
             0 => now.since(activity.last_job) > UNFILLED_STREAM_LINGER,
+            _ if shard == self.catalog => now.since(activity.last_job) > UNFILLED_STREAM_LINGER,
             fills => now.since(activity.last_job) > linger + fills * LINGER_PER_FILL,
         };
-        if shard == self.catalog || !self.shards.get(&shard).is_some_and(idle) {
+        if !self.shards.get(&shard).is_some_and(idle) {
             return false;
         }
         self.shards.remove(&shard);

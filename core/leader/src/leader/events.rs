@@ -2,7 +2,7 @@
 
 use liana_model::change::Change;
 use liana_model::command::Outcome;
-use liana_model::{Now, ShardId};
+use liana_model::{Key, Now, ShardId};
 use liana_store::{CommandResult, Event, ReplyAddress};
 
 use super::Leader;
@@ -11,6 +11,18 @@ use crate::streams::SendContext;
 
 impl Leader {
     pub(super) fn handle_store_event(&mut self, event: Event, now: Now) {
+        let has_new_types = match &event {
+            Event::Advanced { shard, changes } => {
+                *shard == self.topology.catalog_shard() && changes.iter().any(|it| it.key == Key::CATALOG)
+            }
+            Event::SnapshotInstalled { shard } | Event::Reset { shard } => {
+                *shard == self.topology.catalog_shard()
+            }
+            _ => false,
+        };
+        if has_new_types {
+            self.catalog_word.note_change();
+        }
         match event {
             Event::Advanced { shard, changes } => {
                 self.publish_changes(shard, changes, now);

@@ -45,6 +45,11 @@ impl Roster {
         }
     }
 
+    /// The followers that attend this leader.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().copied()
+    }
+
     /// Takes the list of another cell's leader.
     pub fn note_list(&mut self, leader: NodeId, followers: Vec<NodeId>, connections: &mut Connections) {
         let former = self.lists.insert(leader, (self.ticks, followers.clone()));

@@ -67,8 +67,10 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         CursorInquiry(_) | CursorAnswer(_) | ConfigQuestion(_) | ConfigAnswer { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) => Err(Forbidden::LeadersOnly),
         Survey(_) | SurveyAnswer(_) => Err(Forbidden::LeadersOnly),
+        Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) | CatalogWord { .. } => {
+            Err(Forbidden::LeadersOnly)
+        }
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
-//! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `LastReported` |
+//! | Choosing a source | `HeartbeatRequest` | `CatalogWord`, `Heartbeat`, `LastReported` |
 //! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
@@ -21,7 +21,7 @@
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
 use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery, PageStamps};
-use liana_model::history::ShardPosition;
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::incarnation::Mark;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
@@ -344,6 +344,14 @@ pub enum Message {
         request: u64,
         /// The encoded [page](liana_model::feed_row::RowPage), or `None` if the replica may not answer reads yet.
         page: Option<Bytes>,
+    },
+    /// A replica of the catalog tells its counterparts, and they tell their followers, whether those need its stream. It is of
+    /// [`Format::FLEET`](liana_model::format::Format::FLEET).
+    CatalogWord {
+        /// The leader that has the replica.
+        leader: NodeId,
+        /// It stays the same only while the link types do. A replica that is not current has none.
+        mark: Option<(HistoryId, u64)>,
     },
 }
 

@@ -14,3 +14,5 @@ pub const REDIAL_AFTER: Millis = 100;
 pub const IDLE_TIMEOUT: Millis = 5000;
 /// A leader that keeps an idle connection says so this often. The rest of [`IDLE_TIMEOUT`] is longer than any silence.
 pub const KEEP_OPEN_EVERY: Millis = 2000;
+/// A current replica of the catalog repeats its [word](super::Message::CatalogWord) this often.
+pub const CATALOG_WORD_EVERY: Millis = 900;

@@ -45,7 +45,6 @@ pub fn run(
         runs_controller: true,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         hot_threshold: Settings::HOT_THRESHOLD,
-        fully_connected_leaders: Settings::FULLY_CONNECTED_LEADERS,
         purge_links_per_tick: Settings::PURGE_LINKS_PER_TICK,
         store: liana_store::Settings {
             seal_key: SealKey(rand::random()),

@@ -53,7 +53,6 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
         setup.leader.store.formats = Formats::PREVIOUS;
     }
     setup.proofs = random.clone().fork().pick(&[Proofs::None, Proofs::UntilPowerCut, Proofs::Always]);
-    setup.leader.fully_connected_leaders = random.clone().fork().fork().pick(&[1, 1, 16]);
     setup
 }
 

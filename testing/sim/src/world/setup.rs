@@ -78,7 +78,6 @@ impl Setup {
                 runs_controller: false,
                 largest_replay_bytes: liana_leader::Settings::LARGEST_REPLAY_BYTES,
                 hot_threshold: liana_leader::Settings::HOT_THRESHOLD,
-                fully_connected_leaders: liana_leader::Settings::FULLY_CONNECTED_LEADERS,
                 purge_links_per_tick: liana_leader::Settings::PURGE_LINKS_PER_TICK,
                 store: Default::default(),
             },

@@ -253,6 +253,12 @@ impl World {
         matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.shared.schema().catalog.count() == 0)
     }
 
+    /// How many link types the follower knows.
+    pub fn link_types(&self, node: NodeId) -> usize {
+        let Some(Process::Follower(process)) = &self.machine(node).process else { return 0 };
+        process.shared.schema().catalog.count()
+    }
+
     /// Delivers a client's bytes to a follower. Clients have no network delay.
     pub fn send(&mut self, node: NodeId, client: ClientId, bytes: Vec<u8>) {
         if let Some(follower) = self.follower(node) {

@@ -345,6 +345,7 @@ fn first_format(message: &Message) -> Format {
         | Message::ConfigAnswer { .. }
         | Message::Relay(_)
         | Message::KeepOpen
+        | Message::CatalogWord { .. }
         | Message::FullDisks(_)
         | Message::ConfigDelta(_)
         | Message::Group { message: peer::raft::GroupMessage::HistoryRefused(_), .. } => Format::FLEET,

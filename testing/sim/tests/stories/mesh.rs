@@ -11,7 +11,7 @@ use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::fixtures::*;
 
-/// Three regions with two copies in each. Every leader has one primary, and every region of over four leaders is a grid.
+/// Three regions with two copies in each. Every leader has one primary, and every region has as many cells as a cell has leaders.
 struct Mesh {
     cluster: Cluster,
     /// An id of each shard.
@@ -32,10 +32,14 @@ struct Census {
 impl Mesh {
     fn start(leaders_per_region: usize) -> Checked<Mesh> {
         let spec = ClusterSpec::uniform(3, leaders_per_region, 1, Survive::Region);
-        let spec = ClusterSpec { shards: 3 * leaders_per_region as u16, copies: 2, ..spec };
-        let stream_policy = StreamPolicy::AllShardsLazyConnections;
-        let mut setup = Setup { spec, stream_policy, workers: 2, ..three_regions() };
-        setup.leader.fully_connected_leaders = 4;
+        let spec = ClusterSpec {
+            shards: 3 * leaders_per_region as u16,
+            copies: 2,
+            cell_size: Some(leaders_per_region.isqrt()),
+            ..spec
+        };
+        let stream_policy = StreamPolicy::OnDemand { linger: 5000 };
+        let setup = Setup { spec, stream_policy, workers: 2, ..three_regions() };
         let mut cluster = Cluster::ready(setup)?;
         // The start has connected every leader to every other.
         cluster.run_for(7 * SECOND)?;
@@ -204,4 +208,54 @@ fn a_link_is_refused_when_the_disks_for_its_inverse_are_full_at_leaders_that_are
     mesh.cluster.run_for(3 * SECOND)?;
     mesh.time_link(id1, id2)?;
     mesh.cluster.audit()
+}
+
+/// Three regions with three cells each, and a follower of the last region whose cell has no replica of the catalog.
+fn start_with_resting_catalog() -> Checked<(Cluster, NodeId)> {
+    let spec =
+        ClusterSpec { shards: 18, cell_size: Some(2), ..ClusterSpec::uniform(3, 6, 6, Survive::Region) };
+    let stream_policy = StreamPolicy::OnDemand { linger: 5000 };
+    let mut cluster = Cluster::ready(Setup { spec, stream_policy, ..three_regions() })?;
+    cluster.run_for(14 * SECOND)?;
+    let topology = cluster.world.topology().clone();
+    let has_catalog = |leader: &NodeId| topology.group(topology.catalog_shard()).has(*leader);
+    let mut followers = topology.present_in(2, Role::Follower);
+    let follower = followers.find(|&it| !topology.leaders_of_follower(it).iter().any(has_catalog));
+    Ok((cluster, follower.expect("the catalog is in one cell")))
+}
+
+fn has_only_its_cell(cluster: &Cluster, follower: NodeId) -> bool {
+    cluster.world.peers_of(follower).eq(cluster
+        .world
+        .topology()
+        .leaders_of_follower(follower)
+        .iter()
+        .copied())
+}
+
+#[test]
+fn a_follower_is_not_connected_to_the_catalog_and_yet_hears_of_a_new_type_within_a_second() -> Checked {
+    let (mut cluster, follower) = start_with_resting_catalog()?;
+    assert!(has_only_its_cell(&cluster, follower) && cluster.world.is_ready(follower));
+    let types = cluster.world.link_types(follower);
+
+    let writer = cluster.world.tier(Role::Follower)[0];
+    save(&mut cluster, writer, Operation::Define { name: "new".into(), inverse: None })?;
+    assert!(cluster.run_until(SECOND, |it| it.world.link_types(follower) == types + 1)?);
+    assert!(cluster.run_until(15 * SECOND, |it| has_only_its_cell(it, follower))?);
+    Ok(())
+}
+
+/// Only the catalog's stream tells a follower that its region is cut off, so that a read need not wait for a current replica.
+#[test]
+fn a_follower_whose_catalog_was_at_rest_holds_no_read_once_its_region_is_cut_off() -> Checked {
+    let (mut cluster, follower) = start_with_resting_catalog()?;
+    cluster.world.isolate(&cluster.world.region(2));
+    cluster.run_for(5 * SECOND)?;
+    for shard in 0..18 {
+        let (began, id) = (cluster.world.now(), cluster.ids_on(shard).next().expect("ids do not run out"));
+        assert_eq!(data_or_error(cluster.read(follower, get(id))?), "nil");
+        assert!(cluster.world.now() - began < 500 * MS, "shard {shard}");
+    }
+    Ok(())
 }

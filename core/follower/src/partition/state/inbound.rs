@@ -45,6 +45,7 @@ impl PartitionState {
             Message::ForwardingFailed { leader } => self
                 .writes
                 .abandon_routes(|route| (route.via, route.primary.node) == (from, leader), &mut self.context),
+            Message::CatalogWord { leader, mark } => self.context.catalog_words.note(leader, mark, now),
             Message::FurthestSeen { shard, position } => {
                 self.context.sources[usize::from(shard)].keep_evidence(from, position)
             }
@@ -133,6 +134,7 @@ impl PartitionState {
             self.drop_cache(shard, view);
             if shard == view.topology.catalog_shard() {
                 view.forget_catalog();
+                self.context.need_stream(shard);
             }
         }
     }

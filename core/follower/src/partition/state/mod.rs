@@ -129,7 +129,7 @@ impl PartitionState {
 
     pub fn status(&self, view: &PartitionView, now: Now) -> Status {
         let mut status = status_of_shards(&self.context, view, now);
-        status.is_ready &= !self.needs_catalog;
+        status.is_ready &= !self.needs_catalog || self.context.is_catalog_at_rest();
         status.report.audit_mismatches = self.auditor.mismatches;
         status
     }

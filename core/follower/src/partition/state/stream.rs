@@ -203,6 +203,7 @@ impl PartitionState {
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);
         if self.context.source(shard).is_ideal(now)
+            && !(self.needs_catalog && shard == view.topology.catalog_shard())
             && self.context.active_shards.deactivate_if_idle(shard, now)
         {
             self.close_idle_stream(shard, view);
@@ -236,6 +237,7 @@ impl PartitionState {
     fn close_idle_stream(&mut self, shard: ShardId, view: &mut PartitionView) {
         self.context.sources[usize::from(shard)].close(&mut self.context.connections);
         self.context.to_poll.insert(shard);
+        self.needs_catalog |= shard == view.topology.catalog_shard();
         fail::fail_point!("cache-kept-without-stream", |_| ());
         view.invalidate_shard(shard);
     }

@@ -65,6 +65,14 @@ impl Consensus {
         unheard.filter(|(_, it)| it.contact == Contact::OutOfReach).map(|(&leader, _)| leader)
     }
 
+    /// Whether the replica may have a question for some leader or for the catalog, or must keep the leaders in reach.
+    pub fn seeks_evidence(&self) -> bool {
+        let is_answered = self.continuity.inquiry.as_ref().is_some_and(|unheard| unheard.is_empty());
+        (!is_answered && self.is_inquiring())
+            || self.may_need_unanimity()
+            || self.continuity.ticks_without_outsider > 0
+    }
+
     fn is_inquiring(&self) -> bool {
         let may_lead = matches!(self.raft.role(), Role::Candidate | Role::Primary) || self.is_sole_voter();
         may_lead && !self.standing.diverged && self.makes_inquiries()

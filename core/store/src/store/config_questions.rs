@@ -16,7 +16,10 @@ impl Store {
     pub fn take_config_messages(&mut self) -> Vec<(NodeId, Message)> {
         let mut messages = self.take_config_answers();
         let catalog = self.node.topology.placement(self.node.topology.catalog_shard());
-        for question in self.replicas.values_mut().filter_map(|it| it.consensus_mut().take_config_question())
+        for question in self
+            .seeking_evidence
+            .iter()
+            .filter_map(|shard| self.replicas.get_mut(shard)?.consensus_mut().take_config_question())
         {
             messages.extend(catalog.holders().map(|leader| (leader, Message::ConfigQuestion(question))));
         }

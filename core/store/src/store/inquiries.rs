@@ -8,6 +8,7 @@ use liana_model::{NodeId, Now};
 use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
 
 use super::Store;
+use crate::replica::Replica;
 
 impl Store {
     /// The questions that must now be sent to each leader, which may be this one. It must be called on each tick.
@@ -17,7 +18,8 @@ impl Store {
         now: Now,
     ) -> BTreeMap<NodeId, Vec<CursorQuestion>> {
         let mut questions = BTreeMap::<_, Vec<_>>::new();
-        for replica in self.replicas.values_mut() {
+        for shard in &self.seeking_evidence {
+            let Some(replica) = self.replicas.get_mut(shard) else { continue };
             for leader in replica.take_leaders_to_ask(connections, now) {
                 questions.entry(leader).or_default().push(replica.consensus().cursor_question());
             }
@@ -29,11 +31,15 @@ impl Store {
         questions
     }
 
+    pub(super) fn seekers(&self) -> impl Iterator<Item = &Replica> {
+        self.seeking_evidence.iter().filter_map(|shard| self.replicas.get(shard))
+    }
+
     /// After a failover every new primary has a question for every leader, just when the elections need the network. Nothing
     /// waits for those answers, so the leaders take turns, at about one in a tick. Voters that do wait [dial all at once](Store::seek_outsiders).
     fn dial_witnesses(&self, connections: &mut Connections) {
         let leaders =
-            BTreeSet::from_iter(self.replicas().flat_map(|it| it.consensus().witnesses_out_of_reach()));
+            BTreeSet::from_iter(self.seekers().flat_map(|it| it.consensus().witnesses_out_of_reach()));
         // In a large cluster a dead leader is sought by hundreds, so each dials it only once a second.
         let fewest_ticks = (self.topology().staying_leaders().len() / 4).clamp(1, 10);
         let turn = (self.ticks + u64::from(self.node.id)) as usize % leaders.len().max(fewest_ticks);

@@ -90,6 +90,9 @@ pub struct Store {
     /// The nodes that share a group with this node. Connections to them are kept open even when idle, since an election
     /// has no time to connect.
     peers: BTreeSet<NodeId>,
+    /// The shards whose replicas had questions for other leaders on the last tick. There are usually none, and a further pass over
+    /// thousands of replicas would miss the CPU's cache at each.
+    seeking_evidence: Vec<ShardId>,
     config_questions: config_questions::ConfigQuestions,
     /// The replicas that have been deleted since the store's caller last asked.
     deleted: Vec<ShardId>,
@@ -165,6 +168,7 @@ impl Store {
             shards,
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
+            seeking_evidence: Vec::new(),
             config_questions: BTreeMap::new(),
             deleted: Vec::new(),
             damage: DamageCount::default(),

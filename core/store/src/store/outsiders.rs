@@ -35,7 +35,7 @@ impl Store {
     /// Leaders that share no shard may have no other reason to connect, or to stay connected. Those that are connected must
     /// remain in reach until the group has gone on, because it waits only for their cursors.
     pub(super) fn seek_outsiders(&self, connections: &mut Connections) {
-        if !self.replicas().any(|replica| replica.consensus().may_need_unanimity()) {
+        if !self.seekers().any(|replica| replica.consensus().may_need_unanimity()) {
             return;
         }
         for leader in witnesses(self.topology()).filter(|&leader| leader != self.node.id) {

@@ -21,7 +21,9 @@ impl Store {
         if is_heartbeat {
             self.spread_full_disks(connections);
         }
+        self.seeking_evidence.clear();
         if !self.is_writable() {
+            self.seeking_evidence.extend(self.replicas.keys());
             if is_heartbeat {
                 self.pass_on_unsaved_evidence(connections);
             }
@@ -29,7 +31,6 @@ impl Store {
         }
         self.renew_snapshot_allowance();
         self.dial_other_voters(connections);
-        self.seek_outsiders(connections);
         for &peer in &self.peers {
             _ = if is_heartbeat { connections.keep(peer) } else { connections.want(peer) };
         }
@@ -43,6 +44,9 @@ impl Store {
             if replica.consensus_mut().note_oldest_connection(oldest_connection) {
                 self.may_have_synced.insert(shard);
             }
+            if replica.seeks_evidence() {
+                self.seeking_evidence.push(shard);
+            }
             // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
             if (is_heartbeat && !replica.consensus().is_idle())
                 || replica.is_busy()
@@ -51,6 +55,7 @@ impl Store {
                 self.needs_flush.insert(shard);
             }
         }
+        self.seek_outsiders(connections);
         if is_heartbeat {
             self.limit_logs(connections, now);
             self.begin_round(connections, now);

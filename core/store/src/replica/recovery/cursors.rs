@@ -36,6 +36,11 @@ impl Replica {
         self.consensus.has_heard_cursors_of(leader)
     }
 
+    /// Whether the replica has anything to ask or to review on this tick.
+    pub(crate) fn seeks_evidence(&self) -> bool {
+        self.consensus.seeks_evidence() || !self.recovery.probes.doubtful.is_empty()
+    }
+
     /// The leaders to which the [question](liana_consensus::recovery::inquiry) must be sent now. It must be called on each tick.
     pub(crate) fn take_leaders_to_ask(&mut self, connections: &mut Connections, now: Now) -> Vec<NodeId> {
         self.review_doubtful_cursors(now);

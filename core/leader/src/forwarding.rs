@@ -102,9 +102,9 @@ impl Router {
     }
 
     /// The workers share their connections, so the first keeps them for all.
-    pub fn keep_links(&mut self) {
+    pub fn keep_standing_connections(&mut self) {
         if self.store.shards().worker() == 0 {
-            self.overlay.links().iter().for_each(|&leader| _ = self.connections.keep(leader));
+            self.overlay.standing().iter().for_each(|&leader| _ = self.connections.keep(leader));
         }
     }
 
@@ -187,7 +187,7 @@ impl Router {
         let mut others = self.topology.replicas_near(shard, self.me);
         others.retain(|&node| node != self.me);
         others.sort_by_key(|&node| {
-            (self.topology.distance(self.me, node), !self.overlay.links().contains(&node))
+            (self.topology.distance(self.me, node), !self.overlay.standing().contains(&node))
         });
         if others.is_empty() {
             return None;

@@ -1,4 +1,4 @@
-//! Carries a delivery over the [links](crate::overlay) to a leader that is not linked to its origin, and the outcomes back.
+//! Carries a delivery over the [standing connections](crate::overlay) to a leader that its origin has none to, and the outcomes back.
 //!
 //! The origin chooses the whole route, so a relay decides and remembers nothing, and leaders with different configs cannot make a
 //! loop. The last leader treats the delivery as if the origin had sent it directly. A relay that cannot pass a delivery on refuses
@@ -11,7 +11,7 @@ use liana_protocol::peer::{Message, Proposal, Relay, Relayed};
 use crate::forwarding::{OutboxRequest, Router};
 
 impl Router {
-    /// Sends a delivery towards another leader. Returns false if the first link is down or congested.
+    /// Sends a delivery towards another leader. Returns false if the first connection is down or congested.
     pub fn send_by_route(&mut self, to: NodeId, proposal: Proposal) -> bool {
         let attempt = OutboxRequest::decode(proposal.request).attempt;
         let route = self.overlay.route(to, attempt, &self.topology, |node| self.connections.is_up(node));
@@ -34,7 +34,7 @@ impl Router {
 
     /// Passes the message on to the next leader of its route, or acts on it if this is the last.
     pub fn receive_relay(&mut self, from: NodeId, relay: Relay) {
-        let Some(index) = relay.route.windows(2).position(|link| link == [from, self.me]) else { return };
+        let Some(index) = relay.route.windows(2).position(|hop| hop == [from, self.me]) else { return };
         // The origin may have a later config. It tries again.
         if relay.route.iter().any(|&node| usize::from(node) >= self.topology.nodes().len()) {
             return;

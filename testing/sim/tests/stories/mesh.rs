@@ -128,7 +128,7 @@ impl Mesh {
     }
 }
 
-/// A leader has 8 neighbours at any size. Its grid adds a link for each further row and column, and nothing else may grow.
+/// A leader has 8 neighbours at any size. Its grid adds a connection for each further row and column, and nothing else may grow.
 #[test]
 fn a_leaders_connections_and_messages_do_not_grow_with_the_cluster() -> Checked {
     let mut counts = Vec::new();
@@ -147,7 +147,7 @@ fn a_leaders_connections_and_messages_do_not_grow_with_the_cluster() -> Checked 
         assert!(2 * idle.most_messages <= 3 * idle.mean_messages, "{side}: {idle:?}");
         counts.push(idle.mean_messages);
     }
-    // Each of the six further links carries five pings a second, and now and then a word on clocks or on keeping it.
+    // Each of the six further connections carries five pings a second, and a few lists of followers and words on clocks.
     assert!(counts[1] <= counts[0] + 6 * 8, "{counts:?}");
     Ok(())
 }

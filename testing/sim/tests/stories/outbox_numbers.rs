@@ -501,8 +501,11 @@ fn pause_primary_while_peers_go_back(mut groups: Groups, absent: &[NodeId]) -> C
 /// are random, so each run makes the primary wait for its disk at another moment.
 #[test]
 fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Checked {
-    for delay in (0..200).step_by(20) {
+    // A handover is asked for on a heartbeat tick, so it comes in time for only one of the three ticks on which the pause may begin.
+    let mut staged = 0;
+    for (ticks, delay) in (0..3).flat_map(|ticks| (0..200).step_by(20).map(move |delay| (ticks, delay))) {
         let mut groups = Groups::new(Format::SAFEGUARDS)?;
+        groups.cluster.run_for(ticks * 100 * MS)?;
         let (preferred, far) = (groups.primary(), groups.voters(groups.destination));
         groups.cluster.clients.allow_failures();
         groups.cluster.world.pause(preferred);
@@ -513,7 +516,10 @@ fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Check
         groups.cluster.world.resume(preferred);
         groups.cluster.world.block_packets(&far, &[former]);
         groups.send_link(0, 1350 * MS)?;
-        assert_eq!(groups.primary(), preferred);
+        if groups.primary() != preferred {
+            continue;
+        }
+        staged += 1;
 
         groups.cluster.world.block_packets(&[preferred], &far);
         groups.send_link(1, (10 + delay) * MS)?;
@@ -527,6 +533,7 @@ fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Check
         groups.cluster.run_for(5 * SECOND)?;
         assert!(groups.cluster.lost_shards(&groups.cluster.world.nodes()).is_empty());
     }
+    assert!(staged >= 10, "the primary has returned in time in only {staged} runs");
     Ok(())
 }
 

@@ -64,4 +64,37 @@ Each definition of a type makes all of a region's followers connect to the catal
 Each step of a move sent every node the whole config, at least once. A leader now keeps its last four, and sends the difference between the encoded texts. We chose that over a difference of fields, so that no new field can be forgotten.
 A hash of the result shows a wrong base, and the receiver then asks for the whole. In the unit test, changes to four of 1,600 shards take under 1 kB of a config of over 200 kB. The catalog's log still holds whole configs, and every node still parses one at each step.
 
-RESULTS
+## Results
+
+`make measure-packets`, once for each size, beside compilers on 32 cores. Each cell has two windows of five seconds. The load is 100 renders a second for each node. "Before" is 981f50d0, and "after" also has the followers' [cells](cells.md),
+which account for the followers' share of the connections. Packets are those of a leader with other leaders, in a second.
+
+| Nodes | 25 | 100 | 250 |
+|---|---|---|---|
+| Connections of a leader, idle: before | 12, 12 | 51, 51 | 129, 129 |
+| After | 12, 12 | 31, 31 | 30, 30 |
+| Under load: before | 12, 12 | 51, 51 | 129, 129 |
+| After, and the most of any leader | 12, 12 (12) | 31, 31 (31) | 42, 45 (50) |
+| Packets, idle: before | 332, 343 | 693, 691 | 1,337, 1,329 |
+| After | 332, 346 | 491, 494 | 525, 519 |
+| Under load: before | 944, 945 | 1,403, 1,335 | 2,138, 2,169 |
+| After | 995, 1,040 | 1,233, 1,232 | 1,403, 1,328 |
+| Dials of all nodes with a region cut off: before | 78, 80 | 527, 569 | 1,603, 1,780 |
+| After | 77, 77 | 538, 580 | 1,517, 1,610 |
+
+At 25 nodes nothing was to be gained, and the figures under load were worse. Each run used its own build as the load generator, and the clients exchanged 30% more packets in the second, so the loads were not quite the same.
+
+We did not run 1,000 nodes. A leader there has seven more counterparts than at 250, so we expect about 40 connections and 620 packets when it is idle.
+
+**Under load, the followers' connections still grow with the region.** A write opens a stream of its inverse's shard, which is usually in another cell. At 250 nodes a leader was connected to most of its region's 30 followers, so at 1,000 it will miss the target of 80.
+The catalog's primary also holds the connections of the controller's survey, which came after these runs.
+**The dials during a region's loss barely fell**, and we have not counted whose they are.
+
+In the simulator, a leader has 11 connections to other leaders in a cluster of 27, and 17 in one of 108, idle or not. `a_leaders_connections_and_messages_do_not_grow_with_the_cluster` holds it to that, and fails if idle connections stay or deliveries go directly.
+
+## Thousands of idle shards: no gain
+
+One leader with 4,096 idle shards uses 13% to 17% of a core. The profile is flat: no function has 5%, and the time goes to about ten passes over all replicas in each tick, each of which misses the CPU's cache at every replica.
+We merged the four passes that look for inquiries into one. That removed a tenth of the samples, but no gain showed above the noise: 13.1% and 13.5% at 981f50d0, against 16.4% and 13.9% now, in runs side by side.
+
+A real gain needs replicas that sleep, which would change every election timer. We left it, because this cost follows a leader's own replicas and not the cluster. With 4,096 shards on 400 leaders, each has about 100.

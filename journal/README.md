@@ -151,6 +151,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Running on real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
 - [Version 1 on real machines](version-1-at-scale.md): the figures of those runs.
 - [Cells](cells.md): how a follower of a large region gets by with ten connections, and stays a witness of every shard that it has read.
+- [Recorded slots, and seats for autoscaling](slots-and-seats.md): why a change moves few slots, and how followers come and go with no operator.
 - [Connections between leaders](connections-between-leaders.md): why inverses take a hop through another leader, and why most followers have no stream of the catalog.
 - [A thousand nodes](a-thousand-nodes.md): why packets limit a large region, and how losing a region brought the largest cluster down.
 - [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.

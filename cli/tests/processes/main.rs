@@ -49,6 +49,7 @@ mod reconfigure;
 mod recover;
 mod rust_client;
 mod rust_client_writes;
+mod seats;
 mod security;
 mod standalone;
 mod tickets;

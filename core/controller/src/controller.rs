@@ -14,6 +14,7 @@ use crate::moves::{self, Evidence};
 use crate::observations::Observations;
 use crate::reconciler::Reconciler;
 use crate::report::Reporter;
+use crate::slots::Slots;
 
 const ROUND_INTERVAL: Millis = 1000;
 /// While shards move, each round's delay is added to every step.
@@ -28,6 +29,7 @@ pub struct Controller {
     seen: Observations,
     absences: Absences,
     balance: Balance,
+    slots: Slots,
     reconciler: Reconciler,
     reporter: Reporter,
     /// The last change that was proposed, and when, until the config has changed.
@@ -93,6 +95,7 @@ impl Controller {
             seen: Observations::new(now),
             absences: Absences::default(),
             balance: Balance::default(),
+            slots: Slots::default(),
             reconciler: Reconciler::new(config),
             reporter: Reporter::default(),
             proposal: None,
@@ -135,6 +138,7 @@ impl Controller {
     fn decide(&mut self, config: &Topology, now: Now) -> Option<Change> {
         self.absences
             .next(config, now)
+            .or_else(|| self.slots.next(config, &self.seen))
             .or_else(|| {
                 let evidence =
                     Evidence { seen: &self.seen, absences: &self.absences, balance: &self.balance, now };

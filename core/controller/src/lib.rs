@@ -5,7 +5,8 @@
 //!
 //! ```text
 //!  leaders --- answers ---> observations ---> absences   who is away, overdue or back
-//!     ^                                  +--> moves      the next step towards the placement that the config asks for
+//!     ^                                  +--> slots      which followers have come or gone, and the next slots to hand over
+//!     |                                  +--> moves      the next step towards the placement that the config asks for
 //!     |                                  +--> balance    the measured loads, if they have long been uneven
 //!     +------------- gossip <--- catalog <--- compare-and-set
 //! ```
@@ -26,6 +27,7 @@ mod moves;
 mod observations;
 mod reconciler;
 mod report;
+mod slots;
 #[cfg(test)]
 mod tests;
 

@@ -61,6 +61,13 @@ follower:
   extraArgs: []
   tolerations: []
 
+# If the cluster file gives a region seats, their followers are the StatefulSet REGION-seat, with the settings above.
+autoscaling:
+  # Turn this off to scale that StatefulSet by other means.
+  enabled: true
+  # Of a follower's CPU request. Leave room for the load of a follower that fails.
+  cpuPercent: 50
+
 # Each node has a Service of its own name. It is headless, unless a type such as LoadBalancer is given here.
 service:
   type: ""

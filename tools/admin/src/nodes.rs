@@ -56,7 +56,8 @@ impl Nodes {
             let NodeSpec { name, role, region, client, http, .. } = node.clone();
             Member { name, role, region, client, http }
         };
-        let members = Topology::new(cluster.clone())?.present_nodes().map(member).collect();
+        let config = Topology::new(cluster.clone())?;
+        let members = config.expected_nodes().map(|node| member(config.node(node))).collect();
         Ok(Nodes::new(members, credentials))
     }
 

@@ -23,6 +23,10 @@ pub struct Args {
     /// use PORT + 4 or the next free port. Repeat this for each follower
     #[arg(long = "follower", value_name = "REGION=HOST[:PORT]", required = true)]
     followers: Vec<MachineInRegion>,
+    /// The machine of a seat, which is a follower that an autoscaler may start and stop. Repeat this for each seat, as the shell does
+    /// with --seat=eu=eu-seat-{1..20}
+    #[arg(long = "seat", value_name = "REGION=HOST[:PORT]")]
+    seats: Vec<MachineInRegion>,
     /// Create no keys: the cluster will have neither TLS nor passwords
     #[arg(long)]
     insecure: bool,
@@ -95,9 +99,12 @@ impl Args {
                 regions.push(machine.region.clone());
             }
         }
-        let leaders = nodes(&self.leaders, Role::Leader);
-        let followers = nodes(&self.followers, Role::Follower);
-        let mut nodes: Vec<_> = leaders.chain(followers).collect();
+        let leaders =
+            numbered(&self.leaders).map(|(it, number)| it.machine.node(&it.region, Role::Leader, number));
+        let followers =
+            numbered(&self.followers).map(|(it, number)| it.machine.node(&it.region, Role::Follower, number));
+        let seats = numbered(&self.seats).map(|(it, number)| it.machine.seat(&it.region, number));
+        let mut nodes: Vec<_> = leaders.chain(followers).chain(seats).collect();
         for index in 0..nodes.len() {
             nodes[index].cluster_client = nodes[index].usual_cluster_client(&nodes);
         }
@@ -109,11 +116,11 @@ impl Args {
     }
 }
 
-fn nodes(machines: &[MachineInRegion], role: Role) -> impl Iterator<Item = NodeSpec> {
-    machines.iter().enumerate().map(move |(index, MachineInRegion { region, machine })| {
-        let number = machines[..=index].iter().filter(|other| other.region == *region).count();
-        machine.node(region, role, number)
-    })
+/// Numbers each region's machines from 1.
+fn numbered(machines: &[MachineInRegion]) -> impl Iterator<Item = (&MachineInRegion, usize)> {
+    let in_region =
+        |index: usize| machines[..=index].iter().filter(|it| it.region == machines[index].region).count();
+    machines.iter().enumerate().map(move |(index, machine)| (machine, in_region(index)))
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ use crate::shared::{PartitionLayout, Shared};
 pub struct Dispatcher {
     /// Holds the real connections' buffers, and each partition's queue of [`Input`].
     pub mux: Multiplexer<Input>,
+    me: NodeId,
     layout: PartitionLayout,
     directory: Arc<Mutex<FollowerDirectory>>,
     is_clock_checked: Arc<AtomicBool>,
@@ -38,6 +39,7 @@ impl Dispatcher {
                 layout.partitions(),
                 shared.token_keys.clone(),
             ),
+            me: shared.me,
             layout,
             directory: shared.directory.clone(),
             is_clock_checked: shared.is_clock_checked.clone(),
@@ -106,7 +108,11 @@ impl Dispatcher {
     /// Tells every partition that all the messages which had reached the process by `time` have been handled. Call this on
     /// each tick. Without it, the partitions take no silence for a network partition, and hold their reads.
     pub fn mark_read_through(&mut self, time: Millis) {
-        self.idle_connections.tick(time, |_| !self.connects_lazily, self.mux.connections());
+        // A leader of the follower's own cell may have no shard yet, and so nothing to say.
+        let topology = self.mux.topology().clone();
+        let cell = topology.leaders_of_follower(self.me);
+        let is_permanent = |leader| !self.connects_lazily || cell.contains(&leader);
+        self.idle_connections.tick(time, is_permanent, self.mux.connections());
         for partition in 0..self.mux.workers() {
             self.mux.inputs(partition).push(Input::ReadThrough(time));
         }

@@ -50,8 +50,11 @@ impl Session {
     fn answer_topology(&mut self, view: &NodeView) {
         let (config, topology) = (self.config.clone(), view.topology());
         let reply = &mut self.reply();
-        reply.array(topology.present_nodes().count());
-        for (id, _) in (0..).zip(topology.nodes()).filter(|&(id, _)| !topology.is_removed(id)) {
+        // A follower in a seat must be of use to its clients even while it cannot claim the seat.
+        let own_seat = Some(view.me()).filter(|&me| topology.is_vacant(me) && !topology.is_removed(me));
+        let nodes = Vec::from_iter(topology.expected_nodes().chain(own_seat));
+        reply.array(nodes.len());
+        for id in nodes {
             let node = config.announced(view, id);
             reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
             reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);

@@ -6,11 +6,12 @@
 //!
 //! A leader sends its list at most once in a tick, however many followers come or go. No list is longer than a cell's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Format;
+use liana_model::owners::Attendees;
 use liana_protocol::peer::{Connections, Message};
 
 use crate::timeouts::{ROSTER_EXPIRY_TICKS, TICKS_PER_ROSTER};
@@ -20,6 +21,8 @@ pub struct Roster {
     ticks: u64,
     /// The followers that attend this leader, each with the tick in which it last said so.
     members: BTreeMap<NodeId, u64>,
+    /// Those of them that have last said that they can take no more slots.
+    struggling: BTreeSet<NodeId>,
     /// Whether the list must be sent on the next tick.
     has_changed: bool,
     /// The lists of other cells' leaders, each with the tick in which it last came.
@@ -30,12 +33,13 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(me: NodeId) -> Roster {
-        let (members, lists) = Default::default();
-        Roster { me, ticks: 0, members, has_changed: false, lists, counterparts: None }
+        let (members, struggling, lists) = Default::default();
+        Roster { me, ticks: 0, members, struggling, has_changed: false, lists, counterparts: None }
     }
 
     /// The follower must be of this leader's region.
-    pub fn note_attendance(&mut self, follower: NodeId, connections: &mut Connections) {
+    pub fn note_attendance(&mut self, follower: NodeId, keeps_up: bool, connections: &mut Connections) {
+        _ = if keeps_up { self.struggling.remove(&follower) } else { self.struggling.insert(follower) };
         if self.members.insert(follower, self.ticks).is_none() {
             self.has_changed = true;
             for (&leader, (_, followers)) in &self.lists {
@@ -48,6 +52,11 @@ impl Roster {
     /// The followers that attend this leader.
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied()
+    }
+
+    /// What the controller is told.
+    pub fn attendees(&self) -> Attendees {
+        self.members.keys().map(|&follower| (follower, !self.struggling.contains(&follower))).collect()
     }
 
     /// Takes the list of another cell's leader.
@@ -65,7 +74,7 @@ impl Roster {
         let is_local_follower =
             topology.node(peer).role == Role::Follower && topology.distance(self.me, peer) == 0;
         if topology.format() < Format::FLEET && is_local_follower && connections.is_up(peer) {
-            self.note_attendance(peer, connections);
+            self.note_attendance(peer, true, connections);
         }
     }
 

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cells::Cell;
 use super::group::Group;
+use super::owners::SlotRun;
 use super::upkeep::{Upkeep, is_default};
 use super::voter_changes::{Arrival, VoterChanges};
 pub use crate::position::LogPosition;
@@ -26,7 +27,7 @@ pub struct ConfigChanges {
     pub leaving: BTreeSet<NodeId>,
     /// The nodes that no longer belong to the cluster. Other nodes refuse their connections.
     pub removed: BTreeSet<NodeId>,
-    /// Lists a follower each time that it is added or removed, in order. Slot ownership is computed by replaying this.
+    /// Lists a follower each time that it is added or removed, in order. Format 10 computes the slots' owners from this.
     #[serde(default, skip_serializing_if = "Vec::is_empty", rename = "turnover")]
     pub follower_changes: Vec<NodeId>,
     /// The regions that should hold no primary, and should vote only where too few other regions can.
@@ -46,6 +47,9 @@ pub struct ConfigChanges {
     /// What the controller has observed, and which work has been asked of it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub upkeep: Upkeep,
+    /// The [owners](super::owners) of each region's slots. Where there are none, its followers have even shares.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slots: Vec<Vec<SlotRun>>,
     /// The placement of each of the graph's shards, and last that of the catalog.
     #[serde(rename = "shard")]
     pub shards: Vec<Placement>,

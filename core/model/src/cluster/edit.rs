@@ -3,15 +3,16 @@
 //! An [`Edit`] only records a desired state, or what the controller has observed. [`Topology::next_step`] then works
 //! towards the placement that follows from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::failure_domains::FailureDomains;
+use super::owners::{self, SlotRun};
 use super::regions;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::topology::Topology;
 use super::upkeep::{Absence, Loads, Policy, Rebalance};
-use super::validation::{InvalidCluster, require};
+use super::validation::{InvalidCluster, USUAL_MAX_NODES, require};
 use crate::format::Format;
 use crate::{Millis, NodeId, RegionId, ShardId};
 
@@ -115,7 +116,7 @@ impl Topology {
     /// Returns the next config, which finalises an upgrade to the format. The caller must have checked that every node
     /// knows that format.
     pub fn finalized(&self, format: Format) -> Result<Topology, InvalidCluster> {
-        let changes = Some(ConfigChanges { epoch: self.epoch() + 1, ..self.changes().clone() });
+        let changes = Some(self.next_changes(self.changes().clone(), format));
         let next = Topology::new(ClusterSpec { format, changes, ..self.spec().clone() })?;
         self.check_successor(&next)?;
         Ok(next)
@@ -158,6 +159,27 @@ impl Topology {
         Ok(())
     }
 
+    /// Returns the next config, in which these regions have these owners.
+    pub(super) fn with_slots(&self, tables: BTreeMap<RegionId, Vec<SlotRun>>) -> Option<Topology> {
+        tables.first_key_value()?;
+        let mut draft = Draft::of(self);
+        draft.changes.slots.resize(self.regions().len(), Vec::new());
+        tables.into_iter().for_each(|(region, runs)| draft.changes.slots[usize::from(region)] = runs);
+        self.successor(draft).expect("a step keeps a config valid")
+    }
+
+    /// Gives the changes the next epoch, and records what this config has only computed, so that the next one starts from it.
+    fn next_changes(&self, mut changes: ConfigChanges, next_format: Format) -> ConfigChanges {
+        changes.epoch += 1;
+        if self.format() >= Format::FLEET {
+            changes.cells.clone_from(&self.cells);
+        }
+        if next_format >= Format::FLEET {
+            owners::carry_over(self, &mut changes);
+        }
+        changes
+    }
+
     pub(super) fn successor(
         &self,
         Draft { spec, changes }: Draft,
@@ -165,8 +187,7 @@ impl Topology {
         if spec == *self.spec() && changes == *self.changes() {
             return Ok(None);
         }
-        let cells = if self.format() >= Format::FLEET { self.cells.clone() } else { Vec::new() };
-        let changes = Some(ConfigChanges { epoch: changes.epoch + 1, cells, ..changes });
+        let changes = Some(self.next_changes(changes, self.format()));
         let next = Topology::new(ClusterSpec { changes, ..spec })?;
         self.check_successor(&next)?;
         Ok(Some(next))
@@ -304,6 +325,10 @@ impl Draft {
             self.spec.nodes[usize::from(id)] = node.clone();
             return Ok(());
         }
+        require!(
+            node.role == Role::Leader || self.spec.nodes.len() < USUAL_MAX_NODES,
+            "the cluster has had {USUAL_MAX_NODES} nodes, and keeps its remaining names for leaders"
+        );
         // The followers with which a region begins are paired with its leaders evenly, as in a new cluster.
         if node.role == Role::Follower && before.regions().contains(&node.region) {
             self.changes.follower_changes.push(self.spec.nodes.len() as NodeId);

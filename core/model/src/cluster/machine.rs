@@ -47,6 +47,15 @@ impl Machine {
             NodeSpec::new(name, role, region, format!("{host}:{port}"), format!("{host}:{}", port + 1));
         NodeSpec { zone: zone.clone(), ..node }
     }
+
+    /// Describes the seat `REGION-seat-NUMBER` on this machine.
+    pub fn seat(&self, region: &str, number: usize) -> NodeSpec {
+        NodeSpec {
+            name: format!("{region}-seat-{number}"),
+            seat: true,
+            ..self.node(region, Role::Follower, number)
+        }
+    }
 }
 
 #[cfg(test)]

@@ -104,6 +104,10 @@ pub struct NodeSpec {
     /// The follower's cluster port, which `CLUSTER SLOTS` names to Redis Cluster clients.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster_client: Option<String>,
+    /// The follower is a *seat*: a place that an autoscaler fills and empties, as often as it likes. It counts as a member only
+    /// while it runs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub seat: bool,
     /// Where the node serves the HTTP API, the console and its metrics.
     pub http: String,
 }
@@ -128,6 +132,7 @@ impl NodeSpec {
             peer_listen: None,
             client,
             cluster_client: None,
+            seat: false,
             http,
         }
     }

@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::addresses;
 use super::changes::{ConfigChanges, Placement};
 use super::failure_domains::FailureDomains;
+use super::owners::SlotRun;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
+use crate::format::Format;
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
 const MAX_REGIONS: usize = 32;
 /// Each shard needs at least one slot.
 const MAX_SHARDS: u16 = SLOTS as u16;
-const MAX_NODES: usize = 16_384;
+/// From format 11 on, leaders may be added beyond this, so that past followers never keep a dead leader from being replaced.
+pub(super) const USUAL_MAX_NODES: usize = 16_384;
 /// Keeps the next epoch from overflowing, whatever a file says.
 const EPOCH_LIMIT: u64 = 1 << 62;
 
@@ -38,8 +41,8 @@ impl ClusterSpec {
         require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
         let needed = self.survive.leaders_needed(self.copies);
         require!(
-            self.cell_size.is_none_or(|size| (needed..=MAX_NODES).contains(&size)),
-            "cell_size must be from {needed}, so that a cell can hold a shard's copies, to {MAX_NODES}"
+            self.cell_size.is_none_or(|size| (needed..=USUAL_MAX_NODES).contains(&size)),
+            "cell_size must be from {needed}, so that a cell can hold a shard's copies, to {USUAL_MAX_NODES}"
         );
         self.validate_regions()?;
         self.validate_nodes()?;
@@ -79,13 +82,22 @@ impl ClusterSpec {
     }
 
     fn validate_nodes(&self) -> Result<(), InvalidCluster> {
-        require!(self.nodes.len() <= MAX_NODES, "a cluster has at most {MAX_NODES} nodes");
+        let most = if self.format >= Format::FLEET { 2 * USUAL_MAX_NODES } else { USUAL_MAX_NODES };
+        require!(self.nodes.len() <= most, "a cluster has at most {most} nodes");
         distinct_names("node", self.nodes.iter().map(|node| &node.name))?;
         let mut listening = BTreeMap::<&String, &NodeSpec>::new();
         for (id, node) in (0..).zip(&self.nodes) {
             let NodeSpec { name, region, .. } = node;
             require!(self.regions.contains(region), "node {name} is in '{region}', which is not a region");
             node.validate_addresses()?;
+            require!(
+                !node.seat || node.role == Role::Follower,
+                "{name} is a leader, and only a follower can be a seat"
+            );
+            require!(
+                !node.seat || self.format >= Format::FLEET,
+                "seats need format 11; first run: liana upgrade finalize"
+            );
             if let Some(zone) = &node.zone {
                 require!(
                     name::parse(zone.as_bytes()).is_some(),
@@ -120,7 +132,8 @@ impl ClusterSpec {
         require!(regions.any(|region| changes.is_active(region)), "one region must be left undrained");
         let staying =
             || (0..).zip(&self.nodes).filter(|&(id, _)| changes.is_staying(id)).map(|(_, node)| node);
-        require!(staying().any(|node| node.role == Role::Follower), "the cluster must keep a follower");
+        let is_always_there = |node: &NodeSpec| node.role == Role::Follower && !node.seat;
+        require!(staying().any(is_always_there), "the cluster must keep a follower that is not a seat");
         for &region in &changes.retired {
             let name = &self.regions[usize::from(region)];
             let is_in_use = staying().any(|node| node.region == *name)
@@ -157,12 +170,31 @@ impl ClusterSpec {
             && (1..=self.regions.len()).contains(&changes.first_regions)
             && changes.follower_changes.len() <= 2 * self.nodes.len()
             && changes.cells.iter().flatten().flatten().all(|&id| in_cells.insert(id))
+            && changes.slots.len() <= self.regions.len()
+            && self
+                .regions
+                .iter()
+                .zip(&changes.slots)
+                .all(|(region, runs)| self.are_owners(runs, region, changes))
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)
             && shards.len() == usize::from(self.shards) + 1
             && shards.iter().all(is_placed)
             && drained.iter().chain(joining).chain(retired).all(is_region)
+    }
+
+    /// Whether the runs give each slot to one of the region's followers, if there are any runs.
+    fn are_owners(&self, runs: &[SlotRun], region: &str, changes: &ConfigChanges) -> bool {
+        let is_follower = |id: NodeId| {
+            let node = self.nodes.get(usize::from(id)).filter(|_| !changes.removed.contains(&id));
+            node.is_some_and(|node| node.role == Role::Follower && node.region == region)
+        };
+        runs.first().is_none_or(|run| run.0 == 0)
+            && runs.is_sorted_by(|one, next| one.0 < next.0)
+            && runs.iter().all(|&(first, owner, heir)| {
+                usize::from(first) < SLOTS && is_follower(owner) && is_follower(heir)
+            })
     }
 
     /// Every region has a copy of every shard, so a host with the leaders of two regions would have two copies.

@@ -1,6 +1,7 @@
 //! What the controller asks every leader, and what each answers.
 
 use liana_model::cluster::Arrival;
+use liana_model::owners::Attendees;
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,8 @@ pub struct SurveyAnswer {
     pub primaries: Vec<PrimaryState>,
     /// Its replicas' loads, if they were asked for.
     pub loads: Vec<ReplicaLoad>,
+    /// The followers that attend it.
+    pub followers: Attendees,
 }
 
 /// One primary that has a working majority.

@@ -22,6 +22,33 @@
 {{- toJson $nodes }}
 {{- end }}
 
+{{/*
+What needs a StatefulSet, as a JSON array: each node that is no seat, and for each region with seats the first of them,
+with the name REGION-seat and with the names of them all in `seats`.
+*/}}
+{{- define "liana.workloads" -}}
+{{- $workloads := list }}
+{{- $sets := dict }}
+{{- range $node := include "liana.nodes" . | fromJsonArray }}
+  {{- if $node.seat }}
+    {{- $name := printf "%s-seat" $node.region }}
+    {{- $set := default (merge (dict "name" $name "seats" list) $node) (get $sets $name) }}
+    {{- if ne $node.name (printf "%s-%d" $name (add1 (len $set.seats))) }}
+      {{- fail (printf "%s cannot be a pod of a StatefulSet; name the seats %s-1, %s-2 and so on" $node.name $name $name) }}
+    {{- end }}
+    {{- if ne (include "liana.ports" $node) (include "liana.ports" $set) }}
+      {{- fail (printf "%s must have the same ports as %s-1" $node.name $name) }}
+    {{- end }}
+    {{- $_ := set $set "seats" (append $set.seats $node.name) }}
+    {{- $_ := set $sets $name $set }}
+  {{- else }}
+    {{- $workloads = append $workloads $node }}
+  {{- end }}
+{{- end }}
+{{- range $sets }}{{ $workloads = append $workloads . }}{{ end }}
+{{- toJson $workloads }}
+{{- end }}
+
 {{/* The ports on which a node listens, by name, as a JSON object. */}}
 {{- define "liana.ports" -}}
 {{- $ports := dict }}

@@ -15,6 +15,8 @@ spec:
     - port: http
       relabelings:
         - {sourceLabels: [__meta_kubernetes_pod_label_liana_node], targetLabel: instance}
+        # The pods of a region's seats share their labels, and each has its seat's name.
+        - {sourceLabels: [__meta_kubernetes_pod_label_liana_node, __meta_kubernetes_pod_name], regex: ".+-seat;(.+-seat-[0-9]+)", targetLabel: instance}
         - {sourceLabels: [__meta_kubernetes_pod_label_liana_region], targetLabel: region}
       {{- if not .Values.insecure }}
       scheme: https

@@ -17,7 +17,13 @@ spec:
   {{- end }}
   # A node becomes ready only after its peers have reached it.
   publishNotReadyAddresses: true
+  {{- if $node.seat }}
+  selector:
+    {{- include "liana.releaseLabels" $ | nindent 4 }}
+    statefulset.kubernetes.io/pod-name: {{ $node.name }}
+  {{- else }}
   selector: {{- include "liana.nodeLabels" $context | nindent 4 }}
+  {{- end }}
   ports:
     {{- range $name, $port := include "liana.ports" (omit $node "peer_listen") | fromJson }}
     - {name: {{ $name }}, port: {{ $port }}, targetPort: {{ $name }}}

@@ -1,11 +1,14 @@
 {{- /*
 Each node is a StatefulSet of one pod. One StatefulSet for many nodes would give each pod the others' keys, and would
-reuse the name of a removed node, which Liana forbids.
+reuse the name of a removed node, which Liana forbids. A region's seats are the exception: they are one StatefulSet, which
+an autoscaler scales, and each pod mounts only the folder of its own keys.
 */}}
 {{- $scheme := ternary "HTTP" "HTTPS" .Values.insecure }}
-{{- range $node := include "liana.nodes" . | fromJsonArray }}
+{{- range $node := include "liana.workloads" . | fromJsonArray }}
 {{- $labels := include "liana.nodeLabels" (merge (dict "node" $node) $) }}
 {{- $settings := get $.Values $node.role }}
+{{- $keys := ternary "/etc/liana/cluster.keys" "/keys" (empty $node.seats) }}
+{{- $hasSeatKeys := and $node.seats (not $.Values.insecure) }}
 {{- $isLeader := eq $node.role "leader" }}
 ---
 apiVersion: apps/v1
@@ -14,7 +17,12 @@ metadata:
   name: {{ $node.name }}
   labels: {{- $labels | nindent 4 }}
 spec:
+  {{- if $node.seats }}
+  ordinals: {start: 1}
+  podManagementPolicy: Parallel
+  {{- else }}
   replicas: 1
+  {{- end }}
   serviceName: {{ $node.name }}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
@@ -67,26 +75,29 @@ spec:
           args:
             - serve
             - --cluster=/etc/liana/cluster.toml
-            - --node={{ $node.name }}
+            - --node={{ ternary $node.name "$(SEAT)" (empty $node.seats) }}
             - --data=/data
             - "--bind=::"
             - --threads={{ $settings.threads }}
             - --log-format=json
-            - {{ ternary "--insecure" "--keys=/etc/liana/cluster.keys" $.Values.insecure }}
+            - {{ ternary "--insecure" (printf "--keys=%s" $keys) $.Values.insecure }}
             {{- range $settings.extraArgs }}
             - {{ quote . }}
             {{- end }}
           env:
+            {{- if $node.seats }}
+            - {name: SEAT, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            {{- end }}
             {{- if $isLeader }}
             - {name: LIANA_RECORD, value: /record}
             - {name: LIANA_PROOF, value: /proof}
             {{- end }}
             # These serve the operator's commands, which `kubectl exec` runs in a pod.
             {{- with $node.client }}
-            - {name: LIANA_CONNECT, value: {{ quote . }}}
+            - {name: LIANA_CONNECT, value: {{ $node.seats | empty | ternary . (printf "localhost:%s" (splitList ":" . | last)) | quote }}}
             {{- end }}
             {{- if not $.Values.insecure }}
-            - {name: LIANA_CA, value: /etc/liana/cluster.keys/ca.pem}
+            - {name: LIANA_CA, value: {{ $keys }}/ca.pem}
             {{- end }}
           ports:
             {{- range $name, $port := include "liana.ports" $node | fromJson }}
@@ -114,6 +125,9 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/liana, readOnly: true}
             - {name: data, mountPath: /data}
+            {{- if $hasSeatKeys }}
+            - {name: keys, mountPath: {{ $keys }}, subPathExpr: $(SEAT), readOnly: true}
+            {{- end }}
             {{- if $isLeader }}
             - {name: record, mountPath: /record}
             - {name: proof, mountPath: /proof}
@@ -124,7 +138,7 @@ spec:
             defaultMode: 0440
             sources:
               - configMap: {name: {{ $.Release.Name }}-cluster}
-              {{- if not $.Values.insecure }}
+              {{- if not (or $.Values.insecure $node.seats) }}
               - secret:
                   name: {{ $.Values.keys.secret }}
                   items:
@@ -132,6 +146,18 @@ spec:
                     - {key: {{ . }}, path: cluster.keys/{{ . }}}
                     {{- end }}
               {{- end }}
+  {{- if $hasSeatKeys }}
+        - name: keys
+          secret:
+            secretName: {{ $.Values.keys.secret }}
+            defaultMode: 0440
+            items:
+              {{- range $seat := $node.seats }}
+              {{- range append $.Values.keys.sharedFiles (printf "%s.node" $seat) }}
+              - {key: {{ . }}, path: {{ $seat }}/{{ . }}}
+              {{- end }}
+              {{- end }}
+  {{- end }}
   {{- if not $isLeader }}
         - {name: data, emptyDir: {}}
   {{- else }}

@@ -55,6 +55,22 @@ def test_a_release_runs_its_regions_without_their_removed_nodes():
     assert set(named(render("--set regions={virginia}"), "StatefulSet")) == {"virginia-follower-1"}
 
 
+def test_a_regions_seats_are_one_stateful_set_that_is_autoscaled_and_each_pod_gets_only_its_own_key():
+    seats = " ".join(f"--seat eu=eu-seat-{number}" for number in (1, 2, 3))
+    run(f"liana init --cluster seats.toml --survive nothing --leader eu=eu-leader-1 --follower eu=eu-follower-1 {seats}")
+    resources = render("--set-file clusterFile=seats.toml")
+    Path("resources.yaml").write_text(yaml.safe_dump_all(resources))
+    assert "WARN" not in run("kubernetes-validate --strict resources.yaml")
+    assert set(named(resources, "StatefulSet")) == {"eu-leader-1", "eu-follower-1", "eu-seat"}
+    assert named(resources, "HorizontalPodAutoscaler")["eu-seat"]["spec"]["maxReplicas"] == 3
+    assert named(resources, "Service")["eu-seat-2"]["spec"]["selector"]["statefulset.kubernetes.io/pod-name"] == "eu-seat-2"
+    pod = named(resources, "StatefulSet")["eu-seat"]["spec"]["template"]["spec"]
+    [mount] = [it for it in pod["containers"][0]["volumeMounts"] if it["name"] == "keys"]
+    [files] = [it["secret"]["items"] for it in pod["volumes"] if it["name"] == "keys"]
+    own = {it["key"] for it in files if it["path"].startswith(mount["subPathExpr"].replace("$(SEAT)", "eu-seat-2/"))}
+    assert own == {"ca.pem", "ca.crl", "users.toml", "eu-seat-2.node"}
+
+
 def test_an_applications_chart_gets_the_proxy_as_a_sidecar_and_no_node():
     page = (Path(__file__).parents[4] / "docs/use/proxy.md").read_text()
     values, pod = re.findall(r"```yaml\n(.*?)```", page, re.S)

@@ -22,6 +22,8 @@ use crate::context::NodeContext;
 use crate::lifecycle::Lifecycle;
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+/// A vacant seat rarely answers. It matters only if its follower starts with a file whose leaders have all gone.
+const ROUNDS_PER_VACANT_SEAT: usize = 20;
 const POST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONFIG_BYTES: usize = 16 << 20;
 
@@ -58,7 +60,7 @@ pub async fn push_configs(context: NodeContext) {
     let mut leaders = Vec::new();
     // The nodes that have been seen to know these leaders, and so will hear of every other change from them.
     let mut informed = BTreeSet::new();
-    loop {
+    for round in 0.. {
         tokio::time::sleep(PAUSE_BETWEEN_ROUNDS).await;
         let config = context.lifecycle.config();
         if config.epoch() == 0 || !context.metrics.reports.latest().any(|(_, it)| it.leads_catalog()) {
@@ -74,7 +76,10 @@ pub async fn push_configs(context: NodeContext) {
         let is_due = |node: &NodeId| {
             config.is_removed(*node) || !informed.contains(node) || (*node == 0 && began_standalone)
         };
-        let due: Vec<_> = (0..config.nodes().len() as NodeId).filter(is_due).collect();
+        let has_turn = |&node: &NodeId| {
+            !config.is_vacant(node) || (round + usize::from(node)) % ROUNDS_PER_VACANT_SEAT == 0
+        };
+        let due: Vec<_> = (0..config.nodes().len() as NodeId).filter(is_due).filter(has_turn).collect();
         // A client keeps its connections, so each round has its own.
         let client = NodeClient::for_node(context.keys.clone());
         informed.extend(ask_each(due, |node| inform(node, &config, &client)).await.into_iter().flatten());

@@ -31,8 +31,12 @@ pub fn setup(random: &mut Random) -> Setup {
             (1, 5, 1, Survive::Node),
             (2, 4, 1, Survive::Node),
         ]);
-        let mut spec =
-            ClusterSpec { shards: 5, copies, ..ClusterSpec::uniform(regions, leaders, 1, survive) };
+        // A clone, so that the seeds without seats stay as they were.
+        let has_seats = random.clone().fork().one_in(3);
+        let spec = ClusterSpec::uniform(regions, leaders, 1 + usize::from(has_seats), survive);
+        let cell_size = has_seats.then_some(survive.leaders_needed(copies));
+        let mut spec = ClusterSpec { shards: 5, copies, cell_size, ..spec };
+        spec.nodes.iter_mut().for_each(|node| node.seat = node.name.ends_with("follower-2"));
         spec.controller.repair_after_seconds = Some(5);
         spec.controller.balance_after_seconds = random.one_in(2).then_some(5);
         spec
@@ -65,7 +69,10 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     if scenario.operator.is_some() {
         reconfiguration::finish(scenario)?;
     }
-    settle(scenario, |config| config.upkeep().away.is_empty())?;
+    let followers = scenario.cluster.world.tier(Role::Follower);
+    settle(scenario, |config| {
+        config.upkeep().away.is_empty() && !followers.iter().any(|&it| config.is_vacant(it))
+    })?;
     scenario.check_convergence()?;
     reconfiguration::check_members(scenario)?;
     lose_a_leader(scenario)

@@ -167,3 +167,34 @@ fn a_follower_of_another_cell_shows_a_loss_that_nothing_else_has_survived_to_sho
     assert_eq!(cells.read(cells.own[0])?, "UNAVAILABLE");
     Ok(())
 }
+
+/// The most connections and messages a second that any follower of a region with this many cells has, once all is quiet.
+fn costs_of_a_follower(cells: usize) -> Checked<(usize, usize)> {
+    let spec = ClusterSpec::uniform(1, 4 * cells, 4 * cells, Survive::Node);
+    let spec = ClusterSpec { shards: 8 * cells as u16, cell_size: Some(4), ..spec };
+    let stream_policy = StreamPolicy::OnDemand { linger: 5000 };
+    let mut cluster = Cluster::ready(Setup { spec, stream_policy, ..three_regions() })?;
+    let followers = cluster.world.tier(Role::Follower);
+    // Every follower becomes a witness in every cell.
+    for (&follower, shard) in
+        followers.iter().flat_map(|it| (0..8 * cells).step_by(3).map(move |shard| (it, shard)))
+    {
+        let id = cluster.ids_on(shard as ShardId).next().expect("ids do not run out");
+        assert_eq!(data_or_error(cluster.read(follower, get(id))?), "nil");
+    }
+    cluster.run_for(14 * SECOND)?;
+    cluster.world.take_captured();
+    cluster.run_for(5 * SECOND)?;
+    let captured = cluster.world.take_captured();
+    let messages =
+        |&node: &NodeId| captured.iter().filter(|(from, to, _)| *from == node || *to == node).count() / 5;
+    let connections = followers.iter().map(|&follower| cluster.world.peers_of(follower).count()).max();
+    Ok((connections.unwrap_or(0), followers.iter().map(messages).max().unwrap_or(0)))
+}
+
+#[test]
+fn a_followers_connections_and_messages_do_not_grow_with_the_cluster() -> Checked {
+    let (small, large) = (costs_of_a_follower(3)?, costs_of_a_follower(9)?);
+    assert!(large.0 <= 4 + 3 && large.0 <= small.0 && 10 * large.1 <= 11 * small.1, "{small:?}, {large:?}");
+    Ok(())
+}

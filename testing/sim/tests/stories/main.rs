@@ -53,6 +53,7 @@ mod replays;
 mod restarts;
 mod restored_disks;
 mod resumed_primaries;
+mod seats;
 mod second_copy;
 mod serial_syncs;
 mod siblings;

@@ -125,6 +125,9 @@ pub struct NewNode {
     /// A leader's share of its region's work is in proportion to this [default: 100]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     weight: Option<u16>,
+    /// Make the follower a seat, which an autoscaler may start and stop with no further command
+    #[arg(long)]
+    seat: bool,
     /// Remove this node in the same step. It need not be running
     #[arg(long, value_name = "NODE")]
     replace: Option<String>,
@@ -252,6 +255,7 @@ impl NewNode {
             zone: self.zone.clone().or_else(|| old?.zone.clone()),
             host: self.host.clone(),
             weight: self.weight.or_else(|| old?.weight),
+            seat: self.seat || old.is_some_and(|old| old.seat),
             peer_listen: self.listen.clone(),
             ..NodeSpec::new(
                 self.name.clone(),

@@ -1,9 +1,9 @@
 //! Divides a region's slots among its followers, and moves as few as it can when a follower is added or removed.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::pools::Pool;
+use super::pools::{Pool, most_common};
 use crate::NodeId;
 use crate::slot::{SLOTS, Slot};
 
@@ -47,6 +47,50 @@ impl<'a> SlotAssignment<'a> {
         }
         distribute(unassigned.into_values().flatten().collect(), &mut shares);
         SlotAssignment { shares, slots, leader_of_slot, paired_followers }
+    }
+
+    /// Starts from the shares as they were `before`, and moves only the slots that must move: those of the followers that
+    /// have left the pool, those that have entered it, and those that its new followers need.
+    pub fn adjusted(
+        leader_of_slot: &'a [Option<NodeId>],
+        pool: &'a Pool,
+        before: &Shares,
+    ) -> SlotAssignment<'a> {
+        let kept = |&follower: &NodeId| {
+            let slots =
+                before.get(&follower)?.iter().copied().filter(|slot| pool.slots.binary_search(slot).is_ok());
+            Some((follower, longest_runs_first(slots.collect()))).filter(|(_, slots)| !slots.is_empty())
+        };
+        let mut shares = Shares::from_iter(pool.followers.iter().filter_map(kept));
+        if shares.is_empty() {
+            return SlotAssignment::initial(leader_of_slot, pool);
+        }
+        let mut paired_followers =
+            BTreeMap::from_iter(pool.leaders.iter().map(|&leader| (leader, Vec::new())));
+        for (&follower, slots) in &shares {
+            if let Some(leader) =
+                most_common(slots.iter().filter_map(|&slot| leader_of_slot[usize::from(slot)]))
+            {
+                paired_followers.entry(leader).or_default().push(follower);
+            }
+        }
+        let taken = BTreeSet::from_iter(shares.values().flatten());
+        distribute(pool.slots.iter().copied().filter(|slot| !taken.contains(slot)).collect(), &mut shares);
+        let new =
+            Vec::from_iter(pool.followers.iter().copied().filter(|follower| !shares.contains_key(follower)));
+        let mut assignment = SlotAssignment { shares, slots: &pool.slots, leader_of_slot, paired_followers };
+        new.into_iter().for_each(|follower| assignment.add(follower));
+        assignment.even_out();
+        assignment
+    }
+
+    /// Shares become uneven as shards leave the pool. They are evened out only once they are far from fair.
+    fn even_out(&mut self) {
+        let fair = self.slots.len().div_ceil(self.shares.len());
+        if self.shares.values().any(|share| share.len() > fair + fair / 3 || share.len() < fair / 2) {
+            let surplus = self.shares.values_mut().flat_map(|share| share.split_off(fair.min(share.len())));
+            distribute(surplus.collect(), &mut self.shares);
+        }
     }
 
     /// The new follower takes slots from the followers that have most, and prefers the slots of its own leader.
@@ -112,6 +156,13 @@ pub fn distribute(slots: Vec<Slot>, shares: &mut Shares) {
     for (share, size) in shares.values_mut().zip(sizes) {
         share.extend(slots.by_ref().take(size - share.len()));
     }
+}
+
+/// Slots are taken from the end of a share, so this lets each change mend the fragments that earlier ones have left.
+fn longest_runs_first(slots: Vec<Slot>) -> Vec<Slot> {
+    let mut runs = Vec::from_iter(slots.chunk_by(|one, next| one + 1 == *next));
+    runs.sort_by_key(|run| Reverse(run.len()));
+    runs.concat()
 }
 
 pub fn all_slots() -> impl Iterator<Item = Slot> {

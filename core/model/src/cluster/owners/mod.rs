@@ -3,16 +3,19 @@
 //! Ownership makes each item be cached once in a region, and not on every follower. Every node computes the same
 //! owners from the cluster config.
 //!
-//! Each follower is paired with one of its region's leaders, and as far as fair shares allow, owns only slots that
-//! this leader holds. Its misses then share packets to that leader, and a leader serves only a few followers however
-//! many the region has.
+//! A follower owns slots of one [cell](super::cells), if the region has enough followers. It is paired with one of that
+//! cell's leaders, and as far as fair shares allow, is given only slots that this leader holds. Its misses then share packets
+//! to that leader. Slots move in runs, so that a follower owns few ranges and the reply to `CLUSTER SLOTS` stays short.
 //!
-//! The original followers get even shares. Each later addition or removal is then replayed in order, and moves only
-//! the slots of the follower concerned, so the other caches stay warm. Slots move in runs, so that a follower owns
-//! few ranges and the reply to `CLUSTER SLOTS` stays short.
+//! A cluster's first followers get even shares. Every later config records the owners, so a slot moves only for a reason:
+//! its follower has gone, another has come, or its shard has left the cell. The [`SlotKeeper`] then hands a few over at a time.
+//!
+//! Format 10 records no owners. There they are computed anew, by replaying each addition and removal of a follower.
 
 mod assignment;
+mod keeper;
 mod pools;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -20,7 +23,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use self::assignment::{Shares, SlotAssignment, distribute};
+pub use self::keeper::{Attendees, STEP_EVERY, SlotKeeper};
 use self::pools::Holders;
+pub use self::table::SlotRun;
+use self::table::SlotTable;
+use super::changes::ConfigChanges;
 use super::spec::Role;
 use super::topology::Topology;
 use crate::slot::{SLOTS, Slot};
@@ -39,10 +46,13 @@ impl SlotOwners {
     /// Computes the owners when all of the region's followers are working.
     pub(super) fn new(topology: &Topology, region: RegionId) -> SlotOwners {
         let holders = Holders::new(topology, region);
-        let shares = replayed_shares(topology, region, &holders);
-        let cells =
-            shares.iter().filter_map(|(&follower, slots)| Some((follower, holders.main_cell(slots)?)));
-        SlotOwners { ranges: ranges_of(&shares), cells: cells.collect() }
+        let table = table_of(topology, region, &holders);
+        let owned = table.owned();
+        let ranges = ranges_of(&owned);
+        // A follower that is changing its cell already counts as one of the new cell.
+        let shares = owned.into_iter().chain(table.planned());
+        let cells = shares.filter_map(|(follower, slots)| Some((follower, holders.main_cell(&slots)?)));
+        SlotOwners { ranges, cells: cells.collect() }
     }
 
     /// Returns the owners when only some followers are working. Only the slots of the others move, so a follower that
@@ -103,23 +113,58 @@ impl SlotOwners {
     }
 }
 
-fn ranges_of(shares: &Shares) -> Vec<(RangeInclusive<Slot>, NodeId)> {
-    let mut owner_of = vec![0; if shares.is_empty() { 0 } else { SLOTS }];
-    for (&follower, slots) in shares {
-        slots.iter().for_each(|&slot| owner_of[usize::from(slot)] = follower);
+impl Topology {
+    /// Whether the node is a seat that no follower holds, as far as this config knows.
+    pub fn is_vacant(&self, node: NodeId) -> bool {
+        self.node(node).seat && self.slot_owners(self.region_of(node)).cell_of(node).is_none()
     }
-    let mut end = 0;
-    let range = |run: &[NodeId]| {
-        let start = end;
-        end += run.len() as Slot;
-        (start..=end - 1, run[0])
-    };
-    owner_of.chunk_by(|one, next| one == next).map(range).collect()
+
+    /// The nodes that should be running: all but the removed nodes and the vacant seats.
+    pub fn expected_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.nodes().len() as NodeId).filter(|&node| !self.is_removed(node) && !self.is_vacant(node))
+    }
+}
+
+/// Records the owners of `before` in the changes of the next config, apart from those that it removes.
+pub(super) fn carry_over(before: &Topology, next: &mut ConfigChanges) {
+    next.follower_changes.clear();
+    next.slots.resize(before.regions().len(), Vec::new());
+    for (region, runs) in (0..).zip(&mut next.slots) {
+        let is_removed = |follower| next.removed.contains(&follower);
+        let is_outdated =
+            |runs: &[SlotRun]| runs.iter().any(|&(_, owner, heir)| is_removed(owner) || is_removed(heir));
+        // A new region's followers are paired with its leaders only once those have their shards.
+        if before.changes().joining.contains(&region) || !(runs.is_empty() || is_outdated(runs)) {
+            continue;
+        }
+        let holders = Holders::new(before, region);
+        let mut table = table_of(before, region, &holders);
+        if is_outdated(&table.runs()) {
+            let heirs = table.planned().into_keys().filter(|&follower| !is_removed(follower)).collect();
+            table.plan(&holders, &heirs, is_removed);
+        }
+        *runs = table.runs();
+    }
+}
+
+fn table_of(topology: &Topology, region: RegionId, holders: &Holders) -> SlotTable {
+    match topology.changes().slots.get(usize::from(region)).filter(|runs| !runs.is_empty()) {
+        Some(runs) => SlotTable::from_runs(runs),
+        None => SlotTable::from_shares(&replayed_shares(topology, region, holders)),
+    }
+}
+
+fn ranges_of(shares: &Shares) -> Vec<(RangeInclusive<Slot>, NodeId)> {
+    let runs = SlotTable::from_shares(shares).runs();
+    let ends = runs.iter().skip(1).map(|run| run.0).chain([SLOTS as Slot]);
+    runs.iter().zip(ends).map(|(&(first, owner, _), end)| (first..=end - 1, owner)).collect()
 }
 
 /// Gives the region's original followers even shares, and replays each later addition or removal.
 fn replayed_shares(topology: &Topology, region: RegionId, holders: &Holders) -> Shares {
-    let mut followers = BTreeSet::from_iter(topology.present_in(region, Role::Follower));
+    let mut followers = BTreeSet::from_iter(
+        topology.present_in(region, Role::Follower).filter(|&it| !topology.node(it).seat),
+    );
     if topology.cells(region).len() > 1 {
         let pools = holders.pools(&followers, &Shares::new());
         return pools

@@ -1,6 +1,8 @@
 use super::assignment::{IMBALANCE_DIVISOR, all_slots};
+use super::table::SLOTS_PER_STEP;
 use super::*;
 use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive};
+use crate::format::Format;
 use crate::graph::hash::mix64;
 
 /// The numbers of leaders and of followers in a region.
@@ -11,6 +13,11 @@ const REGION_SIZES: [(usize, usize); 9] =
 struct Region {
     topology: Topology,
     owners: Shares,
+    keeper: SlotKeeper,
+    now: u64,
+    /// The followers that attend no leader, and those that attend and cannot keep up.
+    down: BTreeSet<NodeId>,
+    slow: BTreeSet<NodeId>,
 }
 
 fn shares(topology: &Topology) -> Shares {
@@ -22,11 +29,54 @@ fn shares(topology: &Topology) -> Shares {
 }
 
 impl Region {
-    fn new((leaders, followers): (usize, usize)) -> Region {
+    fn new(size: (usize, usize)) -> Region {
+        Region::in_format(size, Format::FLEET)
+    }
+
+    fn in_format((leaders, followers): (usize, usize), format: Format) -> Region {
         let spec = ClusterSpec::uniform(1, leaders, followers, Survive::Nothing);
-        let topology =
-            Topology::new(ClusterSpec { shards: ClusterSpec::default_shards(1, leaders), ..spec }).unwrap();
-        Region { owners: shares(&topology), topology }
+        Region::of(ClusterSpec { shards: ClusterSpec::default_shards(1, leaders), format, ..spec })
+    }
+
+    fn of(spec: ClusterSpec) -> Region {
+        let (topology, (keeper, down, slow)) = (Topology::new(spec).unwrap(), Default::default());
+        Region { owners: shares(&topology), topology, keeper, now: 0, down, slow }
+    }
+
+    /// Lets the keeper take one step, and returns whether it changed the config.
+    fn step(&mut self) -> bool {
+        let followers = self.topology.present_in(0, Role::Follower).filter(|it| !self.down.contains(it));
+        let attendees = followers.map(|follower| (follower, !self.slow.contains(&follower))).collect();
+        let reports = self.topology.present_in(0, Role::Leader).map(|leader| (leader, &attendees)).collect();
+        self.now += STEP_EVERY;
+        let next = self.keeper.next_step(&self.topology, &reports, self.now);
+        next.map(|next| self.topology = next).is_some()
+    }
+
+    /// Takes steps until no slot moves, and returns the slots that changed hands since the last call.
+    fn settle(&mut self) -> BTreeSet<Slot> {
+        assert!((0..200).any(|_| !self.step()), "the slots keep moving");
+        self.topology = Topology::decode(&self.topology.encode()).unwrap();
+        self.take_moved()
+    }
+
+    fn take_moved(&mut self) -> BTreeSet<Slot> {
+        let owner_of_each = |shares: &Shares| {
+            let owners = ranges_of(shares).into_iter().flat_map(|(slots, owner)| slots.map(move |_| owner));
+            assert_eq!(shares.values().map(Vec::len).sum::<usize>(), SLOTS, "each has one owner");
+            Vec::from_iter(owners)
+        };
+        let before = owner_of_each(&std::mem::replace(&mut self.owners, shares(&self.topology)));
+        let after = owner_of_each(&self.owners);
+        all_slots().filter(|&slot| before[usize::from(slot)] != after[usize::from(slot)]).collect()
+    }
+
+    /// The most cells in which one follower has slots.
+    fn most_cells_of_a_follower(&self) -> usize {
+        let holders = Holders::new(&self.topology, 0);
+        let cells =
+            |slots: &Vec<Slot>| BTreeSet::from_iter(slots.iter().map(|&it| holders.main_cell(&[it]))).len();
+        self.owners.values().map(cells).max().unwrap()
     }
 
     fn add(&mut self) {
@@ -52,14 +102,12 @@ impl Region {
 
     /// Returns the slots that changed hands.
     fn edit(&mut self, edit: Edit) -> BTreeSet<Slot> {
-        let owned = |owners: &Shares| -> BTreeSet<_> {
-            owners.iter().flat_map(|(&node, slots)| slots.iter().map(move |&slot| (slot, node))).collect()
-        };
-        let before = owned(&self.owners);
-        self.topology = Topology::decode(&self.topology.edited(&[edit]).unwrap().unwrap().encode()).unwrap();
-        self.owners = shares(&self.topology);
-        assert!(owned(&self.owners).iter().map(|&(slot, _)| slot).eq(all_slots()), "each has one owner");
-        owned(&self.owners).difference(&before).map(|&(slot, _)| slot).collect()
+        self.topology = self.topology.edited(&[edit]).unwrap().unwrap();
+        let arrivals = |config: &Topology| config.moving().map(|shard| (shard, Default::default())).collect();
+        while let Some(next) = self.topology.next_step(&arrivals(&self.topology), usize::MAX) {
+            self.topology = next;
+        }
+        self.settle()
     }
 
     fn slots_of(&self, follower: NodeId) -> BTreeSet<Slot> {
@@ -133,8 +181,10 @@ fn replacing_followers_again_and_again_keeps_shares_fair() {
 
 #[test]
 fn in_any_order_of_additions_and_removals_no_other_slot_moves() {
-    for size in REGION_SIZES {
-        let mut region = Region::new(size);
+    for (size, format) in
+        REGION_SIZES.into_iter().flat_map(|it| [(it, Format::SAFEGUARDS), (it, Format::FLEET)])
+    {
+        let mut region = Region::in_format(size, format);
         for choice in 0..24 {
             if region.owners.len() == 1 || mix64(!choice) & 1 == 0 {
                 region.add()
@@ -172,5 +222,113 @@ fn the_slots_of_followers_that_are_down_are_shared_evenly_and_no_other_slot_move
     }
     for ranges in working.by_follower().into_values() {
         assert!(ranges.into_iter().flatten().count().abs_diff(SLOTS / 10) <= 1);
+    }
+}
+
+fn new_leader(region: &Region) -> Edit {
+    let name = format!("new-{}", region.topology.nodes().len());
+    Edit::Add(NodeSpec::new(name.clone(), Role::Leader, "r0", format!("{name}:1"), format!("{name}:2")))
+}
+
+/// A region whose last followers are seats, none of which is running.
+fn with_seats(leaders: usize, followers: usize, seats: usize) -> Region {
+    let mut spec = ClusterSpec::uniform(1, leaders, followers + seats, Survive::Nothing);
+    spec.nodes[leaders + followers..].iter_mut().for_each(|node| node.seat = true);
+    let down = (0..spec.nodes.len() as NodeId).skip(leaders + followers).collect();
+    Region { down, ..Region::of(ClusterSpec { shards: ClusterSpec::default_shards(1, leaders), ..spec }) }
+}
+
+#[test]
+fn replacing_a_leader_moves_no_slot_and_finalising_an_upgrade_moves_none_at_once() {
+    let mut region = Region::new((8, 16));
+    let edits = [new_leader(&region), Edit::Remove(0)];
+    region.topology = region.topology.edited(&edits).unwrap().unwrap();
+    assert_eq!(region.edit(new_leader(&region)), BTreeSet::new());
+
+    let mut region = Region::in_format((80, 120), Format::SAFEGUARDS);
+    region.add();
+    assert!(region.topology.changes().slots.is_empty(), "the previous release knows no such field");
+    region.topology = region.topology.finalized(Format::FLEET).unwrap();
+    assert_eq!(region.take_moved(), BTreeSet::new());
+    let moved = region.settle().len();
+    assert!(
+        moved < SLOTS / 2 && region.most_cells_of_a_follower() == 1 && region.largest() < 1.34,
+        "{moved}"
+    );
+}
+
+#[test]
+fn a_follower_has_slots_of_one_cell_unless_the_region_has_too_few_followers_for_that() {
+    for (size, cells) in [((80, 120), 1), ((80, 10), 1), ((29, 100), 1), ((16, 1), 2), ((16, 3), 2)] {
+        let mut region = Region::new(size);
+        assert!(region.most_cells_of_a_follower() == cells && region.largest() < 1.26, "{size:?}");
+        assert_eq!(region.settle(), BTreeSet::new(), "{size:?}");
+    }
+}
+
+#[test]
+fn a_new_follower_gains_its_slots_a_few_at_a_time_and_only_while_it_keeps_up() {
+    let mut region = with_seats(2, 3, 1);
+    assert!(!region.step() && region.topology.is_vacant(5));
+    region.down.clear();
+    assert!(region.step() && !region.topology.is_vacant(5));
+    assert_eq!(region.take_moved().len(), SLOTS_PER_STEP);
+    region.slow.insert(5);
+    assert_eq!(region.settle(), BTreeSet::new());
+    region.slow.clear();
+    region.settle();
+    assert!(region.slots_of(5).len() > SLOTS / 5);
+}
+
+#[test]
+fn a_follower_loses_its_slots_only_when_its_own_leaders_have_long_missed_it() {
+    let mut region = Region::new((2, 4));
+    region.down.insert(5);
+    assert!((0..15).all(|_| !region.step()), "it may only be restarting");
+    let (silent, later) = (BTreeMap::new(), region.now + 100 * STEP_EVERY);
+    assert!(SlotKeeper::default().next_step(&region.topology, &silent, later).is_none());
+    let own = region.slots_of(5);
+    assert_eq!(region.settle(), own);
+
+    region.down.extend(2..5);
+    assert!((0..40).all(|_| !region.step()), "somebody must own the slots");
+}
+
+#[test]
+fn followers_that_double_and_halve_again_and_again_keep_fair_shares_in_a_config_that_does_not_grow() {
+    let mut region = with_seats(32, 16, 16);
+    let seats = std::mem::take(&mut region.down);
+    let mut sizes = Vec::new();
+    for round in 0..24 {
+        region.down = seats
+            .iter()
+            .copied()
+            .filter(|&seat| mix64(round << 16 | u64::from(seat)) % 8 < round % 2 * 7)
+            .collect();
+        (0..2).for_each(|_| _ = region.step());
+        region.settle();
+        assert!(
+            region.largest() < 1.6 && region.most_cells_of_a_follower() == 1,
+            "{round}: {}",
+            region.largest()
+        );
+        assert_eq!(
+            BTreeSet::from_iter(seats.iter().copied().filter(|&it| region.topology.is_vacant(it))),
+            region.down
+        );
+        sizes.push(region.ranges());
+    }
+    assert!(sizes.iter().all(|&ranges| ranges < 10 * 32), "{sizes:?}");
+}
+
+#[test]
+fn the_slots_of_a_follower_that_is_down_stay_in_its_cell_unless_most_of_that_is_down() {
+    let topology = Region::new((32, 24)).topology;
+    let all = topology.slot_owners(0);
+    let cell = &all.by_cell()[1];
+    for (down, stay) in [(&cell[..2], true), (&cell[1..], false)] {
+        let working = all.among(|follower| !down.contains(&follower));
+        let cell_of = |owners: &SlotOwners, slot| all.cell_of(owners.of(slot).unwrap());
+        assert_eq!(all_slots().all(|slot| cell_of(&working, slot) == cell_of(all, slot)), stay);
     }
 }

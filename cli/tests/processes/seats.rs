@@ -1,0 +1,75 @@
+//! Followers that an autoscaler starts and stops, with no operator's command.
+
+use std::collections::BTreeSet;
+
+use redis::Value;
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Client, TestEnv, eventually};
+
+const SEAT: &str = "eu-seat-1";
+
+/// The followers that `TOPOLOGY` lists, if they are exactly those that own slots.
+fn members(db: &mut Client) -> Option<BTreeSet<String>> {
+    let nodes: Vec<(String, String, Value, Value, Value)> = db.call("TOPOLOGY");
+    let listed =
+        BTreeSet::from_iter(nodes.into_iter().filter(|node| node.1 == "follower").map(|node| node.0));
+    let owner = |row| {
+        let (_, _, owner): (u16, u16, Value) = redis::from_redis_value(row).unwrap();
+        redis::from_redis_value::<(String, u16, String)>(owner).unwrap().2
+    };
+    (listed == db.call::<Vec<Value>>("CLUSTER SLOTS eu").into_iter().map(owner).collect()).then_some(listed)
+}
+
+#[test]
+fn a_seat_is_a_member_only_while_its_follower_runs_and_is_taken_again_after_a_silence() {
+    let env = TestEnv::new();
+    let address = |node: u16| format!("127.0.0.1:{}", env.port + 5 * node);
+    let machines = ["follower", "leader", "seat", "seat"].iter().zip(0..);
+    let machines: String = machines.map(|(kind, node)| format!(" --{kind} eu={}", address(node))).collect();
+    env.run(&format!("init --insecure --survive nothing --shards 4 {machines}"));
+    let start =
+        |name| env.spawn(&format!("serve --cluster cluster.toml --node {name} --data {name} --threads 1"));
+    let _fixed = ["eu-leader-1", "eu-follower-1"].map(start);
+    env.run("bootstrap --cluster cluster.toml");
+    let mut db = Client::connect(&address(0));
+    db.write_with_retries("OBJ.PUT 1 note first ONCE first");
+    let mut await_seat = |is_taken: bool| {
+        let expected = BTreeSet::from_iter(
+            ["eu-follower-1", SEAT].map(String::from).into_iter().take(1 + usize::from(is_taken)),
+        );
+        eventually("the seat changes", || members(&mut db).as_ref() == Some(&expected));
+        eventually("the cluster is healthy", || {
+            env.spawn(&format!("status --connect {}", address(0))).wait().success()
+        });
+    };
+    await_seat(false);
+
+    let seat = start(SEAT);
+    await_seat(true);
+    let mut through_seat = Client::connect(&address(2));
+    through_seat.await_data(1, "first");
+
+    kill_process(seat.pid(), Signal::STOP).unwrap();
+    await_seat(false);
+    Client::connect(&address(0)).write("OBJ.PUT 1 note second");
+    kill_process(seat.pid(), Signal::CONT).unwrap();
+    await_seat(true);
+    through_seat.await_data(1, "second");
+    assert_eq!(env.run(&format!("reconfigure file --connect {}", address(0))).matches("[[node]]").count(), 4);
+}
+
+#[test]
+fn only_a_follower_can_be_a_seat_and_only_from_format_11_on() {
+    let env = TestEnv::new();
+    let init = "init --insecure --survive nothing --leader eu=a --follower eu=b --seat eu=c";
+    assert!(env.run_failing(&format!("{init} --format 10")).contains("seats need format 11"));
+    env.run(init);
+    let file = std::fs::read_to_string(env.path("cluster.toml")).unwrap();
+    std::fs::write(
+        env.path("cluster.toml"),
+        file.replace("role = \"leader\"", "role = \"leader\"\nseat = true"),
+    )
+    .unwrap();
+    assert!(env.run_failing("bootstrap --cluster cluster.toml").contains("only a follower can be a seat"));
+}

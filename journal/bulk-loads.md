@@ -1,1 +1,55 @@
-# Loading a graph as sorted tables
+# Bulk loads
+
+`liana import` and `liana restore` sent every link as a client's write. Each link then cost two log entries on each of five
+replicas, two reads of a list's head, a relayed inverse, and rewrites by compactions. An import ran at 50,000 to 100,000
+links/s and slowed as the lists left the cache. [Benchmarks](../docs/benchmarks.md#bulk-loads) has the present figures, and
+[the reference](../docs/reference/commands.md#bulk-loads) has the rules.
+
+## The design
+
+1. The tool reads all of its input, adds the inverses, and sorts by shard and key on disk (`tools/data/src/bulk`). Bad input is
+   found here, before anything is sent. The last record of a key wins.
+2. It **stages** each shard's records as chunks, through the shard's log. Clients are served meanwhile, and see none of them.
+3. It **closes** every shard, waits for the inverses under way, and has each shard **check** that it has none of the items.
+4. Shard 0 **commits** the load, or it is abandoned. Whoever finds a closed cluster asks shard 0, so the tool keeps no state.
+5. Each replica turns the chunks into tables, a step of a few MiB for each log entry, and **ingests** them as it does a
+   snapshot's ([ingesting snapshots](ingesting-snapshots.md)). The rows come from the types that ordinary writes use.
+6. When all shards have finished, one entry **opens** each. That entry also trims the change feed. Caches were emptied at the
+   close, and nothing has filled them since.
+
+## Options
+
+**How the data reaches the replicas.**
+
+| Option | For | Against |
+|---|---|---|
+| The tool sends finished tables to each replica, and a log entry names them | No replica spends CPU on rows | A replica that lacks the files has a log that matches, and Raft cannot be made to send it a snapshot. `liana recover` replays logs, and would meet entries without their data. The tool would need the store's encoders and each replica's copy number. |
+| **Records through the log** | A replica that is down, restarts or moves catches up by the log or by a snapshot, as always. The simulator runs the same code. | Each replica builds its own tables, and writes the records twice more: to the log, and as chunks. |
+
+**One entry or many.** One entry for a whole shard would hold up its log for minutes, and a restart would begin again. With
+steps, memory is bounded and a restart loses one step. Clients still see the load appear at one entry, because the shard is
+closed until then.
+
+**Closed, or serving.** To serve during the ingestion, every read would have to hide the load's rows until a moment that all
+shards and all caches agree on. Otherwise a client could see a link without its inverse. That would put a check on the path of
+every read, for an operation that is mostly run on a new cluster. So the cluster answers `UNAVAILABLE` from step 3 to step 6.
+
+**Adding, or merging.** A merge into an existing list needs a read for each link, which is the cost that a bulk load avoids. So
+a load only adds objects and lists that do not exist. The check makes that a refusal, before anything has changed.
+
+**Where the chunks lie.** In the feed's space, above every id of the feed. Snapshots already carry that space, no miss reads its
+tables, and one range deletion drops the chunks.
+
+**Time.** A shard's age stands still while it ingests. Otherwise the steps would give different deadlines to objects that had the
+same time to live, and the sweep could remove an object that a later step counts.
+
+## What we got wrong
+
+- **We expected ingested tables to go to the last level**, since they overlap no key. RocksDB also needs them to fit *between* the
+  tables of that level, and one table of bookkeeping rows spans every shard. So they all went to level 0, where each waited for
+  compactions that rewrote everything loaded so far. Now compactions leave gaps where tables are arriving
+  (`server/table-io/src/linux/gaps.rs`). GAPFIGURES
+- **Old tests of a restore watched its rows appear** to know when to interrupt it. No row is visible any longer, so they hold the
+  tool at a chosen request, through a proxy.
+- **A replica that is behind prefetches rows for later entries.** Rows that it read before a step are stale after it. The planted
+  defect `prefetch-outlives-load` keeps them.

@@ -2,7 +2,10 @@
 
 **It is open.** [The pace of new ids](ids-outrun-the-clock.md) caused it. That fix stays, since the same load would otherwise let a later restore hand out ids twice.
 
-**How it showed.** In `paced_ids_stall_other_links.py`, a freshly restored cluster has 256 shards, and blocks ask one of them for over 2,000 ids a second. 14 of 300 links to that shard ended in `UNKNOWN`, and none before the pace existed.
+**How it showed.** In `paced_ids_stall_other_links.py`, a freshly restored cluster had 256 shards, and blocks asked one of them for over 2,000 ids a second. 14 of 300 links to that shard ended in `UNKNOWN`, and none before the pace existed.
+
+**What has changed.** A shard may now hand out [25 times as many](../ids-after-a-restore.md), and that load passes. The script now has 1,024 shards, and asks one for up to 32,000 ids a second.
+Four of 426 links ended in `UNKNOWN`.
 
 **Cause.** A block is committed before its part meets the pace. The part then waits in its outbox, and so does every row behind it. A shard saves up what it leaves unused, so this needs a recent restore or recovery, a lasting load, or ids above the clock.
 

@@ -1,10 +1,15 @@
-//! Compiles the C++ file system that RocksDB reads its tables through, its listener for errors, and the access to its
-//! memtables.
+//! Compiles the C++ file system that RocksDB reads its tables through, its listener for errors, its partitioner, and the
+//! access to its memtables.
 
 use std::env::var;
 
-const SOURCES: [&str; 4] =
-    ["src/file_system.cc", "src/memtable.cc", "src/compaction_errors.cc", "src/super_version.cc"];
+const SOURCES: [&str; 5] = [
+    "src/file_system.cc",
+    "src/memtable.cc",
+    "src/compaction_errors.cc",
+    "src/super_version.cc",
+    "src/gaps.cc",
+];
 /// What librocksdb-sys defines on Linux. The layout of RocksDB's internal classes depends on these.
 const DEFINITIONS: [&str; 10] = [
     "NDEBUG",

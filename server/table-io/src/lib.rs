@@ -23,7 +23,8 @@
 //!
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
 //! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
-//! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]).
+//! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]), and leaves room for
+//! ingested tables ([`keep_gap_after`]).
 
 #[cfg(target_os = "linux")]
 mod linux;
@@ -34,12 +35,12 @@ mod waits;
 #[cfg(target_os = "linux")]
 pub use linux::{
     Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks, options_for_memtables,
+    keep_gap_after, options_for_full_disks, options_for_memtables, options_with_gaps,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks, options_for_memtables,
+    keep_gap_after, options_for_full_disks, options_for_memtables, options_with_gaps,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

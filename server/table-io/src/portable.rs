@@ -49,6 +49,14 @@ pub fn options_for_memtables() -> Result<Options, Error> {
     Ok(Options::default())
 }
 
+/// Returns the options unchanged, so more ingested tables go to level 0.
+pub fn options_with_gaps(options: Options) -> Result<Options, Error> {
+    Ok(options)
+}
+
+/// Does nothing.
+pub fn keep_gap_after(_key: &[u8]) {}
+
 /// Returns `get(0)` to `get(count - 1)`, running the gets one after another.
 pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
     // There is no telling whether these gets will wait for the disk.

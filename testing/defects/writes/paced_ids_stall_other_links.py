@@ -1,10 +1,10 @@
-"""A freshly restored cluster of 256 shards hands out about 2,000 new ids a second on each. Clients send blocks that ask one shard for more.
+"""A freshly restored cluster of 1,024 shards hands out about 12,500 new ids a second on each. Clients send blocks that ask one shard for more.
 Their parts are committed by then, so they wait in the outboxes, and other clients' links behind them end in UNKNOWN. OVERLOADED would be right.
 The same load before the ids continue from the clock is the control."""
 
 from common import *
 
-SHARDS, SENDERS, HOT = 256, 16, 7
+SHARDS, SENDERS, HOT = 1024, 16, 7
 cluster("a", 0, SHARDS, "--survive", "nothing")
 c = C()
 ok(c, "LINK.DEFINE", "f", "INVERSE", "fb")

@@ -15,8 +15,7 @@ use super::LoadState;
 use crate::list_rows::{Head, LinkTime};
 use crate::lists::HEAD_CAPACITY;
 
-/// The rows of each group come in the order of their keys. They go into a table of their own, which then overlaps no table
-/// of another step.
+/// The rows of each group come in the order of their keys. They go into a table of their own.
 #[derive(Clone, Copy)]
 pub enum RowGroup {
     Deadlines,
@@ -49,7 +48,7 @@ impl LoadState {
 pub(super) fn write_rows(
     prefix: CopyPrefix,
     load: &mut LoadState,
-    mut records: Vec<Record>,
+    records: &mut [Record],
     put: impl FnMut(RowGroup, RawKey, Bytes) -> Result<()>,
 ) -> Result<()> {
     let Some(last) = records.last().map(Record::key) else { return Ok(()) };

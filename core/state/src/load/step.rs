@@ -45,17 +45,28 @@ impl LoadStep {
     /// Does the step's work, and may block. The view must have the state just before the step's entry.
     pub fn build(mut self, view: Arc<dyn Read>, engine: &dyn Engine) -> Result<BuiltStep> {
         let chunks = self.read_chunks(|key| view.get(Space::Feed, &key))?;
-        let records = self.decode(&chunks);
-        let mut writers = RowGroup::ALL.map(|_| None);
+        let mut records = self.decode(&chunks);
+        let mut tables = Vec::new();
         if self.is_ingestion() {
-            write_rows(self.prefix, &mut self.load, records, |group, key, row| {
-                writers[group as usize].get_or_insert_with(|| engine.table_writer()).put(key, row)
-            })?;
+            // The rows of an id that the last step began lie among that step's. Kept apart, they let the other tables overlap
+            // nothing, so that the engine need not merge those.
+            let continued = self.load.cursor.last_record.map(|(id, ..)| id);
+            let begun = records.partition_point(|record| Some(record.id) == continued);
+            let (begun, new) = records.split_at_mut(begun);
+            tables = self.build_tables(begun, engine)?;
+            tables.extend(self.build_tables(new, engine)?);
         } else if has_items(&*view, self.prefix)? {
             self.check_absent(&records, |keys| view.get_many_within(Space::Graph, keys, BYTES_PER_READ))?;
         }
-        let tables = writers.into_iter().flatten().map(|writer| writer.finish()).collect::<Result<_>>()?;
         Ok(BuiltStep { load: self.into_next_state(), tables })
+    }
+
+    fn build_tables(&mut self, records: &mut [Record], engine: &dyn Engine) -> Result<Vec<Table>> {
+        let mut writers = RowGroup::ALL.map(|_| None);
+        write_rows(self.prefix, &mut self.load, records, |group, key, row| {
+            writers[group as usize].get_or_insert_with(|| engine.table_writer()).put(key, row)
+        })?;
+        writers.into_iter().flatten().map(|writer| writer.finish()).collect()
     }
 
     fn run_in_batch(mut self, batch: &mut WriteBatch) -> Result<LoadState> {
@@ -63,9 +74,9 @@ impl LoadStep {
             Err(DiskError::Damaged(_)) => Ok(None),
             chunk => chunk,
         })?;
-        let records = self.decode(&chunks);
+        let mut records = self.decode(&chunks);
         if self.is_ingestion() {
-            write_rows(self.prefix, &mut self.load, records, |_, key, row| {
+            write_rows(self.prefix, &mut self.load, &mut records, |_, key, row| {
                 batch.put(Space::Graph, key, row);
                 Ok(())
             })?;

@@ -5,6 +5,7 @@ mod batch;
 #[cfg(test)]
 mod failed_commits;
 mod ffi;
+mod gaps;
 mod gets;
 mod memtable;
 mod open_tables;
@@ -16,6 +17,7 @@ mod tests;
 
 pub use batch::{batched, batched_together};
 pub use ffi::{environment, options_for_full_disks};
+pub use gaps::{keep_gap_after, options_with_gaps};
 pub use gets::Getter;
 pub use memtable::options_for_memtables;
 pub use ring::check_io_uring;

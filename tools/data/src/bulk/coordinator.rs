@@ -211,8 +211,7 @@ impl Load<'_> {
                 (true, Phase::Staging | Phase::Rejected) | (false, _) => self.send(shard, "ABANDON").await?,
                 (true, Phase::Checked) => self.send(shard, "COMMIT").await?,
                 (true, Phase::Closed | Phase::Checking | Phase::Ingesting) => {
-                    steps.count_one();
-                    self.send(shard, ("ADVANCE", STEP_BYTES)).await?
+                    self.send(shard, ("ADVANCE", STEP_BYTES)).await.inspect(|_| steps.count_one())?
                 }
             };
         }

@@ -75,7 +75,14 @@ fn typed_column(text: &str) -> Parsed<(String, ColumnType)> {
 }
 
 pub fn link_time(text: &[u8]) -> Parsed<u64> {
-    parse_link_time(without_zero_fraction(String::from_utf8_lossy(text).trim()))
+    let parse = || parse_link_time(without_zero_fraction(String::from_utf8_lossy(text).trim()));
+    plain_number(text).map_or_else(parse, Ok)
+}
+
+/// The quick way for the usual text, which is only digits, and too few of them to overflow.
+fn plain_number(text: &[u8]) -> Option<u64> {
+    let is_plain = (1..=18).contains(&text.len()) && text.iter().all(u8::is_ascii_digit);
+    is_plain.then(|| text.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0')))
 }
 
 /// Turns `11.0` into `11`. Such a number has been a float, so one that a float may have rounded is left to be refused.
@@ -89,6 +96,9 @@ pub fn without_zero_fraction(text: &str) -> &str {
 
 /// Parses an id. `what` names the value in the error.
 pub fn number(what: &str, text: &[u8]) -> Parsed<u64> {
+    if let Some(number) = plain_number(text) {
+        return Ok(number);
+    }
     let digits = str::from_utf8(text.trim_ascii()).ok().filter(|text| !text.starts_with('+'));
     let number = digits
         .and_then(|digits| without_zero_fraction(digits).parse().ok())

@@ -18,6 +18,7 @@ pub type Record = Vec<Vec<u8>>;
 /// Splits the text of a record into its fields.
 pub struct Splitter {
     parser: csv_core::Reader,
+    delimiter: u8,
     is_padded: bool,
     quoting: Quoting,
 }
@@ -37,11 +38,14 @@ impl Splitter {
     pub fn new(Layout { delimiter, is_padded, .. }: Layout, quoting: Quoting) -> Splitter {
         let parser =
             csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(quoting == Quoting::Quoted).build();
-        Splitter { parser, is_padded, quoting }
+        Splitter { parser, delimiter, is_padded, quoting }
     }
 
     /// Splits the record that starts with the line `text`, and takes more lines while a quote is open.
     pub fn split(&mut self, mut text: Vec<u8>, lines: &mut Lines) -> Result<Parsed<Record>> {
+        if let Some(record) = self.split_plain(&text) {
+            return Ok(Ok(record));
+        }
         let mut record = Record::new();
         let mut quotes = Ok(());
         let mut field = Vec::new();
@@ -74,6 +78,13 @@ impl Splitter {
             b"" | b"\n" => quotes.map(|()| record),
             _ => Err("there is a line break outside quotes, of another kind than the file's first".into()),
         })
+    }
+
+    /// Most lines have nothing for the parser to interpret, and it would set the pace of a bulk import.
+    fn split_plain(&self, text: &[u8]) -> Option<Record> {
+        let line = text.strip_suffix(b"\r\n").or_else(|| text.strip_suffix(b"\n"))?;
+        let is_plain = !self.is_padded && !line.iter().any(|byte| matches!(byte, b'"' | b'\r' | b'\n'));
+        is_plain.then(|| line.split(|&byte| byte == self.delimiter).map(<[u8]>::to_vec).collect())
     }
 
     /// The parser tolerates text after a closing quote. It would drop those quotes, and take two stray quotes on different

@@ -102,6 +102,7 @@ impl TableWriter for RocksTableWriter {
             return Ok(Table::Rows(Arc::new(Batch { values: values.collect(), cleared: Vec::new() })));
         };
         file.with_dependent_mut(|_, writer| writer.finish()).map_err(write_failure)?;
+        liana_table_io::keep_gap_after(&table.last_key);
         upgrade(&self.engine)?.wait_for_compaction();
         Ok(Table::File(Arc::new(table)))
     }

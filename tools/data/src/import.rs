@@ -101,7 +101,7 @@ pub fn run(args: Args) -> Result<()> {
     let readers = args.files.iter().map(open).collect::<Result<Vec<_>>>()?;
     if args.bulk {
         return args.connect.run_on_every_shard(async |client| {
-            load_in_bulk(&Cluster::new(client).await?, readers, &args, &progress).await
+            load_in_bulk(&Cluster::for_load(client, &args.connect).await?, readers, &args, &progress).await
         });
     }
     args.connect.run(async |client| {

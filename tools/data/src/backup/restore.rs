@@ -41,7 +41,7 @@ pub fn run(Args { place, until, in_flight, sorting, connect }: Args) -> Result<(
     let contents =
         format!("{} objects and {} links", HumanCount(manifest.objects), HumanCount(manifest.links));
     connect.run_on_every_shard(async |client| {
-        let cluster = &Cluster::new(client).await?;
+        let cluster = &Cluster::for_load(client, &connect).await?;
         let progress = Progress::new(folder.bytes());
         let sort = async {
             if !bulk::check_cluster(cluster).await? {

@@ -19,7 +19,7 @@ use crate::progress::Progress;
 /// A chunk of this size is one log entry, and one message between replicas.
 const CHUNK_BYTES: usize = 256 << 10;
 /// Each thread works on one shard, so this many shards take chunks at once.
-const MERGING_THREADS: usize = 10;
+const MERGING_THREADS: usize = 16;
 /// The most bytes that may be unanswered.
 const MAX_WINDOW: usize = 32 << 20;
 /// A chunk that takes longer than this has waited in a queue, and may soon time out there.

@@ -29,7 +29,7 @@ impl Load<'_> {
         let command = cmd("SHARD.LOAD").arg(shard).arg(self.number).arg(words).take();
         let began = Instant::now();
         let (result, number, _token): (_, _, Value) = loop {
-            match self.cluster.client.call(&command).await {
+            match self.cluster.load_client(shard).call(&command).await {
                 Err(error) if error.is_transient() && began.elapsed() < PATIENCE => {
                     tokio::time::sleep(RETRY_PAUSE).await
                 }

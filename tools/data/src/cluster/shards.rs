@@ -6,6 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use futures_util::future::{select_ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use liana_admin::ConnectArgs;
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use redis::{FromRedisValue, Value, cmd};
 
@@ -16,6 +17,8 @@ pub type Shard = u16;
 const CONCURRENT_SHARDS: usize = 8;
 /// A fence takes no memory, only round trips.
 const CONCURRENT_FENCES: usize = 128;
+/// A follower takes 8 MiB of writes from a connection before it has answered them, which is 20 MB a second to distant shards.
+const LOAD_CLIENTS: usize = 8;
 
 /// A client, with the facts that the commands need about its cluster.
 pub struct Cluster {
@@ -25,6 +28,8 @@ pub struct Cluster {
     pub id: String,
     /// The data shards. The catalog's number is the end of this range.
     pub shards: Range<Shard>,
+    /// Further connections, over which a bulk load spreads its shards.
+    load_clients: Vec<Client>,
 }
 
 /// A snapshot of a shard at one log index, which includes every write acknowledged before the view was opened.
@@ -100,7 +105,18 @@ impl Cluster {
         let info: redis::InfoDict = client.call(&cmd("INFO")).await?;
         let known = info.get("cluster_id").zip(info.get("shards"));
         let (id, shards) = known.context("the server's INFO does not identify its cluster")?;
-        Ok(Cluster { client, id, shards: 0..shards })
+        Ok(Cluster { client, id, shards: 0..shards, load_clients: Vec::new() })
+    }
+
+    /// The same, with enough connections for a bulk load.
+    pub async fn for_load(client: Client, connect: &ConnectArgs) -> Result<Cluster> {
+        let load_clients = try_join_all((0..LOAD_CLIENTS).map(|_| connect.connect_from(0))).await?;
+        Ok(Cluster { load_clients, ..Cluster::new(client).await? })
+    }
+
+    /// The connection for the shard's part of a bulk load.
+    pub fn load_client(&self, shard: Shard) -> &Client {
+        self.load_clients.get(usize::from(shard) % LOAD_CLIENTS).unwrap_or(&self.client)
     }
 
     /// Runs `job` for each of these shards, a few at once. The results are in no particular order.

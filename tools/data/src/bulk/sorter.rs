@@ -37,7 +37,7 @@ pub struct Sorter {
     fingerprint: u64,
     buffer: Buffer,
     buffer_bytes: usize,
-    sorting: VecDeque<JoinHandle<Result<Run>>>,
+    sorting: VecDeque<JoinHandle<Result<(Run, Buffer)>>>,
     /// Oldest first. A run of each level has been merged from [`FAN_IN`] of the level below.
     runs: Vec<Run>,
     levels: Vec<u32>,
@@ -180,17 +180,23 @@ impl Sorter {
     }
 
     fn start_sort(&mut self) -> Result<()> {
-        if self.sorting.len() == SORTING_THREADS {
-            self.await_oldest_sort()?;
-        }
-        let (buffer, shards, dir) = (std::mem::take(&mut self.buffer), self.shards, self.dir.clone());
+        // New memory would cost the thread that reads the input a page fault for every few dozen rows.
+        let is_one_free = self.sorting.len() == SORTING_THREADS
+            || self.sorting.front().is_some_and(JoinHandle::is_finished);
+        let empty = if is_one_free { self.await_oldest_sort()? } else { Buffer::default() };
+        let (buffer, shards, dir) =
+            (std::mem::replace(&mut self.buffer, empty), self.shards, self.dir.clone());
         self.sorting.push_back(std::thread::spawn(move || buffer.write_run(shards, &dir)));
         Ok(())
     }
 
-    fn await_oldest_sort(&mut self) -> Result<()> {
-        let run = self.sorting.pop_front().expect("a sort is running").join().expect("a sort does not panic");
-        run.and_then(|run| self.add_run(run, 0)).with_context(|| cannot_sort_in(&self.dir))
+    /// Returns its buffer, emptied.
+    fn await_oldest_sort(&mut self) -> Result<Buffer> {
+        let sorted =
+            self.sorting.pop_front().expect("a sort is running").join().expect("a sort does not panic");
+        sorted
+            .and_then(|(run, buffer)| self.add_run(run, 0).map(|()| buffer))
+            .with_context(|| cannot_sort_in(&self.dir))
     }
 
     fn add_run(&mut self, run: Run, level: u32) -> Result<()> {
@@ -215,7 +221,7 @@ fn cannot_sort_in(dir: &Path) -> String {
 }
 
 impl Buffer {
-    fn write_run(mut self, shards: Shard, dir: &Path) -> Result<Run> {
+    fn write_run(mut self, shards: Shard, dir: &Path) -> Result<(Run, Buffer)> {
         let key = |entry: &Entry| (entry.shard, entry.id, entry.kind, entry.id2);
         self.entries.sort_unstable_by_key(|entry| (key(entry), entry.order));
         let mut run = RunWriter::create(dir)?;
@@ -223,7 +229,9 @@ impl Buffer {
             let Entry { id, id2, time, shard, kind, data: (start, end), .. } = same_key[same_key.len() - 1];
             run.push(shard, &Record { id, kind, id2, time, data: &self.data[start as usize..end as usize] })?;
         }
-        run.finish(shards)
+        self.entries.clear();
+        self.data.clear();
+        Ok((run.finish(shards)?, self))
     }
 }
 

@@ -45,11 +45,36 @@ same time to live, and the sweep could remove an object that a later step counts
 
 ## What we got wrong
 
-- **We expected ingested tables to go to the last level**, since they overlap no key. RocksDB also needs them to fit *between* the
-  tables of that level, and one table of bookkeeping rows spans every shard. So they all went to level 0, where each waited for
-  compactions that rewrote everything loaded so far. Now compactions leave gaps where tables are arriving
-  (`server/table-io/src/linux/gaps.rs`). GAPFIGURES
+- **We expected ingested tables to go to the last level.** Most went to level 0, where they waited for compactions that rewrote all
+  that had been loaded. We blamed the bookkeeping rows, whose one table spans every shard, and built the gaps described below. On
+  a new cluster they gained nearly nothing. The MANIFEST then showed the first cause: a step usually ends inside a list, so the next
+  step's table overlapped it by one key. The rows of that id now go apart from the rest.
+- **The second cause shows on a store that has been compacted.** A table must also fit *between* those of the last level. So
+  compactions now leave gaps where tables are arriving (`server/table-io/src/linux/gaps.rs`). Snapshots get the same gaps.
+- **We took slow staging for a lack of CPU.** A follower takes 8 MiB from one connection before it answers, which is 20 MB a second to
+  distant shards. The tool now has eight connections.
 - **Old tests of a restore watched its rows appear** to know when to interrupt it. No row is visible any longer, so they hold the
   tool at a chosen request, through a proxy.
 - **A replica that is behind prefetches rows for later entries.** Rows that it read before a step are stale after it. The planted
   defect `prefetch-outlives-load` keeps them.
+
+## What each change gained
+
+These are seconds for 10 million links, from single runs at load averages of 65 to 300, so small differences mean nothing.
+
+| Five regions, a new cluster | Read and sort | Stage | Close and check | Ingest |
+|---|---|---|---|---|
+| At first | 6.3 | 8.2 | 3.8 | 25.4 (41 to 48 in earlier runs) |
+| With gaps, and a quick path for plain CSV lines | 5.2 | 8.2 | 4.1 | 22.6 |
+| And a continued id's rows apart | 6.8 | 11.1 | 4.8 | 10.5 |
+| And eight connections | 5.4 | 5.3 | 3.6 | 5.8 |
+| 40 million links, with all of those | 27.8 | 25.6 | 8.3 | 34.3 |
+
+In the last run, all 289 tables of one leader went to the last level. On one leader whose store had been compacted first, side by side, the gaps cut the
+ingestion from 14.4 to 9.1 s, the leader's CPU from 20.1 to 15.6 s, and its writes from 1.68 to 1.37 GB.
+
+## Still to try
+
+- The phases run one after another, and one thread parses. Reading the input on several threads is the next step.
+- RocksDB rewrites an ingested table once, at a low priority, probably to drop its sequence number.
+- A node builds tables on its two to four snapshot threads, however many cores it has.

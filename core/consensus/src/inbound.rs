@@ -21,6 +21,7 @@ impl Consensus {
         if is_up && self.members().is_voter(peer) {
             self.voter_became_reachable();
         }
+        self.announcements.connection_changed(peer);
         self.raft.drop_messages_to(peer);
         self.withheld.retain(|(to, _)| *to != peer);
         self.syncs.drop_messages_to(peer);
@@ -123,6 +124,7 @@ impl Consensus {
         }
         self.step(from, message);
         self.count_recovering_acknowledgments();
+        self.count_early_announcements();
     }
 
     /// On a primary, takes note of a member's response to an append or a heartbeat, before Raft sees the response.

@@ -55,6 +55,7 @@ use self::recovery::doubt::OwnProposals;
 use self::recovery::own_start::Restart;
 use self::recovery::peer_losses::PeerLosses;
 use self::recovery::voter_starts::Continuity;
+use self::replication::announced::Announcements;
 use self::replication::freshness::Freshness;
 use self::replication::reports::PeerPositions;
 use self::replication::rounds::Confirmation;
@@ -107,6 +108,7 @@ pub struct Consensus {
     withheld: VecDeque<(NodeId, RaftMessage)>,
     /// Every member has acknowledged the log up to this index, as far as this one knows.
     replicated: u64,
+    announcements: Announcements,
     freshness: Freshness,
     /// The primary's last confirmation that the shard was [idle](replication::idle).
     confirmation: Option<Confirmation>,
@@ -147,6 +149,7 @@ impl Consensus {
             disk_waits: DiskWaits::default(),
             withheld: VecDeque::new(),
             replicated: 0,
+            announcements: Announcements::default(),
             freshness: Freshness::default(),
             confirmation: None,
             peer_positions: PeerPositions::default(),
@@ -240,6 +243,7 @@ impl Consensus {
             self.note_restarted_voters();
         }
         self.follow_leaders(&node.topology);
+        self.announcements.audience = None;
         self.node = node;
     }
 

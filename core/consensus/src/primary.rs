@@ -28,6 +28,8 @@ pub struct PrimaryState {
     pub last_entry_at: Option<Millis>,
     /// How far every member had the log at that latest entry, which is as far as the others know that they may truncate it.
     pub replicated_at_last_entry: u64,
+    /// The commit index that the peers have been sent, with an entry or on a tick.
+    pub spread_commit: u64,
     /// The next flush must propose an entry, even if there is no command for it.
     pub is_entry_due: bool,
     /// The membership change that the next entry must carry.

@@ -63,6 +63,7 @@ impl Consensus {
             primary.membership_change_index = position.index;
         }
         primary.previous_nonce = primary.nonce;
+        primary.spread_commit = self.raft.commit_index();
         primary.rounds.is_idle = false;
         primary.first_entry_at.get_or_insert(now.steady);
         primary.last_entry_at = Some(now.steady);

@@ -81,12 +81,17 @@ impl Consensus {
     }
 
     fn release(&mut self, count: usize, connections: &mut Connections) {
+        let mut announcement = None;
         for _ in 0..count {
             let synced = self.syncs.unsynced.pop_front().expect("the caller has counted these");
             self.syncs.synced_term = synced.term;
             self.syncs.synced_vote = (synced.term, synced.vote);
             self.raft.ready_synced(synced.ready_number);
             self.send_synced(synced.messages, connections);
+            announcement = synced.announcement.or(announcement);
+        }
+        if let Some(entry) = announcement {
+            self.announce(entry, connections);
         }
     }
 
@@ -159,6 +164,7 @@ impl Consensus {
             self.raft.log_mut().save_led_term(term, batch);
         }
 
+        let announcement = ready.entries().last().and_then(|last| self.entry_to_announce(last));
         self.raft.log_mut().append(ready.take_entries(), batch);
 
         let needs_sync = ready.must_sync();
@@ -174,6 +180,7 @@ impl Consensus {
                 vote,
                 has_data,
                 messages: after_sync,
+                announcement,
             }),
             None => {
                 self.raft.ready_synced(ready_number);

@@ -19,6 +19,7 @@ impl Consensus {
         assert!(!self.standing.diverged, "a member that has diverged does not campaign");
         self.tick_raft();
         self.drop_raft_heartbeats_if_idle();
+        self.spread_commit();
         if self.node.is_stopping {
             self.begin_handover_to_successor(now);
         }

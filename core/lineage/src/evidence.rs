@@ -26,7 +26,7 @@ pub struct LossEvidence {
 pub struct CursorAhead {
     pub destination: ShardId,
     pub received: u64,
-    /// The commit index then. A former primary may have applied that far already, and delivered the rows.
+    /// The last entry that may have been committed then. Another replica may have applied that far already, and delivered the rows.
     pub committed: u64,
     /// What was to be the primary's next entry. If no committed entry has used the numbers, either a later primary has, and
     /// this entry will never be committed, or they have been lost.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_engine::{CopyPrefix, DiskError, Engine, Result};
-use liana_log::{Log, snapshot_at};
+use liana_log::{Log, LogEntry, changes_members, snapshot_at};
 use liana_model::NodeId;
 use liana_model::cluster::{LogPosition, Members};
 use liana_protocol::peer::raft::RaftMessage;
@@ -33,6 +33,7 @@ pub enum Role {
 /// A raft-rs node, behind methods that say what each access to its internals is for.
 pub struct RaftNode {
     pub(super) raw: RawNode<Log>,
+    pub(super) defers_commits: bool,
 }
 
 impl RaftNode {
@@ -66,7 +67,7 @@ impl RaftNode {
         // A node that starts knows of no primary, so it need not refuse candidates for the length of a lease. If the
         // group has a primary, the other voters refuse this node's pre-vote.
         raw.raft.election_elapsed = LEASE_TICKS;
-        Ok(RaftNode { raw })
+        Ok(RaftNode { raw, defers_commits: false })
     }
 
     pub fn term(&self) -> u64 {
@@ -269,6 +270,24 @@ impl RaftNode {
         let index = self.synced_index();
         let term = self.raw.raft.raft_log.term(index).ok().filter(|&term| term > 0)?;
         Some(LogPosition { term, index })
+    }
+
+    /// The entry at that index, unless it has been applied.
+    pub(crate) fn unapplied_entry(&self, index: u64) -> Option<&LogEntry> {
+        let unwritten = &self.raw.raft.raft_log.unstable;
+        match index.checked_sub(unwritten.offset) {
+            Some(place) => unwritten.entries.get(place as usize),
+            None => {
+                self.log().unapplied_after(index.checked_sub(1)?).next().filter(|entry| entry.index == index)
+            }
+        }
+    }
+
+    /// Whether a change of members, or a snapshot that may hold one, is on its way to the state machine.
+    pub(crate) fn has_unapplied_membership_change(&self) -> bool {
+        self.has_pending_snapshot()
+            || self.log().has_unapplied_membership_change()
+            || self.raw.raft.raft_log.unstable.entries.iter().any(|entry| changes_members(&entry.data))
     }
 
     /// Raises the commit index to `entry`, if the log has an entry of that index and term. Returns whether it rose.

@@ -138,6 +138,17 @@ impl RaftNode {
         self.raw.report_snapshot(raft_id(peer), SnapshotStatus::Failure);
     }
 
+    /// Whether a primary leaves a new commit index to its next append, instead of sending an empty one. Returns the former choice.
+    pub(crate) fn defer_spreading_commits(&mut self, defers: bool) -> bool {
+        self.raw.skip_bcast_commit(defers);
+        std::mem::replace(&mut self.defers_commits, defers)
+    }
+
+    /// Queues an append, which may be empty, to every peer.
+    pub(crate) fn spread_commit(&mut self) {
+        self.raw.raft.bcast_append();
+    }
+
     /// Queues Raft's own heartbeat to every peer. The response makes the primary try a stalled peer again.
     pub(crate) fn send_heartbeats(&mut self) {
         self.raw.ping();

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use liana_model::{Millis, NodeId};
-use liana_protocol::peer::raft::RaftMessage;
+use liana_protocol::peer::raft::{EntryId, RaftMessage};
 
 /// Messages, each with its recipient.
 pub type Messages = Vec<(NodeId, RaftMessage)>;
@@ -20,6 +20,8 @@ pub(super) struct UnsyncedReady {
     /// The writes include entries or a snapshot, and not just a term and a vote.
     pub(super) has_data: bool,
     pub(super) messages: Messages,
+    /// The last of the entries, if it must be [announced](crate::replication::announcements).
+    pub(super) announcement: Option<EntryId>,
 }
 
 /// What has been written, and is not yet known to be durable.

@@ -125,6 +125,7 @@ impl Consensus {
 
     /// Acts on a membership change that the state machine has just applied.
     pub(crate) fn members_changed(&mut self, former: &Members) -> Result<()> {
+        self.announcements.audience = None;
         let members = &self.members;
         self.raft.change_members(former, members)?;
         if let Some(primary) = &mut self.as_primary {

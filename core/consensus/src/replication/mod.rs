@@ -1,5 +1,6 @@
 //! What Liana adds to Raft's replication of the log.
 //!
+//! - [`announcements`]: lets every replica count the majority for itself.
 //! - [`flow_control`]: bounds how much of the log is on its way to a peer that is catching up.
 //! - [`catch_up_window`]: widens that bound for a distant peer that would otherwise stay behind.
 //! - [`retention`]: decides how much of the log to keep.
@@ -10,6 +11,8 @@
 //! - [`snapshot_orders`]: chooses who sends a snapshot to a peer that the log cannot bring up to date.
 
 pub mod active_orders;
+pub mod announced;
+pub mod announcements;
 pub mod catch_up_window;
 pub mod flow_control;
 pub mod freshness;

@@ -186,6 +186,12 @@ impl Topology {
         if from == to { 0 } else { 1 + self.spec.rtt_ms[from][to] as u64 }
     }
 
+    /// Whether the replicas of each region commit, deliver and answer writes without waiting to hear from the primary. That gains
+    /// only if a majority lies across regions, and its messages are new in [`Format::FLEET`].
+    pub fn regions_commit_locally(&self) -> bool {
+        self.spec.survive == Survive::Region && self.format() >= Format::FLEET
+    }
+
     /// Every shard, including the catalog.
     pub fn shards(&self) -> Range<ShardId> {
         0..self.spec.shards + 1

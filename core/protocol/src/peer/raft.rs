@@ -52,6 +52,26 @@ pub enum GroupMessage {
     /// The sender does not follow this history, because its own is a [sibling](HistoryId::is_sibling_of) that may have
     /// acknowledged writes. Only a peer that knows [`Format::FLEET`] is sent this.
     HistoryRefused(HistoryId),
+    /// A voter has synced its log up to this entry of its present term. Only [`Format::FLEET`] has this.
+    Synced(EntryId),
+}
+
+/// Names an entry, even if its primary has proposed another one at the same term and index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryId {
+    /// The entry's term.
+    pub term: u64,
+    /// Its index.
+    pub index: u64,
+    /// A hash of its data, which has its primary's nonce and the time of the proposal.
+    pub digest: [u8; 4],
+}
+
+impl EntryId {
+    /// Names the entry that has this data.
+    pub fn of(term: u64, index: u64, data: &[u8]) -> EntryId {
+        EntryId { term, index, digest: (xxhash_rust::xxh3::xxh3_64(data) as u32).to_le_bytes() }
+    }
 }
 
 /// How a log compares with a former primary's proposals, at the last index where both have an entry of their term.
@@ -98,6 +118,7 @@ impl GroupMessage {
             GroupMessage::SendSnapshot(order) => Some((order.history, order.term)),
             GroupMessage::RequestHandover
             | GroupMessage::Syncing { .. }
+            | GroupMessage::Synced(_)
             | GroupMessage::CompareProposals(_)
             | GroupMessage::ProposalsCompared { .. }
             | GroupMessage::HistoryRefused(_)

@@ -80,6 +80,7 @@ fn is_promise(message: &GroupMessage) -> bool {
             _ => false,
         },
         GroupMessage::Snapshot(chunk) => chunk.last,
+        GroupMessage::Synced(_) => true,
         _ => false,
     }
 }

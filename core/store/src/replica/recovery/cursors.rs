@@ -186,7 +186,11 @@ impl Replica {
                 term: self.consensus.raft().term(),
                 index: self.consensus.raft().last_index() + 1,
             };
-            let committed = self.consensus.raft().commit_index();
+            // The secondaries count the majority too, so one of them may have committed any entry of the log.
+            let committed = match self.node.topology.regions_commit_locally() {
+                true => self.consensus.raft().last_index(),
+                false => self.consensus.raft().commit_index(),
+            };
             self.recovery.evidence.note_cursor_ahead(CursorAhead {
                 destination,
                 received,

@@ -42,7 +42,7 @@ impl Consensus {
 
     /// Whether this replica is the primary, and the member is caught up and not recovering. Such a member is fit to
     /// vote, to take over, or to send a snapshot.
-    pub(super) fn is_healthy_member(&self, member: NodeId) -> bool {
+    pub fn is_healthy_member(&self, member: NodeId) -> bool {
         let Some(primary) = &self.as_primary else { return false };
         !primary.recovering_peers.contains(member) && (member == self.node.id || self.is_caught_up(member))
     }

@@ -11,6 +11,8 @@
 //!
 //! A [relayed](liana_model::pipeline) write is collected like a block with one part, except that it may be rejected.
 //!
+//! The replicas in the client's region collect too, by [watching](crate::outbox::watches) each other, and usually finish first.
+//!
 //! A collection is only in memory, and only the reply depends on it. If a leader fails or a receipt is lost, the
 //! outbox still completes the block, and the client gets `UNKNOWN`.
 
@@ -20,11 +22,13 @@ use liana_model::block::BlockReceipt;
 use liana_model::command::{Outcome, Receipt};
 use liana_model::pipeline::Rejection;
 use liana_model::{Map, Millis, Now, ShardId};
-use liana_store::{CommandResult, PendingBlock, ReplyAddress};
+use liana_store::{CommandResult, PendingBlock};
+use smallvec::SmallVec;
 
 use crate::block_progress::{BlockProgress, CollectionId, PartId};
 use crate::forwarding::Router;
-use crate::outbox::{HeldSince, OutboxSender, Waiter};
+use crate::outbox::{HeldSince, OutboxSender, Row, Waiter};
+use crate::recipient::Recipient;
 use crate::timeouts::OUTBOX_REPLY_EXPIRY;
 
 /// The blocks and parts of one worker whose replies are not complete.
@@ -35,9 +39,22 @@ pub struct BlockCollector {
     next_id: CollectionId,
 }
 
+/// A block that `shard` has just decided, or a part that it has just applied.
+pub struct NewCollection {
+    pub shard: ShardId,
+    pub recipients: Recipients,
+    /// For a part, the sequence number with which it came.
+    pub part_sequence: Option<u64>,
+    pub block: PendingBlock,
+    /// What kind of row the block's own parts are.
+    pub row: Row,
+}
+
+type Recipients = SmallVec<[Recipient; 1]>;
+
 struct Collection {
     shard: ShardId,
-    reply_to: ReplyAddress,
+    recipients: Recipients,
     /// On a participant, the sequence number with which the part came.
     part_sequence: Option<u64>,
     receipt: BlockReceipt,
@@ -57,27 +74,43 @@ enum End {
 }
 
 impl BlockCollector {
-    /// Begins to collect for a block that `shard` has just decided, or for a part that it has just applied.
+    /// Tells the outbox of the rows that the block has made, and begins to collect if anybody waits here.
     pub fn begin(
         &mut self,
-        (shard, reply_to): (ShardId, ReplyAddress),
-        part_sequence: Option<u64>,
-        PendingBlock { writes, parts, reply }: PendingBlock,
+        new: NewCollection,
+        since: HeldSince,
         outbox: &mut OutboxSender,
         router: &mut Router,
-        since: HeldSince,
+        now: Now,
     ) {
+        let NewCollection {
+            shard,
+            recipients,
+            part_sequence,
+            block: PendingBlock { writes, parts, reply },
+            row,
+        } = new;
+        let interest = router.interest_of(&recipients);
+        for &(participant, sequence) in &parts {
+            outbox.note_row((shard, participant), sequence, row, interest, router, now);
+        }
+        for (_, result) in &writes {
+            if let CommandResult::AwaitsInverse(inverse) = result {
+                outbox.note_row((shard, inverse.to), inverse.sequence, Row::Inverse, interest, router, now);
+            }
+        }
+        if recipients.is_empty() {
+            return;
+        }
         let id = self.next_id;
         self.next_id += 1;
-        for &(participant, sequence) in &parts {
-            self.awaited_parts.insert((shard, participant, sequence), id);
-            outbox.wake(shard, participant, sequence);
-        }
+        self.awaited_parts
+            .extend(parts.iter().map(|&(participant, sequence)| ((shard, participant, sequence), id)));
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();
         let collection = Collection {
             shard,
-            reply_to,
+            recipients,
             part_sequence,
             receipt,
             reply,
@@ -165,7 +198,7 @@ impl BlockCollector {
     }
 
     fn finish(&mut self, id: CollectionId, end: End, router: &mut Router) {
-        let Collection { shard, reply_to, part_sequence, receipt, reply, parts, .. } =
+        let Collection { shard, recipients, part_sequence, receipt, reply, parts, .. } =
             self.collections.remove(&id).expect("the caller has found the collection");
         for (participant, sequence) in parts {
             self.awaited_parts.remove(&(shard, participant, sequence));
@@ -178,6 +211,8 @@ impl BlockCollector {
             (None, End::Rejected(rejection)) => rejection.into(),
             (None, End::Unknown) => Outcome::Unknown,
         };
-        router.reply(shard, reply_to, outcome);
+        for (outcome, recipient) in std::iter::repeat_n(outcome, recipients.len()).zip(recipients) {
+            router.answer(shard, recipient, outcome);
+        }
     }
 }

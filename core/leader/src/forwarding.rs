@@ -9,6 +9,8 @@
 //! [outbox](crate::outbox) holds them. The leader in the middle keeps no state for a proposal, because the outcome
 //! names the origin and its request number.
 //!
+//! If the leader in the middle applies a follower's write before the outcome comes, it [answers the follower itself](crate::recipient).
+//!
 //! A batch may reach the leader in the middle through [relays](crate::relay), which do not count as forwarding it.
 //!
 //! A proposal is forwarded at most once and is never sent twice. So it cannot loop between two leaders that
@@ -21,7 +23,7 @@ use std::sync::Arc;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::pipeline::{Handling, Pipelining};
-use liana_model::{Map, NodeId, Now, ShardId};
+use liana_model::{Map, Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
 
@@ -74,6 +76,9 @@ pub struct Router {
     forwarded_to: BTreeMap<NodeId, u64>,
     /// How many proposals from other nodes await an outcome that can still come. Only a shutdown uses this count.
     pub unanswered: u64,
+    /// The followers' requests that a replica here has answered before the primary, each with about the time of that answer.
+    pub answered_early: Map<(NodeId, u64), Millis>,
+    pub ticked_at: Millis,
     /// The node is about to stop, so it forwards no more writes. Their followers will retry through another leader.
     pub draining: bool,
 }
@@ -92,6 +97,8 @@ impl Router {
             block_progress: Vec::new(),
             forwarded_to: BTreeMap::new(),
             unanswered: 0,
+            answered_early: Map::default(),
+            ticked_at: 0,
             draining: false,
         }
     }
@@ -213,7 +220,9 @@ impl Router {
             if ends_proposal(&outcome) {
                 self.unanswered = self.unanswered.saturating_sub(1);
             }
-            self.send_outcome(via, shard, (origin, request), outcome);
+            if self.answered_early.remove(&(origin, request)).is_none() {
+                self.send_outcome(via, shard, (origin, request), outcome);
+            }
         } else if self.store.shards().contains(OutboxRequest::decode(request).source) {
             self.outbox_outcomes.push((shard, request, outcome));
         } else {
@@ -293,7 +302,7 @@ impl Router {
     }
 }
 
-/// A part's outcome is an extra one, which follows the outcome of its proposal.
+/// A part's outcome is an extra one, which follows the outcome of its proposal. A report has no proposal.
 fn ends_proposal(outcome: &Outcome) -> bool {
-    !matches!(outcome, Outcome::PartApplied { .. } | Outcome::PartRejected { .. })
+    !matches!(outcome, Outcome::PartApplied { .. } | Outcome::PartRejected { .. } | Outcome::Reported(_))
 }

@@ -6,7 +6,7 @@
 
 use liana_model::command::{Outcome, Refusal};
 use liana_model::{NodeId, ShardId};
-use liana_protocol::peer::{Message, Proposal, Relay, Relayed};
+use liana_protocol::peer::{DeliveryWatch, Message, Proposal, Relay, Relayed};
 
 use crate::forwarding::{OutboxRequest, Router};
 
@@ -24,6 +24,21 @@ impl Router {
         !self.connections.is_congested(next) && self.connections.send(next, &message)
     }
 
+    /// Sends a watch towards another leader of this region, if the first hop is up.
+    pub fn send_watch_by_route(&mut self, to: NodeId, watch: DeliveryWatch) {
+        let (next, message) =
+            match self.overlay.route(to, 0, &self.topology, |node| self.connections.is_up(node)) {
+                Some(route) => (
+                    route[1],
+                    Message::Relay(Box::new(Relay { route, message: Relayed::DeliveryWatch(watch) })),
+                ),
+                None => (to, Message::DeliveryWatch(watch)),
+            };
+        if self.connections.is_up(next) && !self.connections.is_congested(next) {
+            self.connections.send(next, &message);
+        }
+    }
+
     /// Takes a proposal that `via` has sent on its own connection.
     pub fn receive_proposal(&mut self, via: NodeId, proposal: Proposal) {
         if via == proposal.origin {
@@ -32,18 +47,23 @@ impl Router {
         self.propose(via, proposal);
     }
 
-    /// Passes the message on to the next leader of its route, or acts on it if this is the last.
-    pub fn receive_relay(&mut self, from: NodeId, relay: Relay) {
-        let Some(index) = relay.route.windows(2).position(|hop| hop == [from, self.me]) else { return };
+    /// Passes the message on to the next leader of its route, or acts on it if this is the last. Returns a watch that has
+    /// arrived, with its sender.
+    pub fn receive_relay(&mut self, from: NodeId, relay: Relay) -> Option<(NodeId, DeliveryWatch)> {
+        let index = relay.route.windows(2).position(|hop| hop == [from, self.me])?;
         // The origin may have a later config. It tries again.
         if relay.route.iter().any(|&node| usize::from(node) >= self.topology.nodes().len()) {
-            return;
+            return None;
         }
         let way_back = || Vec::from_iter(relay.route[..index + 2].iter().copied().rev());
         match (relay.route.get(index + 2).copied(), relay.message) {
             (None, Relayed::Propose(proposal)) => {
                 self.routes_back.insert((proposal.origin, proposal.shard), way_back());
                 self.propose(relay.route[0], proposal);
+            }
+            (None, Relayed::DeliveryWatch(watch)) => {
+                self.routes_back.insert((relay.route[0], watch.shard), way_back());
+                return Some((relay.route[0], watch));
             }
             (None, Relayed::Outcome { shard, request, outcome }) => {
                 self.reply_to_origin(shard, self.me, request, outcome)
@@ -57,10 +77,12 @@ impl Router {
                 match &message {
                     Relayed::Propose(_) => self.note_relayed(next),
                     Relayed::Outcome { outcome, .. } => self.note_relayed_back(from, outcome),
+                    Relayed::DeliveryWatch(_) => {}
                 }
                 self.connections.send(next, &Message::Relay(Box::new(Relay { route: relay.route, message })));
             }
         }
+        None
     }
 
     /// Sends an outcome to `via`, which delivered the proposal. It goes by the route on which that node's last delivery to the shard came.

@@ -11,6 +11,7 @@ use liana_model::{Millis, Now};
 use liana_store::Replica;
 
 use crate::forwarding::Router;
+use crate::outbox::OutboxSender;
 use crate::streams::Streams;
 use crate::timeouts::{SHUTDOWN_CLOSE, SHUTDOWN_DRAIN, SHUTDOWN_HANDOVER_GRACE};
 
@@ -37,7 +38,7 @@ pub enum Shutdown {
 
 impl Shutdown {
     /// Returns the next phase if the present one is over, and otherwise the present one.
-    pub fn next(self, router: &Router, streams: &Streams, now: Now) -> Shutdown {
+    pub fn next(self, router: &Router, streams: &Streams, outbox: &OutboxSender, now: Now) -> Shutdown {
         match self {
             Shutdown::HandingOver if !router.store.has_primary_to_hand_over() => {
                 Shutdown::HandedOver { since: now.steady }
@@ -45,7 +46,10 @@ impl Shutdown {
             Shutdown::HandedOver { since } if now.since(since) >= SHUTDOWN_HANDOVER_GRACE => {
                 Shutdown::Draining { since: now.steady }
             }
-            Shutdown::Draining { since } if router.unanswered == 0 || now.since(since) >= SHUTDOWN_DRAIN => {
+            Shutdown::Draining { since }
+                if (router.unanswered == 0 && !outbox.owes_reports(now))
+                    || now.since(since) >= SHUTDOWN_DRAIN =>
+            {
                 Shutdown::Closing { since: now.steady }
             }
             Shutdown::Closing { since }

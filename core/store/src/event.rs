@@ -1,6 +1,9 @@
 //! What the store tells its caller at the end of an event-loop iteration.
 
 use liana_model::change::Change;
+use liana_model::command::{Command, Outcome};
+use liana_model::history::ShardPosition;
+use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::scan::ReadViewId;
 use liana_model::{NodeId, ShardId, Watermark};
 use liana_state::CommandResult;
@@ -17,9 +20,82 @@ pub struct ReplyAddress {
     pub request: u64,
 }
 
+/// Who waits at this replica for a command's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// The command was proposed to this replica, with this address.
+    Proposer(ReplyAddress),
+    /// This replica has forwarded the command to the primary.
+    Follower {
+        /// The follower that has sent it.
+        origin: NodeId,
+        /// That follower's number for it.
+        request: u64,
+    },
+}
+
+/// What came of a command.
+#[derive(Debug)]
+pub struct Applied {
+    /// Who waits for it here.
+    pub asker: Option<Asker>,
+    /// What the result does not show of the command.
+    pub kind: CommandKind,
+    /// The result may still have to wait for an inverse write.
+    pub result: CommandResult,
+    /// The term of the command's entry, if that has been committed in format 10.
+    pub old_format_term: Option<u64>,
+}
+
+/// The commands that the outbox's senders must tell apart.
+#[derive(Clone, Copy, Debug)]
+pub enum CommandKind {
+    /// A write that the shard only [relays](liana_model::pipeline).
+    Relayed,
+    /// Rows of another shard's outbox.
+    Delivery(AppliedDelivery),
+    /// Any other command, or one that was never applied.
+    Other,
+}
+
+/// Where a delivery's rows came from.
+#[derive(Clone, Copy, Debug)]
+pub struct AppliedDelivery {
+    /// The shard whose outbox has them.
+    pub source: ShardId,
+    /// The last one's sequence number.
+    pub last: u64,
+    /// How far the sender had applied the source's log.
+    pub position: ShardPosition,
+}
+
+impl Applied {
+    /// The outcome of a proposal that this replica has not applied.
+    pub(crate) fn not_applied(reply_to: ReplyAddress, outcome: Outcome) -> Applied {
+        let asker = Some(Asker::Proposer(reply_to));
+        Applied { asker, kind: CommandKind::Other, result: outcome.into(), old_format_term: None }
+    }
+}
+
+impl CommandKind {
+    pub(crate) fn of(command: &Command) -> CommandKind {
+        match *command {
+            Command::Pipelined(_, Pipelining { handling: Handling::Relayed { .. }, .. }) => {
+                CommandKind::Relayed
+            }
+            Command::Delivery { from, first, ref writes, ref lineage, .. } if !writes.is_empty() => {
+                let last = first.saturating_add(writes.len() as u64 - 1);
+                CommandKind::Delivery(AppliedDelivery { source: from, last, position: lineage.position })
+            }
+            _ => CommandKind::Other,
+        }
+    }
+}
+
 /// Something that has happened to one replica. A shard's events are in order, and the engine already holds their
 /// effects.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most events are results")]
 pub enum Event {
     /// The replica has applied entries, and its watermark has a later version.
     Advanced {
@@ -56,16 +132,12 @@ pub enum Event {
         /// The replica's shard.
         shard: ShardId,
     },
-    /// A command that was proposed to this replica has its result.
+    /// A command has its result. If it was not proposed to this replica, it concerns a follower here or some outbox.
     Decided {
         /// The replica's shard.
         shard: ShardId,
-        /// The address that came with the proposal.
-        reply_to: ReplyAddress,
-        /// The result may still have to wait for an inverse write.
-        result: CommandResult,
-        /// The term of the command's entry, if that has been committed in format 10.
-        old_format_term: Option<u64>,
+        /// The command.
+        command: Applied,
     },
     /// The replica has applied an operator's command to open a read view, for a backup or a check.
     ReadViewOpened {

@@ -63,7 +63,7 @@ pub use liana_state::{
 
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use copies::{CursorHolder, Inventory};
-pub use event::{Event, ReplyAddress};
+pub use event::{Applied, AppliedDelivery, Asker, CommandKind, Event, ReplyAddress};
 pub use replica::Replica;
 pub use replica::recovery::cursors::CursorVerdict;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};

@@ -36,6 +36,11 @@ impl Consensus {
             .then(|| EntryId::of(last.term, last.index, &last.data))
     }
 
+    /// Names the entry at that index, unless it has been applied.
+    pub fn entry_id(&self, index: u64) -> Option<EntryId> {
+        self.raft.unapplied_entry(index).map(|entry| EntryId::of(entry.term, entry.index, &entry.data))
+    }
+
     fn may_announce(&self) -> bool {
         fail::fail_point!("recovering-voter-announces", |_| true);
         !self.is_recovering()
@@ -78,7 +83,9 @@ impl Consensus {
             return;
         }
         match self.raft.unapplied_entry(entry.index).filter(|own| own.term == entry.term) {
-            Some(own) if is_same_entry(entry, &own.data) => self.note_synced_by(from, entry),
+            Some(own) if entry == EntryId::of(own.term, own.index, &own.data) => {
+                self.note_synced_by(from, entry)
+            }
             Some(_) => {}
             None => self.announcements.keep_early(from, entry),
         }
@@ -120,9 +127,4 @@ impl Consensus {
             self.raft.spread_commit();
         }
     }
-}
-
-fn is_same_entry(announced: EntryId, data: &[u8]) -> bool {
-    fail::fail_point!("announcement-without-digest", |_| true);
-    announced == EntryId::of(announced.term, announced.index, data)
 }

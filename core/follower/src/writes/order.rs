@@ -53,6 +53,8 @@ struct Flight {
     count: usize,
     /// No other write may join.
     is_closed: bool,
+    /// The arrival of the last write that has left the flight, and may have taken effect.
+    last_effective: u64,
 }
 
 impl WriteOrder {
@@ -71,7 +73,7 @@ impl WriteOrder {
             return None;
         }
         let is_closed = write.must_fly_alone();
-        let first = Flight { route, run: new_run, count: 0, is_closed };
+        let first = Flight { route, run: new_run, count: 0, is_closed, last_effective: 0 };
         let flight = self.in_flight.entry(write.ordering_key()).or_insert(first);
         let is_first = flight.count == 0;
         let may_join = flight.route == route
@@ -83,18 +85,24 @@ impl WriteOrder {
         })
     }
 
-    /// Notes that the write is no longer in flight.
-    pub fn finish(&mut self, write: &PendingWrite) {
-        if let Entry::Occupied(mut flight) = self.in_flight.entry(write.ordering_key()) {
-            flight.get_mut().count -= 1;
-            if flight.get().count == 0 {
-                flight.remove();
-            }
+    /// Notes that the write is no longer in flight. Returns whether a later write to its item may have taken effect already. The
+    /// local replica can answer that one before the primary has refused this one. In a chain, the log would have refused both.
+    pub fn finish(&mut self, write: &PendingWrite, may_have_effect: bool) -> bool {
+        let key = write.ordering_key();
+        let Entry::Occupied(mut entry) = self.in_flight.entry(key) else { return false };
+        let flight = entry.get_mut();
+        let is_overtaken = matches!(key, OrderingKey::Subject(..)) && flight.last_effective > write.arrival;
+        if may_have_effect {
+            flight.last_effective = flight.last_effective.max(write.arrival);
         }
+        flight.count -= 1;
+        if flight.count == 0 {
+            entry.remove();
+        }
+        is_overtaken
     }
 
-    /// Removes the held writes that precede `later`. A route keeps its order, so their refusals have all
-    /// arrived by now.
+    /// Removes the held writes that precede `later`.
     pub fn take_overtaken(&mut self, later: &PendingWrite) -> Vec<PendingWrite> {
         let earlier: Vec<_> = self.held.range(up_to(later)).map(|(&key, _)| key).collect();
         earlier.iter().filter_map(|key| self.held.remove(key)).collect()

@@ -3,10 +3,12 @@
 use liana_model::change::Change;
 use liana_model::command::Outcome;
 use liana_model::{Key, Now, ShardId};
-use liana_store::{CommandResult, Event, ReplyAddress};
+use liana_store::{Applied, Asker, CommandKind, CommandResult, Event, ReplyAddress};
 
 use super::Leader;
-use crate::outbox::{HeldSince, Waiter};
+use crate::blocks::NewCollection;
+use crate::outbox::{HeldSince, Row, Waiter};
+use crate::recipient::Recipient;
 use crate::streams::SendContext;
 
 impl Leader {
@@ -47,13 +49,11 @@ impl Leader {
             }
             Event::Lost { shard } => self.stop_serving(shard),
             Event::ReadViewOpened { shard, id, view } => self.scans.open(shard, id, view, now),
-            Event::PrimaryChanged { shard } => self.announce_primary(shard),
-            Event::Decided { shard, reply_to, result, old_format_term } => self.reply_or_hold(
-                shard,
-                reply_to,
-                result,
-                HeldSince { old_format_term, applied: now.steady },
-            ),
+            Event::PrimaryChanged { shard } => {
+                self.outbox.reports.note_new_primary(shard, now);
+                self.announce_primary(shard);
+            }
+            Event::Decided { shard, command } => self.reply_or_hold(shard, command, now),
         }
     }
 
@@ -65,37 +65,73 @@ impl Leader {
         self.open_pending_streams(shard, now);
     }
 
-    fn reply_or_hold(
-        &mut self,
-        shard: ShardId,
-        reply_to: ReplyAddress,
-        result: CommandResult,
-        since: HeldSince,
-    ) {
-        match result {
-            CommandResult::Final(outcome) => {
-                // A follower acknowledges a write only once its own watermark covers it. Sending that watermark
-                // ahead of the outcome saves the follower a round trip.
-                if let Outcome::Done(receipt) = &outcome {
-                    let (streams, mut context) = self.streams_and_context();
-                    streams.await_watermark(shard, reply_to.via, receipt.watermark, &mut context);
-                }
-                self.router.reply(shard, reply_to, outcome);
-            }
+    fn reply_or_hold(&mut self, shard: ShardId, command: Applied, now: Now) {
+        let Applied { asker, kind, result, old_format_term } = command;
+        let since = HeldSince { old_format_term, applied: now.steady };
+        let recipient = asker.map(|asker| match asker {
+            Asker::Proposer(reply_to) => Recipient::Proposer(reply_to),
+            Asker::Follower { origin, request } => Recipient::Follower { origin, request },
+        });
+        let (outcome, parts) = match result {
+            CommandResult::Final(outcome) => (outcome, Vec::new()),
+            CommandResult::AppliedParts(outcome, parts) => (outcome, parts),
             CommandResult::AwaitsInverse(inverse) => {
-                self.outbox.hold_reply(shard, Waiter::Proposer(reply_to), inverse, since);
+                let interest = self.router.interest_of(recipient.as_slice());
+                self.outbox.note_row(
+                    (shard, inverse.to),
+                    inverse.sequence,
+                    Row::Inverse,
+                    interest,
+                    &self.router,
+                    now,
+                );
+                if let Some(recipient) = recipient {
+                    self.outbox.hold_reply(shard, Waiter::Recipient(recipient), inverse, since);
+                }
+                return;
             }
             CommandResult::AwaitsBlock(block) => {
-                self.blocks.begin((shard, reply_to), None, block, &mut self.outbox, &mut self.router, since);
+                let row = if matches!(kind, CommandKind::Relayed) { Row::Relayed } else { Row::Part };
+                let block = NewCollection {
+                    shard,
+                    recipients: recipient.into_iter().collect(),
+                    part_sequence: None,
+                    block,
+                    row,
+                };
+                return self.blocks.begin(block, since, &mut self.outbox, &mut self.router, now);
             }
-            CommandResult::AppliedParts(outcome, parts) => {
-                self.router.reply(shard, reply_to, outcome);
-                for (sequence, part) in parts {
-                    let (outbox, router) = (&mut self.outbox, &mut self.router);
-                    self.blocks.begin((shard, reply_to), Some(sequence), part, outbox, router, since);
-                }
+        };
+        let watchers = match (kind, &outcome) {
+            (CommandKind::Delivery(delivery), Outcome::Delivered(delivered)) => {
+                self.outbox.watches.report(shard, delivery, delivered, &mut self.router)
             }
+            _ => Vec::new(),
+        };
+        if let Some(recipient) = recipient {
+            self.answer(shard, recipient, outcome);
         }
+        for (sequence, block) in parts {
+            let watchers =
+                watchers.iter().filter(|&&(watched, _)| watched == sequence).map(|&(_, watcher)| watcher);
+            let recipients = recipient.into_iter().chain(watchers).collect();
+            let part =
+                NewCollection { shard, recipients, part_sequence: Some(sequence), block, row: Row::Part };
+            self.blocks.begin(part, since, &mut self.outbox, &mut self.router, now);
+        }
+    }
+
+    /// A follower acknowledges a write only once its own watermark covers it. Sending that watermark ahead of the outcome saves
+    /// the follower a round trip.
+    fn answer(&mut self, shard: ShardId, recipient: Recipient, outcome: Outcome) {
+        if let Recipient::Proposer(ReplyAddress { via: follower, .. })
+        | Recipient::Follower { origin: follower, .. } = recipient
+            && let Outcome::Done(receipt) = &outcome
+        {
+            let (streams, mut context) = self.streams_and_context();
+            streams.await_watermark(shard, follower, receipt.watermark, &mut context);
+        }
+        self.router.answer(shard, recipient, outcome);
     }
 
     /// The cache and the stream learn of the changes in one step. So a fill from the cache is always the item's

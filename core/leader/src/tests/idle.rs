@@ -13,6 +13,7 @@ const SECONDARY: NodeId = 3;
 fn is_commit_notice(message: &Message) -> bool {
     matches!(message, Message::Group { message: GroupMessage::Raft(raft), .. }
         if raft.kind == RaftMessageKind::Append && raft.entries.is_empty())
+        || matches!(message, Message::Group { message: GroupMessage::Synced(_), .. })
 }
 
 #[test]

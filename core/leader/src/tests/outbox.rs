@@ -1,5 +1,6 @@
-use liana_model::cluster::LogPosition;
+use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
 use liana_model::command::{Command, Outcome};
+use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::list::List;
 use liana_model::query::Query;
@@ -31,6 +32,11 @@ fn count_friends(cluster: &mut Cluster, id: Id) -> u64 {
     }
 }
 
+/// The primary's deliveries then cross the network, where a test can lose them.
+fn without_couriers() -> Cluster {
+    Cluster::start(ClusterSpec::uniform(3, 1, 2, Survive::Nothing))
+}
+
 fn outbox_length(cluster: &Cluster) -> u64 {
     cluster.replica(LEADER, 0).outbox_backlog(1).count()
 }
@@ -56,7 +62,7 @@ fn a_link_is_acknowledged_with_its_inverse_and_the_outbox_is_then_trimmed() {
 
 #[test]
 fn the_reply_waits_while_a_lost_inverse_write_is_sent_again() {
-    let mut cluster = Cluster::three_regions();
+    let mut cluster = without_couriers();
     cluster.loses = is_inverse_write;
     let bob = propose_friendship(&mut cluster);
     assert_eq!(cluster.take_outcome(FOLLOWER), None);
@@ -71,7 +77,7 @@ fn the_reply_waits_while_a_lost_inverse_write_is_sent_again() {
 
 #[test]
 fn an_inverse_write_whose_confirmation_is_lost_is_sent_twice_and_applied_once() {
-    let mut cluster = Cluster::three_regions();
+    let mut cluster = without_couriers();
     cluster.loses = |message| matches!(message, Message::Outcome { outcome: Outcome::Delivered(_), .. });
     let bob = propose_friendship(&mut cluster);
     assert_eq!(cluster.take_outcome(FOLLOWER), None);
@@ -85,7 +91,7 @@ fn an_inverse_write_whose_confirmation_is_lost_is_sent_twice_and_applied_once() 
 
 #[test]
 fn after_a_long_outage_the_client_is_told_unknown_and_the_inverse_still_arrives() {
-    let mut cluster = Cluster::three_regions();
+    let mut cluster = without_couriers();
     cluster.loses = is_inverse_write;
     let bob = propose_friendship(&mut cluster);
     cluster.wait(OUTBOX_REPLY_EXPIRY + 100);
@@ -100,18 +106,33 @@ fn after_a_long_outage_the_client_is_told_unknown_and_the_inverse_still_arrives(
 /// The primary learns of the divergence only as it applies the second write, and is then still resending the first.
 #[test]
 fn a_replica_that_has_diverged_delivers_no_inverse_write() {
-    let mut cluster = Cluster::three_regions();
+    let spec = ClusterSpec::uniform(3, 1, 2, Survive::Region);
+    let mut cluster = Cluster::start(ClusterSpec { format: Format::SAFEGUARDS, ..spec });
     cluster.loses = is_inverse_write;
     let bob = propose_friendship(&mut cluster);
-    let own = cluster.replica(LEADER, 0).position();
-    let entry = LogPosition { index: own.entry.index + 1, ..own.entry };
-    let position = ShardPosition { nonce: own.nonce + 1, entry, version: u64::MAX / 2, ..own };
-    let evidence = Message::FurthestSeen { shard: 0, position };
-    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Message(evidence));
+    show_lost_position(&mut cluster);
     propose_friendship(&mut cluster);
     assert_eq!(outbox_length(&cluster), 2);
 
     cluster.loses = |_| false;
     cluster.wait(OUTBOX_RESEND + 300);
     assert_eq!(count_friends(&mut cluster, bob), 0);
+}
+
+#[test]
+fn a_courier_delivers_no_write_that_shows_its_primary_a_divergence() {
+    let mut cluster = Cluster::three_regions();
+    show_lost_position(&mut cluster);
+    let bob = propose_friendship(&mut cluster);
+    cluster.wait(OUTBOX_RESEND + 300);
+    assert_eq!((outbox_length(&cluster), count_friends(&mut cluster, bob)), (1, 0));
+}
+
+/// Tells the primary alone of a position on another branch.
+fn show_lost_position(cluster: &mut Cluster) {
+    let own = cluster.replica(LEADER, 0).position();
+    let entry = LogPosition { index: own.entry.index + 1, ..own.entry };
+    let position = ShardPosition { nonce: own.nonce + 1, entry, version: u64::MAX / 2, ..own };
+    let evidence = Message::FurthestSeen { shard: 0, position };
+    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Message(evidence));
 }

@@ -80,7 +80,7 @@ impl Input {
             Message::Propose(proposal) => proposal.command.size(),
             Message::Relay(relay) => match &relay.message {
                 Relayed::Propose(proposal) => proposal.command.size(),
-                Relayed::Outcome { .. } => 0,
+                Relayed::Outcome { .. } | Relayed::DeliveryWatch(_) => 0,
             },
             Message::Group { message: GroupMessage::Raft(raft), .. } => {
                 raft.entries.iter().map(|(_, data)| data.len()).sum()

@@ -12,7 +12,7 @@ pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Op
 pub use super::outbox::{
     InverseWrite, Lineage, LinkAssignment, OutboxNote, OutboxPayload, OutboxWrite, VersionRequest,
 };
-pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal};
+pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal, Report, ReportedOutcome};
 use crate::expiry::Expiry;
 use crate::pipeline::Pipelining;
 use crate::purge::PurgeStep;

@@ -78,6 +78,8 @@ pub enum Outcome {
     Delivered(Delivered),
     /// The block was not made, because this `LINK.CHECK` did not find what it expects.
     CheckFailed(WriteIndex),
+    /// What has come of a delivery that the receiver did not make. It answers no proposal, and is new in format 11.
+    Reported(Box<Report>),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -115,6 +117,45 @@ pub struct Delivered {
     pub needs_data: bool,
     /// The last move that the destination has passed without its link, whoever delivered it.
     pub bare_move: Option<BareMove>,
+}
+
+/// Tells one of a source's replicas about a delivery by another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The source had made the rows by this position.
+    pub position: ShardPosition,
+    /// It comes from the replica that has made the delivery, and not from one of the destination's.
+    pub is_from_sender: bool,
+    /// What has come of the rows.
+    pub outcome: ReportedOutcome,
+}
+
+/// The outcomes that a [`Report`] can carry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReportedOutcome {
+    /// See [`Outcome::Delivered`].
+    Delivered(Delivered),
+    /// See [`Outcome::PartApplied`].
+    PartApplied(u64, Option<BlockReceipt>),
+    /// See [`Outcome::PartRejected`].
+    PartRejected(u64, Rejection),
+    /// The sender has not delivered the rows, and leaves that to the primary.
+    Declined,
+}
+
+impl ReportedOutcome {
+    /// Returns `None` for an outcome that concerns only the sender.
+    pub fn of(outcome: &Outcome) -> Option<ReportedOutcome> {
+        if let Outcome::Delivered(delivered) = outcome {
+            Some(ReportedOutcome::Delivered(Delivered { needs_data: false, ..delivered.clone() }))
+        } else if let Outcome::PartApplied { sequence, receipt } = outcome {
+            Some(ReportedOutcome::PartApplied(*sequence, receipt.clone()))
+        } else if let Outcome::PartRejected { sequence, rejection } = outcome {
+            Some(ReportedOutcome::PartRejected(*sequence, rejection.clone()))
+        } else {
+            None
+        }
+    }
 }
 
 /// A move whose data was gone from both shards. Its link lacks a side until the write that replaced the data has arrived.
@@ -214,6 +255,7 @@ impl Rejection {
             | Outcome::HighestType(_)
             | Outcome::LateWrites(_)
             | Outcome::OutboxNeedsData { .. }
+            | Outcome::Reported(_)
             | Outcome::Delivered(_) => None,
         }
     }

@@ -14,7 +14,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd`, `FeedRows` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Relay`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `ConfigQuestion`, `ConfigAnswer`, `Relay`, `DeliveryWatch`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -353,6 +353,8 @@ pub enum Message {
         /// It stays the same only while the link types do. A replica that is not current has none.
         mark: Option<(HistoryId, u64)>,
     },
+    /// A leader wants to hear when a nearby replica has applied some rows of an outbox. It is of format 11.
+    DeliveryWatch(DeliveryWatch),
 }
 
 impl Message {
@@ -372,7 +374,7 @@ pub struct Relay {
     pub message: Relayed,
 }
 
-/// The messages that may be relayed. Both may be lost or repeated, and neither takes part in Raft, so no fence is passed by.
+/// The messages that may be relayed. Each may be lost or repeated, and none takes part in Raft, so no fence is passed by.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Relayed {
     /// [`Message::Propose`], for a delivery or a probe.
@@ -386,6 +388,19 @@ pub enum Relayed {
         /// Whether the command took effect, and its result.
         outcome: Outcome,
     },
+    /// [`Message::DeliveryWatch`].
+    DeliveryWatch(DeliveryWatch),
+}
+
+/// Asks a replica for a [report](liana_model::command::Report) of each of these rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeliveryWatch {
+    /// The rows' destination.
+    pub shard: ShardId,
+    /// The shard whose outbox has them.
+    pub source: ShardId,
+    /// Their sequence numbers.
+    pub sequences: Vec<u64>,
 }
 
 /// Says which voter wants the cluster config confirmed.

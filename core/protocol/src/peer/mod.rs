@@ -38,8 +38,8 @@ pub use hello::Hello;
 pub use idle_connections::IdleConnections;
 pub use introduction::{Introduction, Objection};
 pub use message::{
-    AdminProposal, CertificateProof, ConfigQuestion, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal,
-    Relay, Relayed,
+    AdminProposal, CertificateProof, ConfigQuestion, DeliveryWatch, HeartbeatEntry, Hedge, HedgeAnswer,
+    Message, Proposal, Relay, Relayed,
 };
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};

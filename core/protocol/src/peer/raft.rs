@@ -54,6 +54,28 @@ pub enum GroupMessage {
     HistoryRefused(HistoryId),
     /// A voter has synced its log up to this entry of its present term. Only [`Format::FLEET`] has this.
     Synced(EntryId),
+    /// The primary says where it has put the commands that the receiver has forwarded. Only [`Format::FLEET`] has this.
+    Forwarded(Forwarded),
+}
+
+/// The commands of one entry that came through one replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forwarded {
+    /// The entry.
+    pub entry: EntryId,
+    /// In the entry's order.
+    pub commands: Vec<ForwardedCommand>,
+}
+
+/// One such command.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForwardedCommand {
+    /// How many commands come before it in the entry.
+    pub place: usize,
+    /// The follower that awaits its outcome.
+    pub origin: NodeId,
+    /// That follower's number for it.
+    pub request: u64,
 }
 
 /// Names an entry, even if its primary has proposed another one at the same term and index.
@@ -119,6 +141,7 @@ impl GroupMessage {
             GroupMessage::RequestHandover
             | GroupMessage::Syncing { .. }
             | GroupMessage::Synced(_)
+            | GroupMessage::Forwarded(_)
             | GroupMessage::CompareProposals(_)
             | GroupMessage::ProposalsCompared { .. }
             | GroupMessage::HistoryRefused(_)

@@ -36,7 +36,11 @@ fn send_once(cluster: &mut Cluster, operation: Operation) -> (usize, CommandId) 
 
 #[test]
 fn a_block_is_completed_by_the_next_primary_of_its_coordinator_and_its_retry_changes_nothing() -> Checked {
-    let (mut cluster, _) = start_cluster(three_regions())?;
+    in_each_format(complete_block_without_its_primary)
+}
+
+fn complete_block_without_its_primary(format: Format) -> Checked {
+    let (mut cluster, _) = start_cluster(in_format(format, three_regions()))?;
     let ids = ids_in_each_region(&cluster);
     cluster.world.pause(FAR.leader);
     let (write, first_attempt) = send_once(&mut cluster, block(ids.map(|id| put(id, "block"))));
@@ -46,7 +50,8 @@ fn a_block_is_completed_by_the_next_primary_of_its_coordinator_and_its_retry_cha
     cluster.world.block_packets(&[HOME.leader], &[NEAR.leader, FAR.leader, NEAR.follower]);
     cluster.world.pause(HOME.leader);
     cluster.world.resume(FAR.leader);
-    assert_eq!(cluster.reply(first_attempt)?.code(), Some("UNKNOWN"));
+    // In format 11, the client's own region sees the last part arrive.
+    assert_eq!(cluster.reply(first_attempt)?.code(), (format < Format::FLEET).then_some("UNKNOWN"));
     cluster.run_for(5 * SECOND)?;
     assert_eq!(fresh_data(&mut cluster, ids)?, ["block"; 3]);
 
@@ -145,12 +150,15 @@ fn a_pipeline_of_blocks_that_meets_two_handovers_is_not_shed() -> Checked {
 /// with little time left, and then meets a handover.
 #[test]
 fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded() -> Checked {
-    for delay in (2000..2800).step_by(100) {
-        let (mut cluster, _) = start_cluster(three_regions())?;
+    // A block takes half as long in format 11.
+    let formats = [(Format::SAFEGUARDS, 30), (Format::FLEET, 80)];
+    for (delay, (format, blocks)) in (2000..2800).step_by(100).flat_map(|delay| formats.map(|it| (delay, it)))
+    {
+        let (mut cluster, _) = start_cluster(in_format(format, three_regions()))?;
         let [home, near, _] = ids_in_each_region(&cluster);
         let client = cluster.connect(FAR.follower);
         let mut commands = Vec::new();
-        for (number, ids) in (0..30).zip([[home, near], [near, home]].into_iter().cycle()) {
+        for (number, ids) in (0..blocks).zip([[home, near], [near, home]].into_iter().cycle()) {
             let data = format!(r#"{{"{number}":1}}"#);
             let edit = ObjectEdit::Merge(data.clone().into());
             let writes = [Operation::Object { id: ids[0], if_version: None, edit }, put(ids[1], data)];
@@ -193,8 +201,9 @@ fn send_pipeline(cluster: &mut Cluster, follower: NodeId, operations: Vec<Operat
 }
 
 /// The merge waits over a second for the block, and then for a change of primary whose vote takes that long to sync.
+/// Only in format 10 does a block take so long.
 fn merge_behind_a_block_in_a_failover(sync: Micros) -> Checked<Reply> {
-    let (mut cluster, _) = start_cluster(far_apart())?;
+    let (mut cluster, _) = start_cluster(in_format(Format::SAFEGUARDS, far_apart()))?;
     let [home, near, _] = ids_in_each_region(&cluster);
     let merge =
         Operation::Object { id: home, if_version: None, edit: ObjectEdit::Merge(r#"{"b":1}"#.into()) };

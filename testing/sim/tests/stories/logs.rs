@@ -183,7 +183,7 @@ fn a_distant_replica_catches_up_with_a_shard_that_is_written_faster_than_its_usu
         cluster.run_for(6 * MS)?;
     }
     let applied = |node| cluster.world.store(node).unwrap().replica(SHARD).unwrap().applied().index;
-    let lag = applied(HOME.leader) - applied(FAR.leader);
+    let lag = applied(HOME.leader).saturating_sub(applied(FAR.leader));
     assert!(lag < 100, "the replica is {lag} entries behind");
     Ok(())
 }

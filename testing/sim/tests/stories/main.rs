@@ -29,6 +29,7 @@ mod idle;
 mod large_clusters;
 mod last_copies;
 mod loads;
+mod local_commits;
 mod logs;
 mod lost_age;
 mod lost_blocks;

@@ -109,7 +109,7 @@ impl Mesh {
             self.cluster.world.take_captured().into_iter().find_map(|(_, to, message)| match message {
                 Message::Relay(relay) => match relay.message {
                     Relayed::Propose(it) => Some((it.request as ShardId, it.shard, to)),
-                    Relayed::Outcome { .. } => None,
+                    Relayed::Outcome { .. } | Relayed::DeliveryWatch(_) => None,
                 },
                 _ => None,
             });

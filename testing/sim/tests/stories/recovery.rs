@@ -9,6 +9,7 @@ use liana_model::format::Format;
 use liana_model::recovery::{CopyNumber, CopyState};
 use liana_model::{Id, Key, ShardId};
 use liana_sim::clients::{FRIEND, Options, Read, Reply, TAG};
+use liana_sim::world::Latencies;
 use liana_sim::world::{BadBlock, World};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::engine::{Read as _, Space, keys_of_inventory, keys_of_replica};
@@ -137,6 +138,8 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
 #[test]
 fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
+    // The primary would otherwise announce its sync along with the entry.
+    cluster.world.set_latencies(HOME.leader, Latencies { sync: 40 * MS, ..three_regions().latencies });
     let write = cluster.model.registry.register(put(id, "acknowledged"), false).expect("the write is new");
     let client = cluster.connect(HOME.follower);
     let command_id = cluster.send_write(client, write, None);

@@ -201,7 +201,11 @@ fn send_on(cluster: &mut Cluster, client: ClientId, operation: Operation) -> Com
 
 #[test]
 fn a_write_that_waits_for_its_inverse_outlasts_a_handover_and_holds_up_no_other() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
+    in_each_format(|format| hand_over_while_an_inverse_waits(in_format(format, three_regions())))
+}
+
+fn hand_over_while_an_inverse_waits(setup: Setup) -> Checked {
+    let (mut cluster, id) = start_cluster(setup)?;
     cluster.world.pause(FAR.leader);
     let slow = unfriend(&mut cluster);
     cluster.run_for(100 * MS)?;

@@ -34,7 +34,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         liana_lineage::EndedTerm, liana_model::incarnation::PeerRecord,
         liana_model::load::LoadCommand, liana_model::load::Phase, state::LoadState,
         // Messages.
-        peer::Objection, peer::Relayed, liana_model::pipeline::Rejection,
+        peer::Objection, peer::Relayed, command::ReportedOutcome, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,
         feed::FeedQuery, scan::ScanError, Result<scan::Page, scan::ScanError>, subscriptions::Subscription, subscriptions::SlotEntry,
         raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress, raft::Comparison,

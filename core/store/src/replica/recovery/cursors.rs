@@ -64,7 +64,7 @@ impl Replica {
     }
 
     /// A peer may apply the first entry before it hears the primary's verdict, so it must be able to reach its own.
-    fn share_evidence(&self, connections: &mut Connections) {
+    pub(crate) fn share_evidence(&self, connections: &mut Connections) {
         fail::fail_point!("cursor-not-shared-with-peers", |_| ());
         if self.recovery.evidence.has_unreached_positions() {
             self.send_status(|_| true, connections);

@@ -4,7 +4,8 @@
 //! 2. The next flush puts the queued commands into one log entry ([`propose`]), which Raft replicates.
 //! 3. While the entry is replicated and synced, other threads read the rows that it will need ([`prefetch`]).
 //! 4. When the entry is committed, every replica applies it ([`apply`]). The replica that proposed it also reports each
-//!    command's result, as an [`Event::Decided`](crate::Event::Decided). [`feed_ends`] notes when the feed grew.
+//!    command's result, as an [`Event::Decided`](crate::Event::Decided), and so does one that has [`forwarded`] it.
+//!    [`feed_ends`] notes when the feed grew.
 //!
 //! A command gets at most one result. It is a refusal only if the command can never
 //! take effect, so that the sender may safely retry. If the replica cannot know, the result says that the outcome is
@@ -12,6 +13,7 @@
 
 mod apply;
 mod feed_ends;
+mod forwarded;
 mod id_pace;
 pub(crate) mod load_steps;
 mod prefetch;
@@ -25,6 +27,7 @@ use liana_model::Now;
 use liana_model::feed::EarlierEnd;
 
 use self::feed_ends::FeedEnds;
+use self::forwarded::Notices;
 use self::id_pace::IdPace;
 use self::load_steps::StepWork;
 use self::proposals::Proposals;
@@ -33,6 +36,7 @@ use self::proposals::Proposals;
 #[derive(Default)]
 pub struct Writes {
     proposals: Proposals,
+    notices: Notices,
     id_pace: IdPace,
     /// Committed entries that wait for their rows to be prefetched, or for a later flush.
     apply_backlog: VecDeque<LogEntry>,

@@ -3,14 +3,13 @@
 use liana_consensus::EntryHeader;
 use liana_consensus::election::handover::Workload;
 use liana_engine::Result;
-use liana_model::Now;
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::feed::FeedRetention;
 use liana_model::format::Format;
 use liana_state::EntryPayload;
 
 use super::proposals::ProposalBatch;
-use crate::event::{Event, ReplyAddress};
+use crate::event::{Applied, Event, ReplyAddress};
 use crate::replica::{Context, Replica};
 
 impl Replica {
@@ -83,12 +82,12 @@ impl Replica {
         self.writes.id_pace.update(self.state.last_id(), self.format().id_clock(), context.now);
         self.consensus.chain_to_last_entry(self.state.position().nonce)?;
         while let Some((term, batch)) = self.writes.proposals.pop_queued() {
-            if let Err(batch) = self.append_entry(term, batch, context.now) {
+            if let Err(batch) = self.append_entry(term, batch, context) {
                 self.refuse(batch, context.events);
             }
         }
         if let Some(term) = self.consensus.term_of_due_entry() {
-            _ = self.append_entry(term, ProposalBatch::default(), context.now);
+            _ = self.append_entry(term, ProposalBatch::default(), context);
         }
         Ok(())
     }
@@ -98,13 +97,18 @@ impl Replica {
         &mut self,
         term: u64,
         mut batch: ProposalBatch,
-        now: Now,
+        context: &mut Context,
     ) -> std::result::Result<(), ProposalBatch> {
+        let (now, forwarded) = (context.now, self.forwarded_commands(&batch));
         let encode = |header| encode_entry(header, self.settings.feed, &mut batch);
         let Some(position) = self.consensus.propose(term, self.format_for_entries(), now, encode) else {
             return Err(batch);
         };
         self.recovery.note_proposal(position);
+        if self.node.topology.regions_commit_locally() {
+            self.share_evidence(context.connections);
+        }
+        self.send_notices(position.index, forwarded, context.connections);
         self.writes.proposals.note_appended(position, batch);
         Ok(())
     }
@@ -130,9 +134,7 @@ impl Replica {
         for reply_to in reply_addresses {
             events.push(Event::Decided {
                 shard: self.shard,
-                reply_to,
-                result: outcome.clone().into(),
-                old_format_term: None,
+                command: Applied::not_applied(reply_to, outcome.clone()),
             });
         }
     }

@@ -1,8 +1,14 @@
-//! Keeps a minimum gap between the packets of a busy connection, and between the syncs of a busy leader.
+//! Keeps a minimum gap between the packets of a busy connection, and between the syncs and the log entries of a busy leader.
 //!
-//! The fixed cost of a packet or a sync is larger than the cost of its contents, so fewer and fuller ones save CPU.
-//! Pacing applies only across regions, where the gap is small beside the round trip that a write makes anyway. The
-//! algorithm is a token bucket in its virtual scheduling form (GCRA).
+//! The fixed cost of a packet, a sync or an entry is larger than the cost of its contents, so fewer and fuller ones save CPU.
+//! Pacing applies only across regions, where the gap is small beside the round trip that a write makes anyway.
+//!
+//! Each series of events has a token bucket, which gains one token at each *beat*. Beats are multiples of the gap on the
+//! node's clock, so all of a node's series keep step, and one wait does not come on top of another:
+//!
+//! ```text
+//!   ... sync ....... entries, packets ....... sync ....... entries, packets ...
+//! ```
 
 use liana_model::cluster::{Role, Survive, Topology};
 use liana_model::{Millis, NodeId};
@@ -12,46 +18,72 @@ const GAPS_PER_ROUND_TRIP: Millis = 4;
 const MAX_GAP: Millis = 20;
 /// This many events may follow the first without a gap, so that a single write never waits.
 const BURST: Millis = 3;
+/// A worker with a thread of its own makes its entries this long before the packets leave.
+const WORKER_LEAD: Millis = 2;
 
 /// Paces one series of events. The default has no gap, and never delays an event.
 #[derive(Default)]
 pub struct Pacer {
     gap: Millis,
-    /// When the next event would be due if all earlier events had been one gap apart.
-    due: Millis,
+    /// How long before those of the packets its beats come.
+    lead: Millis,
+    /// When the bucket will be full again, with the lead added.
+    full_at: Millis,
 }
 
 impl Pacer {
     /// Paces the packets to a peer, if both nodes are leaders.
     pub fn between(topology: &Topology, me: NodeId, peer: NodeId) -> Pacer {
-        match (topology.node(me).role, topology.node(peer).role) {
-            (Role::Leader, Role::Leader) => Pacer::for_round_trip(topology.distance(me, peer)),
-            _ => Pacer::default(),
-        }
-    }
-
-    /// Paces a leader's syncs, if every commit has to cross regions.
-    pub fn for_syncs(topology: &Topology, me: NodeId) -> Pacer {
-        if topology.spec().survive != Survive::Region {
+        if (topology.node(me).role, topology.node(peer).role) != (Role::Leader, Role::Leader) {
             return Pacer::default();
         }
-        let round_trips = (0..topology.nodes().len() as NodeId).map(|node| topology.distance(me, node));
-        Pacer::for_round_trip(round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0))
+        let gap = gap_for(topology.distance(me, peer));
+        Pacer { gap: round_down(gap, commit_gap(topology, me)), ..Pacer::default() }
     }
 
-    fn for_round_trip(trip: Millis) -> Pacer {
-        Pacer { gap: MAX_GAP.min(trip / GAPS_PER_ROUND_TRIP), ..Pacer::default() }
+    /// Paces a leader's syncs, if every commit has to cross regions. A sync has half a gap to end before the packets leave.
+    pub fn for_syncs(topology: &Topology, me: NodeId) -> Pacer {
+        let gap = commit_gap(topology, me);
+        Pacer { gap, lead: gap / 2, full_at: 0 }
+    }
+
+    /// Paces the entries of one of a leader's `workers`, if every commit has to cross regions.
+    pub fn for_entries(topology: &Topology, me: NodeId, workers: usize) -> Pacer {
+        Pacer { gap: commit_gap(topology, me), lead: if workers > 1 { WORKER_LEAD } else { 0 }, full_at: 0 }
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.gap > 0
     }
 
     /// Returns how long the next event must be delayed.
     pub fn wait(&self, now: Millis) -> Millis {
-        self.due.saturating_sub(now + BURST * self.gap)
+        self.full_at.saturating_sub(now + self.lead + BURST * self.gap)
     }
 
     /// Records that an event has happened.
     pub fn note(&mut self, now: Millis) {
-        self.due = self.due.clamp(now, now + BURST * self.gap) + self.gap;
+        let beat = round_down(now + self.lead, self.gap);
+        self.full_at = self.full_at.clamp(beat, beat + BURST * self.gap) + self.gap;
     }
+}
+
+fn gap_for(round_trip: Millis) -> Millis {
+    MAX_GAP.min(round_trip / GAPS_PER_ROUND_TRIP)
+}
+
+/// The gap for the nearest other region, or 0 if a commit need not leave the node's own.
+fn commit_gap(topology: &Topology, me: NodeId) -> Millis {
+    if topology.spec().survive != Survive::Region {
+        return 0;
+    }
+    let round_trips = (0..topology.nodes().len() as NodeId).map(|node| topology.distance(me, node));
+    gap_for(round_trips.filter(|&round_trip| round_trip > 0).min().unwrap_or(0))
+}
+
+/// A step of 0 leaves the time as it is.
+fn round_down(time: Millis, step: Millis) -> Millis {
+    time - time.checked_rem(step).unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -72,7 +104,14 @@ mod tests {
 
     #[test]
     fn between_regions_a_quiet_connection_sends_at_once_and_a_busy_connection_keeps_a_gap() {
-        let sent = send(Pacer::for_round_trip(100), (0..70).chain(500..502));
+        let sent = send(Pacer { gap: gap_for(100), ..Pacer::default() }, (0..70).chain(500..502));
         assert_eq!(sent, [0, 1, 2, 3, 20, 40, 60, 500, 501]);
+    }
+
+    #[test]
+    fn busy_series_keep_step_whenever_they_began() {
+        let paced = |lead, start| send(Pacer { gap: 20, lead, full_at: 0 }, start..90).split_off(4);
+        assert_eq!([paced(0, 0), paced(0, 13)], [[20, 40, 60, 80]; 2]);
+        assert_eq!(paced(WORKER_LEAD, 7), [18, 38, 58, 78]);
     }
 }

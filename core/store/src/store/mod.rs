@@ -13,6 +13,7 @@
 //! - [`outsiders`], [`config_questions`]: has the leaders, or else the catalog, confirm the cluster config after a restart.
 //! - [`inquiries`]: asks the leaders what their cursors have seen of a shard whose voters have restarted.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
+//! - [`held_proposals`]: lets commands gather while their entry could not be sent anyway.
 //! - [`probes`]: holds writes back until another shard's cursor has been checked.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
@@ -24,6 +25,7 @@ mod disk_space;
 mod format;
 mod full_disks;
 pub(crate) mod heartbeats;
+mod held_proposals;
 mod inbound;
 mod incarnations;
 mod inquiries;
@@ -106,6 +108,9 @@ pub struct Store {
     is_seal_key_saved: bool,
     prefetches: PrefetchQueue,
     proposal_budget: ProposalBudget,
+    holds_proposals: bool,
+    /// The replicas that may have [held proposals](held_proposals).
+    holding: BTreeSet<ShardId>,
     large_entry_turn: LargeEntryTurn,
     events: Vec<Event>,
     /// The replicas that the next flush must visit.
@@ -177,6 +182,8 @@ impl Store {
             batch: WriteBatch::new(engine),
             recorded_format: Format::FIRST,
             is_seal_key_saved: false,
+            holds_proposals: false,
+            holding: BTreeSet::new(),
             large_entry_turn: LargeEntryTurn::default(),
             events: Vec::new(),
             needs_flush: BTreeSet::new(),
@@ -262,13 +269,15 @@ impl Store {
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }
-        let proposed =
-            self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?.propose(term, reply_to, command);
-        // A replica that is pacing its new ids reads the clock only in a flush.
-        if matches!(proposed, Ok(()) | Err(Refusal::Overloaded)) {
-            self.needs_flush.insert(shard);
+        let replica = self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?;
+        let is_held = replica.propose(term, reply_to, command, self.holds_proposals);
+        match is_held {
+            Ok(true) => _ = self.holding.insert(shard),
+            // A replica that is pacing its new ids reads the clock only in a flush.
+            Ok(false) | Err(Refusal::Overloaded) => _ = self.needs_flush.insert(shard),
+            Err(_) => {}
         }
-        proposed
+        is_held.map(drop)
     }
 
     /// Writes the batch now, and asks for a sync. It does not wait for that sync.

@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use liana_leader::{Leader, Output};
+use liana_model::Millis;
 use liana_store::engine::Result;
 use parking_lot::Mutex;
 
 use super::shared::LeaderNode;
 use super::worker::Worker;
+use crate::clock;
 
 /// All of a leader's workers, and the queue of their outputs.
 pub struct WorkerSet<'a> {
@@ -29,14 +31,14 @@ pub struct WorkerSet<'a> {
 
 struct Slot<'a> {
     worker: Worker<'a>,
-    /// The timeout with which the owner last went to sleep.
-    owner_timeout: Duration,
+    /// The latest time at which the owner wakes from its current sleep.
+    owner_wakes_at: Millis,
 }
 
 impl<'a> WorkerSet<'a> {
     pub fn new(node: &'a LeaderNode, workers: impl Iterator<Item = Worker<'a>>) -> Self {
         let slots: Vec<_> =
-            workers.map(|worker| Mutex::new(Some(Slot { worker, owner_timeout: Duration::ZERO }))).collect();
+            workers.map(|worker| Mutex::new(Some(Slot { worker, owner_wakes_at: 0 }))).collect();
         assert_eq!(slots.len(), node.mailboxes.len(), "each worker has one mailbox");
         let (output_sender, outputs) = unbounded();
         WorkerSet { node, slots, output_sender, outputs }
@@ -57,8 +59,8 @@ impl<'a> WorkerSet<'a> {
         self.run(slot, &mut self.node.leaders[worker].lock())?;
         // The worker has failed. The thread that met the failure is about to stop the node, which wakes every owner.
         let Some(slot) = slot else { return Ok(Duration::MAX) };
-        slot.owner_timeout = slot.worker.timeout;
-        Ok(slot.owner_timeout)
+        slot.owner_wakes_at = clock::after(slot.worker.timeout);
+        Ok(slot.worker.timeout)
     }
 
     /// Runs an iteration on this thread if the worker is idle and its mailbox holds little work, and otherwise wakes the
@@ -71,8 +73,8 @@ impl<'a> WorkerSet<'a> {
             && let Some(mut leader) = self.node.leaders[worker].try_lock()
         {
             self.run(&mut slot, &mut leader)?;
-            // The owner may sleep on, unless the worker now needs an iteration sooner than the owner's timeout allows.
-            if slot.as_ref().is_some_and(|slot| slot.worker.timeout >= slot.owner_timeout) {
+            // The owner may sleep on, unless the worker now needs an iteration before that sleep ends.
+            if slot.as_ref().is_some_and(|slot| clock::after(slot.worker.timeout) >= slot.owner_wakes_at) {
                 return Ok(());
             }
         }

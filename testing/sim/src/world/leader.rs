@@ -23,6 +23,8 @@ use crate::random::Random;
 const LATE_ONE_IN: u64 = 4;
 /// In one iteration in this many, a worker is told that the storage engine is behind with its writes.
 const STALLED_ONE_IN: u64 = 8;
+/// Half of the processes with several workers hold their proposals, and release them once in this many milliseconds.
+const ENTRY_GAP: u64 = 20;
 
 /// A disk operation whose result a worker has yet to be given.
 enum Finished {
@@ -56,6 +58,8 @@ struct Worker {
     outputs: VecDeque<Output>,
     /// The number of the last sync that was begun for this worker.
     last_sync: u64,
+    /// The number of the [`ENTRY_GAP`] in which proposals were last released.
+    last_beat: u64,
 }
 
 /// The stores of all of a leader's workers.
@@ -91,7 +95,9 @@ impl LeaderProcess {
         // The server keeps the keys in files of its own, outside the store.
         let token_keys = Arc::new([TokenKey::FOR_TESTS].into_iter().collect());
         let read_waits = NodeReadWaits::default();
+        let holds_proposals = workers.len() > 1 && nonce.is_multiple_of(2);
         for (number, worker) in workers.iter_mut().enumerate() {
+            worker.leader.set_holds_proposals(holds_proposals);
             worker.leader.share_read_waits(read_waits.clone(), number);
         }
         let mut fence =
@@ -128,6 +134,11 @@ impl LeaderProcess {
         let is_busy =
             |worker: &Worker| worker.is_late || !worker.outputs.is_empty() || worker.leader.store().is_busy();
         self.dispatcher.mux.has_inputs() || self.workers.iter().any(is_busy)
+    }
+
+    /// Whether another iteration must come soon, even if no event does.
+    pub fn has_deferred_work(&self) -> bool {
+        self.workers.iter().any(Worker::has_deferred_work)
     }
 
     /// Runs one iteration, and returns the disk operations that it has begun.
@@ -273,12 +284,17 @@ impl Worker {
             is_late: false,
             outputs: VecDeque::new(),
             last_sync: 0,
+            last_beat: 0,
         }
     }
 
     fn has_work(&self) -> bool {
         let has_input = self.tick_due || !self.inputs.is_empty() || !self.finished.is_empty();
-        has_input || self.is_late || self.leader.store().is_busy() || self.leader.has_deferred_work()
+        has_input || self.is_late || self.leader.store().is_busy() || self.has_deferred_work()
+    }
+
+    fn has_deferred_work(&self) -> bool {
+        self.leader.has_deferred_work() || self.leader.store().has_held_proposals()
     }
 
     fn iterate(&mut self, worker: usize, now: Now, work: &mut Vec<DiskWork>) -> Result<()> {
@@ -293,6 +309,10 @@ impl Worker {
         }
         if std::mem::take(&mut self.tick_due) {
             leader.tick(now);
+        }
+        if leader.store().has_held_proposals() && self.last_beat != now.steady / ENTRY_GAP {
+            self.last_beat = now.steady / ENTRY_GAP;
+            leader.release_proposals();
         }
         work.extend(leader.flush(now)?.into_iter().map(|batch| DiskWork::Read { worker, batch }));
         let output = leader.take_output();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_leader::{Fenced, Leader};
+use liana_leader::Fenced;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Formats;
 use liana_model::{ClockBounds, NodeId, Now};
@@ -274,7 +274,7 @@ impl Machine {
                             return Ok(false);
                         }
                         let is_busy = process.is_busy();
-                        let has_deferred_work = process.leaders().any(Leader::has_deferred_work);
+                        let has_deferred_work = process.has_deferred_work();
                         self.schedule_disk_work(work, environment);
                         if has_deferred_work {
                             self.schedule_deferred_work(environment);

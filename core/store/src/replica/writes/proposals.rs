@@ -9,6 +9,8 @@ use crate::event::ReplyAddress;
 
 /// Commands join one entry until it is this large.
 const ENTRY_BYTES: usize = 128 << 10;
+/// Commands of this size fill a packet, so to hold them back would save nothing.
+const MAX_HELD_BYTES: usize = 32 << 10;
 /// A replica with this many bytes of undecided commands refuses further commands.
 const MAX_UNDECIDED_BYTES: usize = 8 << 20;
 /// A replica with this many undecided [retypes](liana_model::access::Cost::retypes) refuses further writes, since it may need a second to
@@ -49,6 +51,8 @@ pub struct Decided {
 pub struct Proposals {
     /// The batches that are not in the log yet, each with the term in which its commands were accepted.
     queued: VecDeque<(u64, ProposalBatch)>,
+    /// The queued commands wait for [`Proposals::release`], so that more can join their entry.
+    is_held: bool,
     /// The batches that are in the log, each with its entry's position.
     appended: VecDeque<(LogPosition, ProposalBatch)>,
     bytes: usize,
@@ -85,6 +89,20 @@ impl Proposals {
         self.retypes += cost.retypes;
         batch.commands.push(command);
         batch.reply_addresses.push(reply_to);
+        self.is_held &= batch.bytes < MAX_HELD_BYTES && !batch.is_full();
+    }
+
+    /// Holds the next entry, unless it has commands already. Those may have been released, and must not wait again.
+    pub fn hold_next_entry(&mut self) {
+        self.is_held |= self.queued.is_empty();
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held && !self.queued.is_empty()
+    }
+
+    pub fn release(&mut self) {
+        self.is_held = false;
     }
 
     /// Takes the oldest queued batch and its term. The caller must pass the batch to [`Proposals::note_appended`], or

@@ -14,12 +14,14 @@ use crate::replica::{Context, Replica};
 
 impl Replica {
     /// Queues a command for the next entry, if this replica is the primary, and in `term` if that is given.
+    /// Returns whether that entry is held, which it is only if `may_hold`.
     pub(crate) fn propose(
         &mut self,
         term: Option<u64>,
         reply_to: Option<ReplyAddress>,
         command: Command,
-    ) -> std::result::Result<(), Refusal> {
+        may_hold: bool,
+    ) -> std::result::Result<bool, Refusal> {
         let Some(own_term) = self.consensus.primary_term() else { return Err(Refusal::NoPrimary) };
         if term.is_some_and(|term| term != own_term) {
             return Err(Refusal::NoPrimary);
@@ -46,8 +48,16 @@ impl Replica {
         {
             return Err(Refusal::Overloaded);
         }
-        self.writes.proposals.push(own_term, reply_to, command);
-        Ok(())
+        let proposals = &mut self.writes.proposals;
+        if may_hold {
+            proposals.hold_next_entry();
+        }
+        proposals.push(own_term, reply_to, command);
+        Ok(proposals.is_held())
+    }
+
+    pub(crate) fn release_proposals(&mut self) {
+        self.writes.proposals.release();
     }
 
     /// About how much memory the replica's undecided commands take.
@@ -77,10 +87,15 @@ impl Replica {
         self.report_outcome(abandoned, &Outcome::Unknown, events);
     }
 
-    /// Appends an entry for each batch of queued commands, or an empty entry if one is due.
+    /// Appends an entry for each batch of queued commands, or an empty entry if one is due. Held commands go only with an
+    /// entry that is due.
     pub(crate) fn append_proposals(&mut self, context: &mut Context) -> Result<()> {
         self.writes.id_pace.update(self.state.last_id(), self.format().id_clock(), context.now);
         self.consensus.chain_to_last_entry(self.state.position().nonce)?;
+        if self.writes.proposals.is_held() && self.consensus.term_of_due_entry().is_none() {
+            return Ok(());
+        }
+        self.writes.proposals.release();
         while let Some((term, batch)) = self.writes.proposals.pop_queued() {
             if let Err(batch) = self.append_entry(term, batch, context) {
                 self.refuse(batch, context.events);

@@ -3,12 +3,12 @@
 # unevenly: the backup's CPU and memory, its bytes after 1% of the links change, a restore, and the undo of a purge. The second
 # offers the feed benchmark at 70% of its highest rate, alternately without a backup and during full ones. Linux only.
 #
-#   LINKS   links in the first part    2000000
+#   LINKS   links in the first part    1000000
 #   RUNS    rounds of each part        3
 #   ONLY    `data` or `renders`, to run one part
 . "$(dirname "$0")/../lib/measure.sh"
 
-links=${LINKS:-2000000}
+links=${LINKS:-1000000}
 connect=(--connect "127.0.0.1:$port")
 backup=
 trap 'trap "" INT TERM; kill -KILL $backup 2>/dev/null || true; stop_server; rm -rf "$scratch"' EXIT
@@ -21,8 +21,9 @@ cpu_millis() { awk -v hertz="$(getconf CLK_TCK)" '{ print int(1000 * ($14 + $15)
 import() { "$liana" import "${connect[@]}" --links follows --inverse fans "$1" >/dev/null 2>&1; }
 stop_backup() { kill "$backup" && wait "$backup"; }
 
-start_backup() {
-    rm -rf "$scratch/place"
+start_backup() { rm -rf "$scratch/place" && resume_backup "$@"; }
+
+resume_backup() {
     start_process backup "$scratch/backup.log" backup "$scratch/place" --continuous "${connect[@]}" --metrics "127.0.0.1:$((port + 900))" "$@" >/dev/null
 }
 
@@ -45,12 +46,12 @@ measure_data() {
     start_server serve --data "$scratch/data" --port "$port" --feed-size 4GiB >/dev/null
 
     start_backup
-    kill -STOP "$backup"
+    stop_backup
     import "$scratch/all.csv"
-    cpu=$(cpu_millis) began=$(millis)
-    kill -CONT "$backup"
+    began=$(millis)
+    resume_backup
     await_changes "$links"
-    echo "    A backlog: $((1000 * links / ($(cpu_millis) - cpu))) changes for each second of CPU, $((1000 * links / ($(millis) - began))) a second," \
+    echo "    A backlog: $((1000 * links / $(cpu_millis))) changes for each second of CPU, $((1000 * links / ($(millis) - began))) a second," \
         "in $(awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/$backup/status") MiB"
     stop_backup
     restore "from changes alone"

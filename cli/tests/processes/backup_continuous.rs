@@ -1,6 +1,7 @@
 //! `liana backup --continuous`, `--verify`, and `liana restore --until`.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -39,7 +40,8 @@ pub fn start_backup(env: &TestEnv, flags: &str) -> Process {
 fn empty_server(env: &TestEnv) -> (Process, Client, String) {
     _ = fs::remove_dir_all(env.path("second"));
     let address = format!("127.0.0.1:{}", env.port + 40);
-    let server = env.spawn(&format!("serve --data second --port {}", env.port + 40)).await_ready();
+    let server =
+        env.spawn(&format!("serve --data second --threads 2 --port {}", env.port + 40)).await_ready();
     (server, Client::connect(&address), format!("--connect {address}"))
 }
 
@@ -101,6 +103,28 @@ fn a_restore_has_the_types_ids_and_ttls_of_its_moment_and_refuses_other_times() 
 }
 
 #[test]
+fn a_purge_that_the_backup_has_not_seen_end_is_finished_and_spares_the_later_links() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    let follow = |fan| format!("LINK.ADD {fan} follows 1");
+    db.write_all((1000..11_000).map(follow));
+    let mut backup = start_backup(&env, "");
+    db.write_all((11_000..21_000).map(follow));
+    let shard = db.call::<(u16, redis::Value, redis::Value)>("LOCATE 1").0;
+    db.write("OBJ.PURGE 1");
+    db.write(&format!("SHARD.PAUSE {shard} 30000"));
+    db.write_all((10_990..11_010).map(follow));
+    assert!(backup.stop(Signal::TERM).success());
+    assert!(count(&mut db, 1, "fans") > 20, "the purge has ended too soon");
+
+    let (_second, mut restored) = restored_at(&env, "place", None);
+    assert_eq!(count(&mut restored, 1, "fans"), 20);
+    assert_eq!([10_990, 11_009, 11_010].map(|fan| count(&mut restored, fan, "follows")), [1, 1, 0]);
+}
+
+#[test]
 fn any_damaged_or_missing_file_is_found_and_nothing_is_restored() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -157,6 +181,37 @@ fn trimmed_changes_leave_a_gap_and_the_times_on_both_sides_are_covered() {
         env.run_failing(&format!("restore place {connect} --until {}", rfc3339(in_gap)))
             .contains("not covered")
     );
+}
+
+#[test]
+fn a_disk_that_has_gone_back_leaves_a_gap_and_another_cluster_ends_the_backup() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let mut backup = start_backup(&env, "");
+    server.stop(Signal::TERM);
+    let copied = Command::new("cp").arg("-a").args([env.path("data"), env.path("old")]).status();
+    assert!(copied.unwrap().success());
+    let mut server = env.serve("");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 post lost");
+    let before = now();
+    await_covered(&env, "place", before);
+    server.stop(Signal::TERM);
+    fs::remove_dir_all(env.path("data")).unwrap();
+    fs::rename(env.path("old"), env.path("data")).unwrap();
+    let mut server = env.serve("");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 2 post new");
+    await_covered(&env, "place", now());
+    assert!(backup.output().contains("has lost changes"));
+
+    server.stop(Signal::TERM);
+    fs::remove_dir_all(env.path("data")).unwrap();
+    let _server = env.serve("");
+    assert!(!backup.wait().success() && backup.output().contains("has been replaced"));
+    assert!(!backup.output().contains("panicked"));
+    for (time, expected) in [(Some(before), ["lost", ""]), (None, ["", "new"])] {
+        let (_server, mut restored) = restored_at(&env, "place", time);
+        assert_eq!([1, 2].map(|id| restored.data(id).unwrap_or_default()), expected);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! with the record.
 //!
 //! Each writer sends one write or block at a time, to items of its own. So at any moment its items must be exactly as they were
-//! after the last write that had been acknowledged, or after the one in flight. All writers also add to the same counters, each
+//! after the last write that had been acknowledged, or after the one in flight. Several writers also add to the same counters, each
 //! in digits of its own, which shows a block's part that is made on top of a later write.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,9 @@ use rustix::process::Signal;
 use crate::backup_continuous::{await_covered, now, restored_at, rfc3339};
 use crate::harness::{Client, DevCluster, List, TIMEOUT, TestEnv, wait_for};
 
-const WRITERS: u64 = 6;
+const WRITERS: u64 = 24;
+/// So many writers share a counter.
+const GROUP: u64 = 6;
 const BITS_PER_WRITER: u64 = 10;
 const COUNTERS: [u64; 3] = [1, 2, 3];
 const IDS: u64 = 6;
@@ -82,8 +84,12 @@ impl Items {
             items.links.extend(links.into_iter().map(|(id2, time, data)| ((id, kind, id2), (time, data))));
         }
         items.counts = COUNTERS.map(|id| {
-            let total = db.call::<List>(&format!("LINK.GET {id} score 0")).2.first().map_or(0, |link| link.1);
-            (total >> (BITS_PER_WRITER * writer)) % (1 << BITS_PER_WRITER)
+            let total = db
+                .call::<List>(&format!("LINK.GET {id} score {}", writer / GROUP))
+                .2
+                .first()
+                .map_or(0, |link| link.1);
+            (total >> (BITS_PER_WRITER * (writer % GROUP))) % (1 << BITS_PER_WRITER)
         });
         items
     }
@@ -176,11 +182,8 @@ impl Writer {
                 let counter = self.random.usize(..COUNTERS.len());
                 let delta = u64::from(self.items.counts[counter] + 1 < 1 << BITS_PER_WRITER);
                 self.items.counts[counter] += delta;
-                format!(
-                    "LINK.INCR {} score 0 {}",
-                    COUNTERS[counter],
-                    delta << (BITS_PER_WRITER * self.number)
-                )
+                let delta = delta << (BITS_PER_WRITER * (self.number % GROUP));
+                format!("LINK.INCR {} score {} {delta}", COUNTERS[counter], self.number / GROUP)
             }
         }
     }
@@ -262,7 +265,7 @@ fn every_moment_is_restored_exactly_through_failovers_and_kills_of_the_backup() 
 
 fn check_moments(env: &TestEnv, records: &[Vec<Step>], first: u64, last: u64) {
     let mut random = fastrand::Rng::with_seed(0);
-    let in_flight = (2..setting("LIANA_MOMENTS", 12)).map(|_| {
+    let in_flight = (2..setting("LIANA_MOMENTS", 8)).map(|_| {
         let steps = &records[random.usize(..records.len())];
         let step = &steps[random.usize(1..steps.len())];
         random.u64(step.sent..step.acknowledged)

@@ -90,10 +90,12 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
         archive::claim(&store, &cluster.id).await.with_context(|| format!("cannot use {place}"))?;
         let metrics = Metrics::serve(address).await?;
         let fulls = archive::intact_fulls(&store).await?;
-        let watch = |part| Watcher::new(Chain::new(&store, &cluster.id, part), archive::known_segment(&fulls, part));
+        let watch = |store: &Store, part| Watcher::new(Chain::new(store, &cluster.id, part), archive::known_segment(&fulls, part));
         let all_parts = || Part::all(part.count.into());
         if part.index == 0 {
-            schedule::spawn(schedule, connect, &store, &cluster.id, all_parts().map(watch).collect(), &metrics);
+            let store = place.open()?;
+            let chains = all_parts().map(|part| watch(&store, part)).collect();
+            schedule::spawn(schedule, connect, store, &cluster.id, chains, &metrics)?;
         }
         eprintln!("Saving the changes of cluster {} to {place}", cluster.id);
         let (stop_sender, stop) = watch::channel(None);
@@ -101,7 +103,7 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
             cluster,
             part,
             chain: Chain::new(&store, &cluster.id, part),
-            others: all_parts().filter(|&other| other != part).map(watch).collect(),
+            others: all_parts().filter(|&other| other != part).map(|other| watch(&store, other)).collect(),
             head: Header { number: archive::known_segment(&fulls, part), ..Header::default() },
             store: store.clone(),
             metrics,

@@ -68,7 +68,7 @@ enum Output<'t> {
 /// Writes a complete backup, or fails and leaves nothing that `liana restore` would take for one.
 pub fn run(Args { place, verify, continuous, options, connect }: Args) -> Result<()> {
     if verify {
-        return super::block_on(super::verify::run(&place));
+        return super::runtime()?.block_on(super::verify::run(&place));
     } else if continuous {
         return continuous::run(&place, options, &connect);
     }

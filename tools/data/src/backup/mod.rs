@@ -38,7 +38,7 @@ pub mod undo;
 mod unsaved_links;
 mod verify;
 
-/// Runs a job that needs no cluster.
-fn block_on<T>(job: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(job)
+/// For a job that has no connection to a cluster yet.
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
 }

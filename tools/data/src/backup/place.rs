@@ -96,6 +96,7 @@ impl Place {
     pub fn open(&self) -> Result<Store> {
         let open = || match self {
             Place::Folder(folder) => {
+                fs::read_dir(folder)?;
                 let files =
                     LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true);
                 anyhow::Ok(Store { files: Arc::new(files), folder: Some(folder.clone()) })

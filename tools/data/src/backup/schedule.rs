@@ -62,19 +62,19 @@ pub fn base_of_runs<'f>(full: &'f Full, heads: &[Header]) -> Option<&'f Base> {
     heads.iter().zip(&base.segments).all(is_in_run).then_some(base)
 }
 
-/// The thread ends with the process.
+/// The thread ends with the process. `store` must be its alone, since a store's connections belong to one runtime.
 pub fn spawn(
     schedule: Schedule,
     connect: &ConnectArgs,
-    store: &Store,
+    store: Store,
     cluster_id: &str,
     chains: Vec<Watcher>,
     metrics: &Arc<Metrics>,
-) {
-    let connect = connect.clone();
+) -> Result<()> {
+    let (connect, runtime) = (connect.clone(), super::runtime()?);
     let mut scheduler = Scheduler {
         schedule,
-        store: store.clone(),
+        store,
         cluster_id: cluster_id.into(),
         chains,
         metrics: metrics.clone(),
@@ -82,8 +82,8 @@ pub fn spawn(
         retention: Retention::default(),
         retained_at: Instant::now(),
     };
-    let runtime = tokio::runtime::Handle::current();
     std::thread::spawn(move || runtime.block_on(scheduler.run(&connect)));
+    Ok(())
 }
 
 impl Scheduler {

@@ -60,7 +60,7 @@ impl Source {
                 );
                 Ok(Source { folder, manifest, temporary: None })
             }
-            _ => super::block_on(Source::download(place, until, room)),
+            _ => super::runtime()?.block_on(Source::download(place, until, room)),
         }
     }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::process::Signal;
 
 use crate::backup::count;
-use crate::harness::{Client, Process, Seaweed, TestEnv, eventually, incompressible, scrape, wait_for};
+use crate::harness::{
+    Client, DevCluster, Process, Seaweed, TestEnv, eventually, incompressible, scrape, wait_for,
+};
 
 /// In Unix microseconds.
 pub fn now() -> u64 {
@@ -215,6 +217,20 @@ fn a_disk_that_has_gone_back_leaves_a_gap_and_another_cluster_ends_the_backup() 
 }
 
 #[test]
+fn a_backup_whose_region_is_cut_off_goes_on_through_another() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 5, "--followers 1 --threads 1 --shards 3");
+    let [a, b] = ["a-follower-1", "b-follower-1"].map(|name| dev.node(name).client.clone().unwrap());
+    let backup = env.spawn(&format!("backup place --continuous --connect {a},{b}")).await_ready();
+    dev.fault("isolate a");
+    dev.client("c").write_with_retries("OBJ.PUT 1 post meanwhile");
+    await_covered(&env, "place", now());
+    assert!(!backup.output().contains("gap"));
+    drop((backup, dev));
+    assert_eq!(restored_at(&env, "place", None).1.data(1).unwrap(), "meanwhile");
+}
+
+#[test]
 fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -229,6 +245,8 @@ fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
     assert!(backup.stop(Signal::TERM).success());
     let first = fulls().pop_first().unwrap();
     fulls().range(second..).for_each(|folder| fs::write(folder.join("shard-0.jsonl.gz"), "damaged").unwrap());
+
+    assert_eq!(restored_at(&env, "place", None).1.data(1).unwrap(), "kept");
 
     let backup = start_backup(&env, "--keep 1s");
     eventually("the damage is reported", || backup.output().contains("cannot delete the old backups"));

@@ -94,7 +94,7 @@ proxy:
 backup:
   # Such as s3://bucket/liana. An empty place runs no backup.
   place: ""
-  # Some followers of one region, as HOST:PORT.
+  # Some followers, as HOST:PORT. If the first one's region fails, the backup turns to the next.
   connect: []
   # A Secret of environment variables: an admin's LIANA_PASSWORD, and the store's, such as AWS_ACCESS_KEY_ID.
   secret: liana-backup

@@ -36,6 +36,8 @@ pub struct Full {
     pub manifest: Manifest,
     /// The text of its `SHA256SUMS`.
     checksums: String,
+    /// For each part, a [recent segment](known_segment).
+    known_segments: Vec<u64>,
 }
 
 /// How far the changes after a full backup reach.
@@ -46,7 +48,18 @@ pub struct Reach {
     pub ends: Vec<Header>,
     /// No gap has followed.
     pub is_current: bool,
+    /// The reach would be longer but for this.
+    damage: Option<anyhow::Error>,
 }
+
+pub enum Latest {
+    Single(Box<Full>),
+    Moment(Time),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the backup is damaged or partial")]
+pub struct Damaged;
 
 /// A full backup that is being written.
 pub struct NewFull<'s> {
@@ -107,7 +120,16 @@ pub async fn fulls(store: &Store) -> Result<Vec<(String, Result<Full>)>> {
         async |folder: String| anyhow::Ok(Full::read(store, &folder).await?.map(|full| (folder, full)));
     let folders = std::iter::once(String::new()).chain(full_folders(store).await?);
     let read: Vec<_> = stream::iter(folders).map(&read).buffered(CONCURRENT_READS).try_collect().await?;
-    Ok(read.into_iter().flatten().collect())
+    let mut fulls: Vec<_> = read.into_iter().flatten().collect();
+    for place in 0..fulls.len() {
+        let parts = fulls[place].1.as_ref().map_or(0, |full| full.chains().len());
+        let intact = || fulls.iter().filter_map(|(_, full)| full.as_ref().ok());
+        let known = Part::all(parts).map(|part| known_segment(intact(), part)).collect();
+        if let Ok(full) = &mut fulls[place].1 {
+            full.known_segments = known;
+        }
+    }
+    Ok(fulls)
 }
 
 /// As [`fulls`], without those that are damaged.
@@ -116,8 +138,8 @@ pub async fn intact_fulls(store: &Store) -> Result<Vec<Full>> {
 }
 
 /// A number from which the part's newest segment can be looked for.
-pub fn known_segment(fulls: &[Full], part: Part) -> u64 {
-    let starts = fulls.iter().filter_map(|full| Some(&full.manifest.base.as_ref()?.segments));
+pub fn known_segment<'f>(fulls: impl IntoIterator<Item = &'f Full>, part: Part) -> u64 {
+    let starts = fulls.into_iter().filter_map(|full| Some(&full.manifest.base.as_ref()?.segments));
     starts
         .filter(|it| it.len() == usize::from(part.count))
         .map(|it| it[usize::from(part.index)])
@@ -125,45 +147,67 @@ pub fn known_segment(fulls: &[Full], part: Part) -> u64 {
         .unwrap_or(0)
 }
 
-/// Finds the newest full backup that can be restored to `time`, or to the latest time of all.
-pub async fn choose(store: &Store, time: Option<Time>) -> Result<(Full, Reach)> {
-    let mut covered = Vec::new();
+/// What a restore takes if it is given no time. Damage that may hide a later time is an error.
+pub async fn latest(store: &Store) -> Result<Latest> {
+    let mut single: Option<Full> = None;
     for (folder, full) in fulls(store).await?.into_iter().rev() {
-        let full = full.with_context(|| format!("{folder} is damaged or partial"))?;
-        if full.manifest.base.as_ref().zip(time).is_some_and(|(base, time)| time < base.from) {
-            covered.extend(full.reach().await.ok().map(|reach| reach.times));
+        let full = match full {
+            Err(_) if single.is_some() => continue,
+            full => full.with_context(|| format!("{folder}{MANIFEST}"))?,
+        };
+        if full.manifest.base.is_none() {
+            single.get_or_insert(full);
             continue;
         }
-        let reach = full.reach().await.context("the backup is damaged or partial")?;
-        let is_wanted = match time {
-            Some(time) => reach.times.contains(&time),
-            None => !reach.times.is_empty() || full.manifest.base.is_none(),
-        };
-        if is_wanted && time.is_none() && full.manifest.base.is_none() {
-            return later_than(store, full, reach).await;
-        } else if is_wanted {
-            return Ok((full, reach));
+        let Reach { times, damage, .. } = full.reach().await?;
+        damage.map_or(Ok(()), Err)?;
+        // A continuous backup may have gone on beside a single one.
+        if !times.is_empty() && single.as_ref().is_none_or(|it| it.manifest.began < times.end().0 / 1_000_000)
+        {
+            return Ok(Latest::Moment(*times.end()));
         }
-        covered.push(reach.times);
+    }
+    single.map(|full| Latest::Single(full.into())).context("there is no complete backup")
+}
+
+/// Calls `read` on each full backup that can be restored to `time`, newest first, until one is not damaged.
+pub async fn read_covering<T>(
+    store: &Store,
+    time: Time,
+    read: impl AsyncFn(&Full, &Reach) -> Result<T>,
+) -> Result<T> {
+    let (mut covered, mut damage) = (Vec::new(), None);
+    for (folder, full) in fulls(store).await?.into_iter().rev() {
+        let Ok(full) = full.map_err(|error| damage = Some(error.context(format!("{folder}{MANIFEST}"))))
+        else {
+            continue;
+        };
+        let mut reach = full.reach().await?;
+        if !reach.times.contains(&time) {
+            damage = reach.damage.take().filter(|_| *reach.times.start() <= time).or(damage);
+            covered.push(reach.times);
+            continue;
+        }
+        damage.iter().for_each(|error| eprintln!("warning: {error:#}; trying the older backup {folder}"));
+        match read(&full, &reach).await {
+            Err(error) if error.is::<Damaged>() => damage = Some(error),
+            result => return result,
+        }
     }
     let covered: Vec<_> =
         merged(covered).iter().map(|it| format!("{} to {}", it.start(), it.end())).collect();
-    match time {
-        Some(time) if covered.is_empty() => bail!("{time} is not covered, nor is any other time"),
-        Some(time) => bail!("{time} is not covered; the backup covers {}", covered.join(", and ")),
-        None => bail!("there is no complete backup: it is missing, damaged or partial"),
+    match damage {
+        Some(error) => Err(damaged(error)),
+        None if covered.is_empty() => bail!("{time} is not covered, nor is any other time"),
+        None => bail!("{time} is not covered; the backup covers {}", covered.join(", and ")),
     }
 }
 
-/// A continuous backup may have gone on beside a single one.
-async fn later_than(store: &Store, single: Full, its_reach: Reach) -> Result<(Full, Reach)> {
-    for full in intact_fulls(store).await?.into_iter().rev() {
-        let reach = full.reach().await?;
-        if !reach.times.is_empty() && reach.times.end().0 / 1_000_000 > single.manifest.began {
-            return Ok((full, reach));
-        }
-    }
-    Ok((single, its_reach))
+/// Says that the backup is at fault, unless it is the way to the store or the room for the copy.
+pub fn damaged(error: anyhow::Error) -> anyhow::Error {
+    let needs_no_label =
+        error.is::<Damaged>() || error.is::<object_store::Error>() || error.is::<std::io::Error>();
+    if needs_no_label { error } else { error.context(Damaged) }
 }
 
 /// Joins the ranges that overlap, and drops those that are empty.
@@ -199,6 +243,7 @@ impl Full {
             folder: folder.into(),
             manifest,
             checksums,
+            known_segments: Vec::new(),
         })))
     }
 
@@ -229,21 +274,30 @@ impl Full {
     /// Reads only a few headers, so a segment in between may still be damaged.
     pub async fn reach(&self) -> Result<Reach> {
         let from = self.manifest.base.as_ref().map_or(Time::END, |base| base.from);
-        let (mut ends, mut is_current) = (Vec::new(), true);
-        for (chain, start) in self.chains() {
-            let mut number = chain.last_number(start).await?.unwrap_or(start);
-            loop {
-                let header = chain.header(number).await?;
-                let header = header.with_context(|| format!("{} is missing", chain.name(number)))?;
-                if header.unbroken_since <= start {
-                    ends.push(header);
-                    break;
+        let mut reach = Reach { times: from..=from, ends: Vec::new(), is_current: true, damage: None };
+        for ((chain, start), &known) in self.chains().into_iter().zip(&self.known_segments) {
+            let last = match chain.last_number(known).await? {
+                None => chain.last_number(start).await?,
+                last => last,
+            };
+            let (mut number, mut end) = (last.unwrap_or(start), Header::default());
+            while number >= start.max(1) {
+                let header = chain.header(number).await;
+                match header.and_then(|it| it.with_context(|| format!("{} is missing", chain.name(number)))) {
+                    Ok(header) if header.unbroken_since <= start => {
+                        end = header;
+                        break;
+                    }
+                    Ok(header) => number = header.unbroken_since - 1,
+                    Err(error) if error.is::<object_store::Error>() => return Err(error),
+                    Err(error) => (number, reach.damage) = (number - 1, Some(error)),
                 }
-                (number, is_current) = (header.unbroken_since - 1, false);
+                reach.is_current = false;
             }
+            reach.ends.push(end);
         }
-        let to = ends.iter().map(|end| end.covered).min().unwrap_or_default();
-        Ok(Reach { times: from..=to, ends, is_current })
+        reach.times = from..=reach.ends.iter().map(|end| end.covered).min().unwrap_or_default();
+        Ok(reach)
     }
 }
 

@@ -35,6 +35,7 @@ use crate::cluster::Cluster;
 const ROUND: Duration = Duration::from_secs(2);
 /// While the process waits to be ready, or to stop.
 const HURRIED_ROUND: Duration = Duration::from_millis(200);
+const FAILURES_PER_MOVE: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a process that is told to stop goes on, in order to cover the time until then.
 const STOP_WITHIN: Duration = Duration::from_secs(10);
@@ -62,7 +63,11 @@ pub struct Options {
 struct Fatal(String);
 
 struct Saver<'a> {
-    cluster: &'a Cluster,
+    cluster: Cluster,
+    connect: &'a ConnectArgs,
+    /// How many attempts have failed since the last whole round, and how often the process has turned to another address.
+    failures: u32,
+    moves: usize,
     store: Store,
     part: Part,
     chain: Chain,
@@ -79,9 +84,9 @@ struct Saver<'a> {
 pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()> {
     let Options { schedule, part, metrics: address } = options;
     connect.run(async |client| {
-        let cluster = &Cluster::new(client).await?;
+        let cluster = Cluster::new(client).await?;
         ensure!(part.count <= cluster.shards.end, "there are more parts than the cluster's {} shards", cluster.shards.end);
-        if let Err(error) = tail::settle(cluster, cluster.shards.end).await
+        if let Err(error) = tail::settle(&cluster, cluster.shards.end).await
             && is_fatal(&error)
         {
             return Err(error.context("the cluster cannot be backed up continuously"));
@@ -100,8 +105,8 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
         eprintln!("Saving the changes of cluster {} to {place}", cluster.id);
         let (stop_sender, stop) = watch::channel(None);
         let mut saver = Saver {
-            cluster,
-            part,
+            connect,
+ failures: 0, moves: 0, part,
             chain: Chain::new(&store, &cluster.id, part),
             others: all_parts().filter(|&other| other != part).map(|other| watch(&store, other)).collect(),
             head: Header { number: archive::known_segment(&fulls, part), ..Header::default() },
@@ -109,6 +114,7 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
             metrics,
             ready_runs: Vec::new(),
             stop,
+ cluster,
         };
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let stopping = async {
@@ -149,6 +155,9 @@ impl Saver<'_> {
                     sleep(RETRY_PAUSE).await;
                 }
             }
+            if self.failures >= FAILURES_PER_MOVE {
+                self.connect_elsewhere().await?;
+            }
             let stop = *self.stop.borrow_and_update();
             if stop.is_some_and(|time| self.head.covered >= time) {
                 return Ok(());
@@ -160,9 +169,30 @@ impl Saver<'_> {
         }
     }
 
-    fn report(&self, error: &anyhow::Error) {
+    fn report(&mut self, error: &anyhow::Error) {
+        self.failures += 1;
         self.metrics.errors.fetch_add(1, Relaxed);
         eprintln!("warning: cannot save all changes now, and will try again: {error:#}");
+    }
+
+    /// A client stays with its region, which may be lost or cut off. So this tries the next of the addresses.
+    async fn connect_elsewhere(&mut self) -> Result<()> {
+        (self.failures, self.moves) = (0, self.moves + 1);
+        if let Ok(client) = self.connect.connect_from(self.moves).await
+            && let Ok(cluster) = Cluster::new(client).await
+        {
+            self.check_is_same(&cluster)?;
+            self.cluster = cluster;
+        }
+        Ok(())
+    }
+
+    fn check_is_same(&self, Cluster { id, .. }: &Cluster) -> Result<()> {
+        ensure!(
+            *id == self.cluster.id,
+            Fatal(format!("the cluster has been replaced by {id}, which needs another place"))
+        );
+        Ok(())
     }
 
     /// Continues from the newest segment in the place. As the next two, it returns `None` if another writer has come between.
@@ -198,13 +228,9 @@ impl Saver<'_> {
 
     /// Begins an unbroken run of segments at the present.
     async fn start(&mut self) -> Result<Option<Tail>> {
-        let mut tail = Tail::from_now(self.cluster, &self.part.shards(self.cluster.shards.end)).await?;
-        tail.read_catalog(self.cluster).await?;
-        let id = Cluster::new(self.cluster.client.clone()).await?.id;
-        ensure!(
-            id == self.cluster.id,
-            Fatal(format!("the cluster has been replaced by {id}, which needs another place"))
-        );
+        let mut tail = Tail::from_now(&self.cluster, &self.part.shards(self.cluster.shards.end)).await?;
+        tail.read_catalog(&self.cluster).await?;
+        self.check_is_same(&Cluster::new(self.cluster.client.clone()).await?)?;
         let header = Header { unbroken_since: self.head.number + 1, ..Header::default() };
         Ok(self.append(header, &mut tail, Batch::default()).await?.then_some(tail))
     }
@@ -213,16 +239,16 @@ impl Saver<'_> {
         let others = try_join_all(self.others.iter_mut().map(Watcher::look)).await?;
         let delivered =
             others.iter().map(|head| head.unwrap_or_default().delivered).fold(self.head.delivered, Time::min);
-        let mut round = tail.begin_round(self.cluster).await?;
-        let mut batch = tail.next_batch(self.cluster, &mut round).await?;
+        let mut round = tail.begin_round(&self.cluster).await?;
+        let mut batch = tail.next_batch(&self.cluster, &mut round).await?;
         while round.has_more() {
             if !self.append(self.head, &mut tail, batch).await? {
                 return Ok(None);
             }
-            batch = tail.next_batch(self.cluster, &mut round).await?;
+            batch = tail.next_batch(&self.cluster, &mut round).await?;
         }
         let mut header = self.head;
-        match round.finish() {
+        match round.finish().inspect(|_| self.failures = 0) {
             // Later entries may have the very time at which a shard has settled.
             Ok(time) => {
                 (header.delivered, header.covered) =

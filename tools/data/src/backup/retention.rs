@@ -32,11 +32,8 @@ impl Retention {
         self.verified.retain(|folder, _| all.iter().any(|(other, _)| other == folder));
         let mut restorable = Vec::new();
         for full in all.iter().filter_map(|(_, full)| full.as_ref().ok()) {
-            match full.reach().await {
-                Ok(reach) if !reach.times.is_empty() => restorable.push((full, reach)),
-                Err(error) if error.is::<object_store::Error>() => return Err(error),
-                _ => {}
-            }
+            let reach = full.reach().await?;
+            restorable.extend((!reach.times.is_empty()).then_some((full, reach)));
         }
         // After a gap, a full backup whose times are all old is not needed either.
         let needed = restorable.iter().rposition(|(_, reach)| is_old(*reach.times.start()));

@@ -48,6 +48,8 @@ struct Scheduler {
     fulls: Vec<Full>,
     retention: Retention,
     retained_at: Instant,
+    /// After each, it begins with another of the addresses.
+    failures: usize,
 }
 
 fn duration(text: &str) -> Result<Duration, &'static str> {
@@ -81,6 +83,7 @@ pub fn spawn(
         fulls: Vec::new(),
         retention: Retention::default(),
         retained_at: Instant::now(),
+        failures: 0,
     };
     std::thread::spawn(move || runtime.block_on(scheduler.run(&connect)));
     Ok(())
@@ -102,6 +105,7 @@ impl Scheduler {
             };
             self.metrics.errors.fetch_add(1, Relaxed);
             eprintln!("warning: {error:#}; trying again in {}", humantime::format_duration(retry_pause));
+            self.failures += 1;
             sleep(retry_pause).await;
             retry_pause = LONGEST_RETRY_PAUSE.min(2 * retry_pause);
         }
@@ -142,7 +146,7 @@ impl Scheduler {
     }
 
     async fn take_full(&self, connect: &ConnectArgs, heads: &[Header]) -> Result<()> {
-        let cluster = Cluster::new(connect.connect_from(0).await?).await?;
+        let cluster = Cluster::new(connect.connect_from(self.failures).await?).await?;
         ensure!(cluster.id == self.cluster_id, "the cluster has been replaced");
         eprintln!("Taking a full backup");
         let progress = Progress::new(cluster.shards.len() as u64);

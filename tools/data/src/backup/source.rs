@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use liana_model::feed_row::Mark;
 use tempfile::TempDir;
 
-use super::archive;
+use super::archive::{self, Full, Latest, Reach, damaged};
 use super::folder::{BackupFolder, Manifest, SavedRows};
 use super::history::History;
 use super::moment::Moment;
@@ -60,32 +60,36 @@ impl Source {
                 );
                 Ok(Source { folder, manifest, temporary: None })
             }
-            _ => super::runtime()?.block_on(Source::download(place, until, room)),
+            _ => super::runtime()?
+                .block_on(Source::download(place, until, room))
+                .context("nothing was written"),
         }
     }
 
     async fn download(place: &Place, until: Option<Time>, room: &BulkArgs) -> Result<Source> {
-        let (full, reach) = archive::choose(&place.open()?, until).await.context("nothing was written")?;
-        let temporary = temporary_folder(room.sort_dir.as_deref())?;
+        let (store, temporary) = (place.open()?, temporary_folder(room.sort_dir.as_deref())?);
         let folder = BackupFolder(temporary.path().into());
-        let manifest = if full.manifest.base.is_some() {
-            let time = until.unwrap_or(*reach.times.end());
-            let mut history = History::download(&full, &reach, time, &folder.0).await.map_err(blame)?;
-            history.memory = u64::from(room.sort_memory) << 20;
-            eprintln!("Replaying the changes from {} until {time}", history.base.from);
-            bring_forward(&history, time)?
-        } else {
-            full.download(|shard| Ok(File::create(folder.rows_path(shard))?)).await.map_err(blame)?;
-            full.manifest.clone()
+        let wanted = match until {
+            Some(time) => Latest::Moment(time),
+            None => archive::latest(&store).await.map_err(damaged)?,
+        };
+        let manifest = match wanted {
+            Latest::Single(full) => {
+                full.download(|shard| Ok(File::create(folder.rows_path(shard))?)).await.map_err(damaged)?;
+                full.manifest
+            }
+            Latest::Moment(time) => {
+                let download = async |full: &Full, reach: &Reach| {
+                    History::download(full, reach, time, &folder.0).await.map_err(damaged)
+                };
+                let mut history = archive::read_covering(&store, time, download).await?;
+                history.memory = u64::from(room.sort_memory) << 20;
+                eprintln!("Replaying the changes from {} until {time}", history.base.from);
+                bring_forward(&history, time)?
+            }
         };
         Ok(Source { folder, manifest, temporary: Some(temporary) })
     }
-}
-
-/// Says whether the backup is at fault, or only the way to it.
-pub fn blame(error: anyhow::Error) -> anyhow::Error {
-    let is_damage = !error.is::<object_store::Error>() && !error.is::<std::io::Error>();
-    error.context(if is_damage { DAMAGED } else { "nothing was written, since the backup cannot be copied" })
 }
 
 /// Replaces the full backup's files of rows with those of the moment.

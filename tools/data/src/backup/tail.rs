@@ -23,7 +23,7 @@ use crate::cluster::{Cluster, Shard};
 const CONCURRENT_PAGES: usize = 16;
 /// A batch ends once its rows have this size, which bounds the memory.
 const BATCH_BYTES: usize = 8 << 20;
-/// A shard whose replica makes no progress for this long is left for the next round, so that it holds up no other.
+/// A shard that does not answer for this long is left for the next round, so that it holds up no other.
 const PATIENCE: Duration = Duration::from_secs(6);
 const LAGGING_PAUSE: Duration = Duration::from_millis(20);
 
@@ -90,15 +90,18 @@ async fn page(cluster: &Cluster, shard: Shard, after: FeedId, version: Version) 
                 cluster.client.call(cmd("SHARD.CHANGES").arg(shard).arg(after.to_string())).await?;
             let page: RowPage = postcard::from_bytes(&reply)?;
             if page.watermark >= version || page.is_trimmed || !page.rows.is_empty() {
-                return Ok(page);
+                return anyhow::Ok(page);
             }
             tokio::time::sleep(LAGGING_PAUSE).await;
         }
     };
-    let answer = tokio::time::timeout(PATIENCE, ask).await;
-    answer
-        .unwrap_or_else(|_| Err(anyhow!("its feed cannot be read now")))
-        .with_context(|| format!("shard {shard}"))
+    patiently(shard, async { ask.await.with_context(|| format!("shard {shard}")) }).await
+}
+
+async fn patiently<T>(shard: Shard, ask: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(PATIENCE, ask)
+        .await
+        .unwrap_or_else(|_| Err(anyhow!("shard {shard}, or one that it writes to, does not answer")))
 }
 
 /// Returns a page that ends after every write that has been acknowledged.
@@ -127,7 +130,8 @@ impl Tail {
 
     pub async fn begin_round(&self, cluster: &Cluster) -> Result<Round> {
         let mut round = Round { waiting: VecDeque::new(), delivered: Time::END, failure: None };
-        let answers = join_all(self.positions.keys().map(|&shard| settle(cluster, shard))).await;
+        let answers =
+            join_all(self.positions.keys().map(|&shard| patiently(shard, settle(cluster, shard)))).await;
         for ((&shard, position), answer) in self.positions.iter().zip(answers) {
             match answer {
                 Ok(Settled { version, .. }) if version < position.after.version => {

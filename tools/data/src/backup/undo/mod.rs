@@ -24,11 +24,11 @@ use liana_model::feed_row::Mark;
 use redis::{Cmd, Value, cmd};
 
 use self::plan::{Plan, Planned, Verdict, Window, describe};
-use super::archive;
+use super::archive::{self, Full, Reach, damaged};
 use super::history::History;
 use super::place::Place;
 use super::records::{self, Event, Item, What};
-use super::source::{blame, temporary_folder};
+use super::source::temporary_folder;
 use super::tail::Tail;
 use super::time::Time;
 use crate::cluster::{Cluster, Shard};
@@ -39,6 +39,7 @@ use crate::row::Row;
 /// So many items are watched together. A watch lasts half a minute, and a group is halved if that has not been enough.
 const GROUP: usize = 16_384;
 const IN_FLIGHT: usize = 4096;
+const ROUNDS_PER_FAILOVER: u32 = 3;
 const PURGE_POLL: Duration = Duration::from_millis(500);
 const WRITTEN_SINCE_UNKNOWN: &str = "it cannot be told what has been written since";
 
@@ -111,27 +112,24 @@ async fn read_history(
     window: Window,
     folder: &Path,
 ) -> Result<(History, Tail)> {
-    let (full, reach) = archive::choose(&place.open()?, Some(window.from)).await?;
-    ensure!(
-        full.manifest.cluster == cluster.id,
-        "the backup is of cluster {}, and this is {}",
-        full.manifest.cluster,
-        cluster.id
-    );
-    let end = *reach.times.end();
-    ensure!(
-        window.to <= end,
-        "{} is not covered; from {} on, the backup reaches {end}",
-        window.to,
-        window.from
-    );
-    ensure!(reach.is_current, "the backup has a gap after {end}, so {WRITTEN_SINCE_UNKNOWN}");
-    let mut history = History::download(&full, &reach, Time::END, folder).await.map_err(blame)?;
-    let mut positions = BTreeMap::new();
-    for ((chain, _), end) in full.chains().into_iter().zip(&reach.ends) {
-        positions.extend(chain.positions_after(end.number).await??.1);
-    }
-    let mut tail = Tail::new(positions);
+    let download = async |full: &Full, reach: &Reach| {
+        let (of, end) = (&full.manifest.cluster, *reach.times.end());
+        ensure!(*of == cluster.id, "the backup is of cluster {of}, and this is {}", cluster.id);
+        ensure!(
+            window.to <= end,
+            "{} is not covered; from {} on, the backup reaches {end}",
+            window.to,
+            window.from
+        );
+        ensure!(reach.is_current, "the backup has a gap after {end}, so {WRITTEN_SINCE_UNKNOWN}");
+        let history = History::download(full, reach, Time::END, folder).await.map_err(damaged)?;
+        let mut positions = BTreeMap::new();
+        for ((chain, _), end) in full.chains().into_iter().zip(&reach.ends) {
+            positions.extend(chain.positions_after(end.number).await??.1);
+        }
+        Ok((history, Tail::new(positions)))
+    };
+    let (mut history, mut tail) = archive::read_covering(&place.open()?, window.from, download).await?;
 
     // A purge that went on would delete links that the plan knows nothing of.
     let mut purges = HashSet::new();
@@ -174,18 +172,18 @@ async fn catch_up(
     tail: &mut Tail,
     mut take: impl FnMut(Shard, Bytes) -> Result<()>,
 ) -> Result<()> {
-    let read = async {
-        let mut round = tail.begin_round(cluster).await?;
+    let mut failures = 0;
+    loop {
+        let mut round = tail.begin_round(cluster).await.context(WRITTEN_SINCE_UNKNOWN)?;
         while round.has_more() {
-            tail.next_batch(cluster, &mut round)
-                .await?
-                .runs
-                .into_iter()
-                .try_for_each(|(shard, run)| take(shard, run))?;
+            let batch = tail.next_batch(cluster, &mut round).await.context(WRITTEN_SINCE_UNKNOWN)?;
+            batch.runs.into_iter().try_for_each(|(shard, run)| take(shard, run))?;
         }
-        round.finish().map(drop)
-    };
-    read.await.context(WRITTEN_SINCE_UNKNOWN)
+        match round.finish() {
+            Err(_) if failures < ROUNDS_PER_FAILOVER => failures += 1,
+            result => return result.map(drop).context(WRITTEN_SINCE_UNKNOWN),
+        }
+    }
 }
 
 impl Undo<'_> {

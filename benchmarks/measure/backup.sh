@@ -27,13 +27,13 @@ resume_backup() {
     start_process backup "$scratch/backup.log" backup "$scratch/place" --continuous "${connect[@]}" --metrics "127.0.0.1:$((port + 900))" "$@" >/dev/null
 }
 
-# restore WHAT restores the latest moment into a second server.
-restore() {
+# load_second WHAT ARGUMENTS... times a command that fills a second server with all the links.
+load_second() {
     local second began
     start_process second "$scratch/second.log" serve --data "$scratch/second" --port $((port + 500)) >/dev/null
     began=$(millis)
-    "$liana" restore "$scratch/place" --connect "127.0.0.1:$((port + 500))" >"$scratch/restore.log" 2>&1 || cat "$scratch/restore.log"
-    echo "    A restore $1: $((1000 * links / ($(millis) - began))) links/s"
+    "$liana" "${@:2}" --connect "127.0.0.1:$((port + 500))" >"$scratch/load.log" 2>&1 || { cat "$scratch/load.log" && kill "$second" && exit 1; }
+    echo "    $1: $((1000 * links / ($(millis) - began))) links/s"
     kill "$second" && wait "$second"
     rm -rf "$scratch/second"
 }
@@ -54,7 +54,7 @@ measure_data() {
     echo "    A backlog: $((1000 * links / $(cpu_millis))) changes for each second of CPU, $((1000 * links / ($(millis) - began))) a second," \
         "in $(awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/$backup/status") MiB"
     stop_backup
-    restore "from changes alone"
+    load_second "A restore from changes alone" restore "$scratch/place"
 
     start_backup
     before=$(metric change_bytes_total)
@@ -73,7 +73,8 @@ measure_data() {
     done
     echo "    $(($(millis) - began)) ms after a purge of the 20 most followed: $(tail -n 1 "$scratch/undo.log" | cut -d . -f 1)"
     stop_backup
-    restore "from a full backup and those changes"
+    load_second "A restore from a full backup and those changes" restore "$scratch/place"
+    load_second "A bulk import of the same links" import --bulk --links follows --inverse fans "$scratch/all.csv"
     stop_server
     rm -rf "$scratch/data"
 }

@@ -106,7 +106,7 @@ async fn patiently<T>(shard: Shard, ask: impl Future<Output = Result<T>>) -> Res
 
 /// Returns a page that ends after every write that has been acknowledged.
 async fn present_end(cluster: &Cluster, shard: Shard) -> Result<RowPage> {
-    let version = settle(cluster, shard).await?.version;
+    let version = patiently(shard, settle(cluster, shard)).await?.version;
     page(cluster, shard, FeedId::end_of(version), version).await
 }
 
@@ -128,6 +128,7 @@ impl Tail {
         Ok(Tail::new(positions))
     }
 
+    /// Fails if no shard answers.
     pub async fn begin_round(&self, cluster: &Cluster) -> Result<Round> {
         let mut round = Round { waiting: VecDeque::new(), delivered: Time::END, failure: None };
         let answers =
@@ -147,7 +148,8 @@ impl Tail {
                 }
             }
         }
-        Ok(round)
+        // The region is probably cut off, and the batch would only wait for the catalog too.
+        round.failure.take_if(|_| round.delivered == Time::END).map_or(Ok(round), Err)
     }
 
     /// Reads the round's next changes. After an error, which may be a [`Gap`], the tail must be dropped.

@@ -59,7 +59,7 @@ check: lint ## Run the lints and the fast tests, which take under a minute once 
 
 # What does not depend on real time shares the cores. The Rust tests then have them all, and each suite has its own.
 test: ## Run the lints and every test, as CI does
-	@for purpose in build test venv postgres seaweedfs node go browser; do scripts/install.sh $$purpose || exit; done
+	@for purpose in build test venv postgres node go browser; do scripts/install.sh $$purpose || exit; done
 	@$(MAKE) --no-print-directory --jobs step-compile step-seeds step-assertions step-dependencies
 	cargo test $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
 	@$(MAKE) --no-print-directory step-without-proofs
@@ -112,8 +112,9 @@ step-known-issues:
 test-cluster-clients: build ## Test all five Redis Cluster clients, including the two that need Java, and the proxy from Java
 	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test/clients.sh cluster java
 
-test-backup: build ## Restore a continuous backup to 200 moments of a minute of failovers
-	@LIANA_FAULTS=9 LIANA_MOMENTS=200 cargo test $(CARGO_FLAGS) --test processes backup_moments -- --nocapture
+test-backup: build ## Test continuous backups against an S3 server and lost regions, and restore 200 moments of a minute of failovers
+	@scripts/install.sh seaweedfs
+	LIANA_FAULTS=9 LIANA_MOMENTS=200 cargo test $(CARGO_FLAGS) --test processes -- --include-ignored backup_continuous backup_moments
 
 test-dist: dist ## Install and run each part of a release, as root; it needs containers
 	@scripts/test/dist.sh

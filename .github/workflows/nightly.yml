@@ -21,6 +21,7 @@ jobs:
           - fuzz
           - disk-trials
           - upgrade-trial
+          - test-backup
           - test-cluster-clients
           - promises
           - defects DEFECTS="--part 1 3"

@@ -186,6 +186,7 @@ fn trimmed_changes_leave_a_gap_and_the_times_on_both_sides_are_covered() {
 }
 
 #[test]
+#[ignore = "make test-backup runs it"]
 fn a_disk_that_has_gone_back_leaves_a_gap_and_another_cluster_ends_the_backup() {
     let env = TestEnv::new();
     let mut server = env.serve("");
@@ -217,6 +218,7 @@ fn a_disk_that_has_gone_back_leaves_a_gap_and_another_cluster_ends_the_backup() 
 }
 
 #[test]
+#[ignore = "make test-backup runs it"]
 fn a_backup_whose_region_is_cut_off_goes_on_through_another() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 5, "--followers 1 --threads 1 --shards 3");
@@ -231,6 +233,7 @@ fn a_backup_whose_region_is_cut_off_goes_on_through_another() {
 }
 
 #[test]
+#[ignore = "make test-backup runs it"]
 fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -263,6 +266,7 @@ fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
 }
 
 #[test]
+#[ignore = "make test-backup runs it"]
 fn backups_go_to_s3_and_back_through_errors_lost_replies_and_an_outage() {
     let env = TestEnv::new();
     let (_server, s3) = (env.serve(""), Seaweed::start(&env));

@@ -139,12 +139,21 @@ fn an_old_disk_does_not_pass_for_intact_by_what_a_follower_of_another_cell_knew_
     // The witness has a head start over the followers that know better.
     cells.cluster.world.block_packets(&cells.own, &[cells.holder]);
     cells.cluster.world.start(cells.holder)?;
+    cells.cluster.world.take_captured();
     let client = cells.cluster.connect(witness);
     let read = cells.cluster.send_read(client, get(cells.id));
     cells.cluster.keep_reply(read);
-    cells.cluster.run_for(400 * MS)?;
+    cells.cluster.run_for(700 * MS)?;
     cells.cluster.world.reconnect(&cells.own, &[cells.holder]);
     assert_eq!(data_or_error(cells.cluster.reply(read)?), "UNAVAILABLE");
+    let captured = cells.cluster.world.take_captured();
+    let entries = captured.into_iter().flat_map(|(from, _, message)| match message {
+        Message::Heartbeat { replicas, .. } if from == cells.holder => replicas,
+        _ => Vec::new(),
+    });
+    let claims =
+        BTreeSet::from_iter(entries.filter(|it| it.shard == SHARD_OF_LAST_CELL).map(|it| it.may_answer));
+    assert_eq!(claims, [false].into(), "the replica has offered to answer from its old disk");
     Ok(())
 }
 

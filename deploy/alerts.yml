@@ -11,6 +11,30 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           action: Start it again. If it was a leader, its shards have one replica fewer until then.
 
+      - alert: LianaRepairHalted
+        expr: liana_controller_away_leaders{outlook=~"mass_absence|no_room|no_majority"} > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of {{ $value }} leaders that are away cannot be rebuilt: {{ $labels.outlook }}."
+          action: Run `liana status`, which says what to do. See docs/operate/repair.md.
+
+      - alert: LianaLeaderReplaced
+        expr: liana_controller_away_leaders{outlook="rebuilt"} > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} leaders are away, and hold no replica any more."
+          action: Start them, or run `liana reconfigure remove`. Until then they can halt the next repair in their region.
+
+      - alert: LianaWorkUneven
+        expr: liana_controller_busiest_ratio > 1.5
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A leader has {{ $value | humanizePercentage }} of its share of {{ $labels.measure }}."
+          action: "`liana status --nodes` names it. Balancing is paused, or one shard is too large or too hot to even out."
+
       - alert: LianaShardsLost
         expr: liana_replicas_lost > 0
         for: 30s

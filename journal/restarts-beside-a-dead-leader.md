@@ -65,5 +65,5 @@ The simulator's `absent_leader` runs found one bug, in 2 of the first 50. A prim
 
 ## What is left
 
-- `liana reconfigure` skips a shard without a majority, but it may still send another shard to a second dead leader, and wait for that. Remove both leaders in one command.
+- In format 10, `liana reconfigure` may still send a shard to a second dead leader, and wait for that. Format 11 has [the controller](controller.md).
 - `--may-stop` takes the voters from the primaries' reports, which the previous release does not have.

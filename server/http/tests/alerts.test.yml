@@ -31,6 +31,18 @@ tests:
         eval_time: 2h
         exp_samples: [{labels: '{alertname="LianaDamageUnrepaired", instance="stuck"}', value: 1}]
 
+  - name: a repair that runs its course wakes nobody, and one that cannot does
+    interval: 1m
+    input_series:
+      - {series: 'liana_controller_away_leaders{outlook="waiting"}', values: 1x5 0x20}
+      - {series: 'liana_controller_away_leaders{outlook="rebuilding"}', values: 0x5 1x20}
+      - {series: 'liana_controller_away_leaders{outlook="mass_absence"}', values: 0x12 2x13}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 12m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="LianaRepairHalted"}', value: 1}]
+
   - name: a clock that is ahead or behind makes a ticket, and ordinary skew does not
     interval: 15s
     input_series:

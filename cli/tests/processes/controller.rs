@@ -47,6 +47,11 @@ fn a_dead_leader_is_repaired_with_no_command_and_is_given_its_share_when_it_retu
         skew_of_primaries(&config(&dev)) <= 1.2 && !config(&dev).is_changing()
     });
     assert!(held_by(&config(&dev), "a-leader-3").is_empty());
+    eventually("the moves are recorded outside the data folder", || {
+        let record = env.path(DevCluster::DIR).join("cluster.toml.a-leader-1.latest");
+        let spec = toml::from_str(&std::fs::read_to_string(record).unwrap()).unwrap();
+        Topology::new(spec).unwrap().knows_moves_of(&config(&dev))
+    });
     let rebuilt = |number| {
         scrape(
             &dev.node(&format!("a-leader-{number}")).http,
@@ -75,6 +80,26 @@ fn a_dead_leader_is_removed_without_waiting_for_another() {
     reconfigure(&env, "remove a-leader-3");
     assert_eq!(held_by(&config(&dev), "a-leader-6"), held);
     eventually("the status gives the reason", || status(&env).contains("node a-leader-6: away"));
+}
+
+#[test]
+fn the_misses_of_a_busy_leader_s_shards_are_measured_and_spread() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, &format!("--leaders 3 --shards 24 {SMALL}"));
+    reconfigure(&env, "balance-after 5s");
+    let first = config(&dev);
+    let busy: Vec<_> = (0..24).filter(|&shard| first.group(shard).voters[0] == 0).collect();
+    let (mut db, mut ids) = (dev.client("a"), (1..).filter(|&id| busy.contains(&first.shard_of(id))));
+    eventually("every leader serves some of them", || {
+        db.pipeline::<redis::Value>(ids.by_ref().take(200).map(|id| format!("OBJ.GET {id}")));
+        let config = config(&dev);
+        let served_by =
+            |leader| busy.iter().filter(|&&shard| config.group(shard).voters[0] == leader).count();
+        (0..3).all(|leader| (2..=3).contains(&served_by(leader)))
+    });
+    let mut status = env.spawn(&format!("status --nodes --connect {}", env.address()));
+    status.wait();
+    assert!(status.output().contains("MOST MISSES"), "{}", status.output());
 }
 
 #[test]

@@ -21,6 +21,8 @@ const MIN_IMPROVEMENT: f64 = 0.05;
 /// Every shard counts as having this much more, so that nothing moves for the differences between trifles.
 const BASE_BYTES: f64 = (4 << 20) as f64;
 const BASE_MISSES_PER_SECOND: f64 = 1.0;
+/// The same, for a whole period. Smaller counts differ by chance.
+const BASE_MISSES: f64 = 100.0;
 /// The loads in a config are scaled to this mean, which keeps them short.
 const MEAN_LOAD: f64 = 100.0;
 
@@ -54,7 +56,8 @@ struct UnevenPeriod {
 
 impl Balance {
     pub fn note(&mut self, answer: &SurveyAnswer) {
-        if answer.loads.is_empty() {
+        let is_too_soon = |meter: &Meter| answer.stamp < meter.read_at + MIN_SAMPLE_INTERVAL;
+        if answer.loads.is_empty() || self.meters.get(&answer.leader).is_some_and(is_too_soon) {
             return;
         }
         let earlier = self.meters.remove(&answer.leader).unwrap_or_default();
@@ -138,9 +141,9 @@ impl Balance {
 
     fn loads(&self, config: &Topology, misses: &[Vec<f64>], samples: u32) -> Loads {
         let bytes = config.shards().map(|shard| self.size_of(shard) as f64 + BASE_BYTES);
-        let of_region = |sums: &Vec<f64>| {
-            scaled(sums.iter().map(|sum| sum / f64::from(samples) + BASE_MISSES_PER_SECOND))
-        };
+        let base =
+            BASE_MISSES_PER_SECOND + BASE_MISSES * 1000.0 / config.spec().controller.balance_after() as f64;
+        let of_region = |sums: &Vec<f64>| scaled(sums.iter().map(|sum| sum / f64::from(samples) + base));
         Loads { bytes: scaled(bytes), misses: misses.iter().map(of_region).collect() }
     }
 

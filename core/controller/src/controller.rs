@@ -116,7 +116,8 @@ impl Controller {
         {
             self.reconciler.note_arrival(shard, epoch, arrival, clock);
         }
-        let wants_loads = self.balance.sample(&config, clock);
+        // The first questions are lost where there was no connection yet.
+        let wants_loads = self.balance.sample(&config, clock) || !self.seen.is_complete();
 
         let may_propose = self.proposal.is_none() && self.seen.is_complete();
         let change = may_propose.then(|| self.decide(&config, now)).flatten();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use liana_health::{ControllerReport, Outlook};
 use liana_model::cluster::{Arrival, ClusterSpec, Edit, LogPosition, NodeSpec, Role, Survive, Topology};
@@ -26,6 +27,7 @@ struct Fleet {
     copies: Vec<(ShardId, NodeId)>,
     /// How many leaders the controller has last asked directly.
     asked: usize,
+    slowest_round: Duration,
 }
 
 fn spec(regions: usize, leaders: usize, copies: usize, shards: u16) -> ClusterSpec {
@@ -48,6 +50,7 @@ impl Fleet {
             misses: BTreeMap::new(),
             copies: Vec::new(),
             asked: 0,
+            slowest_round: Duration::ZERO,
             config,
         };
         fleet.run(2);
@@ -62,8 +65,10 @@ impl Fleet {
         for _ in 0..seconds {
             self.time += 1000;
             let (config, answers) = (self.config.clone(), std::mem::take(&mut self.answers));
+            let began = Instant::now();
             let orders =
                 self.controller.round(Inputs { config, answers, excused: [].into(), now: self.now() });
+            self.slowest_round = self.slowest_round.max(began.elapsed());
             (self.report, self.asked) = (orders.report, orders.surveys.len());
             orders.config.into_iter().for_each(|config| self.adopt(Topology::decode(&config).unwrap()));
             self.answer(&orders.surveys);
@@ -419,6 +424,42 @@ fn a_shard_s_copies_stay_in_one_cell_through_growth_and_repair() {
     fleet.edit(&Vec::from_iter((0..9).map(|number| leader(&format!("new-{number}"), "r0"))));
     fleet.run(200);
     fleet.assert_even();
+}
+
+/// See `journal/controller.md`.
+#[test]
+#[ignore = "a measurement"]
+fn cost_of_planning() {
+    for (leaders, shards) in [(8, 256), (80, 4096)] {
+        let mut fleet = Fleet::new(spec(5, leaders, 2, shards));
+        let mut measure = |what: &str, seconds, event: &dyn Fn(&mut Fleet)| {
+            (fleet.slowest_round, fleet.copies) = Default::default();
+            let (epoch, began) = (fleet.config.epoch(), Instant::now());
+            event(&mut fleet);
+            let edit = began.elapsed();
+            fleet.run(seconds);
+            let (configs, copies, round) =
+                (fleet.config.epoch() - epoch, fleet.copies.len(), fleet.slowest_round);
+            let (skews, is_done) = (fleet.skews(), !fleet.config.is_changing());
+            println!(
+                "{leaders} leaders, {what}: {edit:.0?} to edit, {round:.0?} a round, {configs} configs, {copies} copies, {skews:.2?}, {is_done}"
+            );
+        };
+        measure("idle", 5, &|_| ());
+        measure("one is away", 100, &|fleet| _ = fleet.dead.insert(3));
+        measure("it is repaired", 250, &|_| ());
+        measure("one is added", 60, &|fleet| fleet.edit(&[leader("new", "r0")]));
+        let many = Vec::from_iter((0..leaders / 4).map(|number| leader(&format!("new-{number}"), "r0")));
+        measure("a quarter is added", 300, &|fleet| fleet.edit(&many));
+        measure("loads are uneven", 1100, &|fleet| {
+            let skewed =
+                |shard: u64| 100 * u64::from(shards) / (liana_model::mix64(shard) % u64::from(shards) + 40);
+            fleet.misses_per_second = (0..=shards.into()).map(skewed).collect();
+        });
+        measure("a region is away", 120, &|fleet| {
+            fleet.dead.extend(fleet.config.clone().present_in(1, Role::Leader))
+        });
+    }
 }
 
 #[test]

@@ -16,6 +16,10 @@ use super::votes;
 use crate::format::Format;
 use crate::{NodeId, ShardId};
 
+/// Passing a vote copies nothing, so it need not wait for a turn among the moves. But it takes an election, and when a whole
+/// region is away, thousands of those at once could overwhelm the rest.
+const VOTES_AT_ONCE: usize = 256;
+
 /// The moves that should begin, and whether others must wait for a majority.
 struct Plan {
     moves: Vec<(ShardId, Group)>,
@@ -103,7 +107,9 @@ impl Topology {
             stalled.contains(&shard) || placement(shard).awaited_copies().any(|node| upkeep.is_away(node))
         };
         let moving: BTreeSet<_> = self.shards().filter(|&shard| placement(shard).is_moving()).collect();
-        let left = at_once.saturating_sub(moving.iter().filter(|&&shard| !is_waiting(shard)).count());
+        let under_way = moving.iter().filter(|&&shard| !is_waiting(shard)).count();
+        let (left, mut votes_left) =
+            (at_once.saturating_sub(under_way), VOTES_AT_ONCE.saturating_sub(under_way));
         let mut allowance = Allowance { frozen: &moving | stalled, chosen: BTreeSet::new(), left };
         allowance.frozen.extend(self.shards().filter(|&shard| self.lacks_voters(shard)));
 
@@ -124,8 +130,10 @@ impl Topology {
                 allowance.chosen.insert(shard);
             } else {
                 is_any_queued = true;
-                // This copies nothing, so it need not wait for a turn.
-                plan.moves.extend((passed_on != *present).then_some((shard, passed_on)));
+                if votes_left > 0 && passed_on != *present {
+                    votes_left -= 1;
+                    plan.moves.push((shard, passed_on));
+                }
             }
         }
         if !is_any_queued {

@@ -1,12 +1,17 @@
 //! A run in which the leaders run the real controller, with delays so short that ordinary faults set it to work.
 //!
 //! First leaders are suspected falsely, flap and are cut off, while an operator and a [rival controller](super::rival) change
-//! the config too. The cluster must then settle with every leader back. Last, a leader is gone for good, and promise 10 must hold.
+//! the config too. The cluster must then settle with every leader back, and survive disks from before
+//! its votes moved. Last, a leader is gone for good, and promise 10 must hold.
 
+use std::sync::Arc;
+
+use liana_leader::DiskUsage;
 use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
 use liana_model::format::Formats;
 use liana_model::{NodeId, RegionId};
 
+use super::disk_rollbacks::DiskRollbacks;
 use super::operator::Operator;
 use super::rival::Rival;
 use super::state::Scenario;
@@ -51,6 +56,8 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     scenario.traffic.load(&mut scenario.cluster);
     scenario.run_without_faults()?;
     scenario.cluster.clients.allow_failures();
+    invent_sizes(scenario)?;
+    let old_disks = DiskRollbacks::new(&scenario.cluster);
     if scenario.random.one_in(2) {
         scenario.rival = Some(Rival::new(scenario.random.fork(), &scenario.cluster));
     }
@@ -73,9 +80,27 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     settle(scenario, |config| {
         config.upkeep().away.is_empty() && !followers.iter().any(|&it| config.is_vacant(it))
     })?;
-    scenario.check_convergence()?;
     reconfiguration::check_members(scenario)?;
+    if scenario.random.one_in(2) {
+        reconfiguration::restore_regions(old_disks, scenario)?;
+        settle(scenario, |config| config.upkeep().away.is_empty())?;
+    }
+    scenario.check_convergence()?;
     lose_a_leader(scenario)
+}
+
+/// Gives the balancing something to do. A leader forgets the sizes when it restarts.
+fn invent_sizes(scenario: &mut Scenario) -> Checked {
+    let Scenario { cluster, random, .. } = scenario;
+    let sizes = cluster.world.topology().shards().map(|shard| (shard, random.skewed(1 << 30))).collect();
+    let usage = Arc::new(DiskUsage { room: None, sizes });
+    for leader in cluster.world.tier(Role::Leader) {
+        _ = cluster.world.run_operator_command(leader, "measures its disk", |workers| {
+            workers.iter_mut().for_each(|worker| worker.set_disk_usage(usage.clone()));
+            Ok(Ok(()))
+        })?;
+    }
+    Ok(())
 }
 
 /// Makes leaders look dead that are not. What this leaves in force overlaps with the faults that follow.

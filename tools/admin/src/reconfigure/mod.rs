@@ -28,6 +28,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use liana_client::Client;
 use liana_model::cluster::{Edit, Role, Topology};
+use liana_model::format::Format;
 
 use self::request::Request;
 use self::session::Session;
@@ -71,7 +72,12 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     let current = session.fetch_latest().await?;
 
     let mut edits = args.request.edits(&current)?;
-    if args.request.moves_shards() {
+    // The controller may be repairing shards for hours, and a follower's coming or going need not wait for that.
+    let is_immediate = current.format() >= Format::FLEET
+        && !current.awaits_operator()
+        && !edits.is_empty()
+        && edits.iter().all(|edit| concerns_follower(edit, &current));
+    if args.request.moves_shards() && !is_immediate {
         edits.push(Edit::Resume(args.at_once));
     }
     let edited = current.edited(&edits).context("refused")?;
@@ -86,11 +92,15 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         return apply_setting(&mut session, &edits, args.dry_run).await;
     }
     summary::print(&current, desired);
-    session.find_stalled(Vec::from_iter(desired.wanted_moves().into_iter().map(|it| it.0)), &current).await?;
+    if !is_immediate {
+        session
+            .find_stalled(Vec::from_iter(desired.wanted_moves().into_iter().map(|it| it.0)), &current)
+            .await?;
+    }
     if args.dry_run {
         return Ok(());
     }
-    if args.no_wait && desired.is_changing() {
+    if args.no_wait && !is_immediate && desired.is_changing() {
         edits.push(Edit::Hold);
     }
     let recorded = session.record(&edits).await?;
@@ -98,13 +108,22 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     if recorded.staying_leaders().iter().any(|leader| !current.staying_leaders().contains(leader)) {
         println!("Start each new leader soon, because after a power cut the cluster waits for every leader.");
     }
+    if is_immediate {
+        println!("Done. The cluster config is at epoch {}.", recorded.epoch());
+        return Ok(());
+    }
     if args.no_wait {
         println!("Recorded. To move the shards, run: liana reconfigure resume");
         return Ok(());
     }
+    finish(args, &mut session, &current).await
+}
+
+/// Waits for the moves, and for the leaders' records of them. `current` is the config from before the change.
+async fn finish(args: &Args, session: &mut Session<'_>, current: &Topology) -> Result<()> {
     let began = Instant::now();
     let is_resumed = matches!(args.request, Request::Resume) || current.is_changing();
-    let former_voters = records::FormerVoters::new(&current, is_resumed);
+    let former_voters = records::FormerVoters::new(current, is_resumed);
     let await_records = async |config: &Topology| match config.has_moved_shards() {
         true => records::await_records(&args.connect.nodes_of(config.spec())?, config, &former_voters).await,
         false => Ok(()),
@@ -117,6 +136,14 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     let seconds = began.elapsed().as_secs_f64();
     println!("Done in {seconds:.1} s. The cluster config is at epoch {}.", config.epoch());
     Ok(())
+}
+
+fn concerns_follower(edit: &Edit, config: &Topology) -> bool {
+    match edit {
+        Edit::Add(node) => node.role == Role::Follower,
+        Edit::Remove(node) => config.node(*node).role == Role::Follower,
+        _ => false,
+    }
 }
 
 async fn apply_setting(session: &mut Session<'_>, edits: &[Edit], dry_run: bool) -> Result<()> {

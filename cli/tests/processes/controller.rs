@@ -88,14 +88,16 @@ fn the_misses_of_a_busy_leader_s_shards_are_measured_and_spread() {
     let dev = DevCluster::start(&env, &["a"], 0, &format!("--leaders 3 --shards 24 {SMALL}"));
     reconfigure(&env, "balance-after 5s");
     let first = config(&dev);
-    let busy: Vec<_> = (0..24).filter(|&shard| first.group(shard).voters[0] == 0).collect();
+    let leaders = first.staying_leaders();
+    let busy: Vec<_> = (0..24).filter(|&shard| first.group(shard).voters[0] == leaders[0]).collect();
+    assert_eq!(busy.len(), 8);
     let (mut db, mut ids) = (dev.client("a"), (1..).filter(|&id| busy.contains(&first.shard_of(id))));
     eventually("every leader serves some of them", || {
         db.pipeline::<redis::Value>(ids.by_ref().take(200).map(|id| format!("OBJ.GET {id}")));
         let config = config(&dev);
         let served_by =
             |leader| busy.iter().filter(|&&shard| config.group(shard).voters[0] == leader).count();
-        (0..3).all(|leader| (2..=3).contains(&served_by(leader)))
+        leaders.iter().all(|&leader| (2..=3).contains(&served_by(leader)))
     });
     let mut status = env.spawn(&format!("status --nodes --connect {}", env.address()));
     status.wait();

@@ -450,8 +450,8 @@ fn cost_of_planning() {
         measure("it is repaired", 250, &|_| ());
         measure("one is added", 60, &|fleet| fleet.edit(&[leader("new", "r0")]));
         let many = Vec::from_iter((0..leaders / 4).map(|number| leader(&format!("new-{number}"), "r0")));
-        measure("a quarter is added", 300, &|fleet| fleet.edit(&many));
-        measure("loads are uneven", 1100, &|fleet| {
+        measure("a quarter is added", 200, &|fleet| fleet.edit(&many));
+        measure("loads are uneven", 950, &|fleet| {
             let skewed =
                 |shard: u64| 100 * u64::from(shards) / (liana_model::mix64(shard) % u64::from(shards) + 40);
             fleet.misses_per_second = (0..=shards.into()).map(skewed).collect();

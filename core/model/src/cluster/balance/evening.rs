@@ -4,6 +4,8 @@
 //! while the loads stay the same, no sequence of changes can return to an earlier placement, wherever it is interrupted.
 //! No change brings a shard's copies closer together on hosts or in zones, or parts them between cells.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
 use super::Allowance;
@@ -73,7 +75,7 @@ impl RegionAssignment<'_> {
         Some(changes)
     }
 
-    /// Finds the idlest leader that can relieve `from`, in its own cell if there is one, and the shard with which it does so best.
+    /// Finds the first receiver that can relieve `from`, and the shard with which it does so best.
     fn find_change(
         &self,
         from: NodeId,
@@ -81,21 +83,7 @@ impl RegionAssignment<'_> {
         measure: Measure,
         allowance: &Allowance,
     ) -> Option<(ShardId, Leaders)> {
-        let ratio = |node| self.shares.ratio(node, measure);
-        let gap = match means {
-            Rebalance::Replicas
-                if measure == Measure::Bytes && self.topology.upkeep().loads.bytes.is_empty() =>
-            {
-                0.0
-            }
-            Rebalance::Replicas => GAP_FOR_COPY,
-            _ => GAP_FOR_RANKS,
-        };
-        let mut receivers: Vec<_> =
-            self.shares.leaders().filter(|&to| ratio(from) - ratio(to) > gap).collect();
-        // A shard that leaves its cell takes its slots to other followers, whose caches lack them.
-        let order = |to: NodeId| (self.cells[&to] != self.cells[&from], ratio(to));
-        receivers.sort_by(|&a, &b| order(a).partial_cmp(&order(b)).expect("a ratio is a number"));
+        let receivers = self.receivers_for(from, means, measure);
         let shards = || self.held[&from].iter().copied().filter(|shard| !allowance.frozen.contains(shard));
         receivers.into_iter().find_map(|to| {
             let change = |shard| {
@@ -110,6 +98,36 @@ impl RegionAssignment<'_> {
                 shards().filter_map(change).reduce(|best, next| if next.0 > best.0 { next } else { best });
             best.map(|(_, shard, leaders)| (shard, leaders))
         })
+    }
+
+    /// The leaders that are worth trying, the idlest first. A search that fails tries every shard with each of them.
+    fn receivers_for(&self, from: NodeId, means: Rebalance, measure: Measure) -> Vec<NodeId> {
+        let is_counted = measure == Measure::Bytes && self.topology.upkeep().loads.bytes.is_empty();
+        let gap = match means {
+            Rebalance::Replicas if is_counted => 0.0,
+            Rebalance::Replicas => GAP_FOR_COPY,
+            _ => GAP_FOR_RANKS,
+        };
+        let works = self.held[&from].iter().map(|&shard| self.work(shard, 0));
+        let least = works.filter(|work| work[measure as usize] > 0).min_by_key(|work| work[measure as usize]);
+        let could_gain =
+            |to| least.is_some_and(|work| self.shares.gain(work, from, to)[measure as usize] > MIN_GAIN);
+        let ratio = |node| self.shares.ratio(node, measure);
+        let may_receive = |&to: &NodeId| means == Rebalance::Ranks || !self.topology.upkeep().is_unfit(to);
+        let mut receivers: Vec<_> = self.shares.leaders().filter(may_receive).collect();
+        receivers.retain(|&to| ratio(from) - ratio(to) > gap && could_gain(to));
+        receivers.sort_by(|&a, &b| ratio(a).total_cmp(&ratio(b)));
+        let is_in_other_cell = |to: &NodeId| self.cells[to] != self.cells[&from];
+        if means == Rebalance::Replicas {
+            let mut tried = BTreeSet::new();
+            receivers.retain(|to| !is_in_other_cell(to) || tried.insert(self.cells[to]));
+        }
+        // A shard that leaves its cell takes its slots to other followers. But counts are evened out between cells in any case,
+        // and to do so within each cell first would copy many replicas twice.
+        if !is_counted {
+            receivers.sort_by_key(is_in_other_cell);
+        }
+        receivers
     }
 
     fn with_first_copy_on(&self, shard: ShardId, from: NodeId, to: NodeId) -> Option<Leaders> {

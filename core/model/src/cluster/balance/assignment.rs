@@ -97,6 +97,11 @@ impl<'a> RegionAssignment<'a> {
         self.replicas[usize::from(shard)] = replicas;
     }
 
+    fn is_unfit(&self, node: NodeId) -> bool {
+        fail::fail_point!("copy-sent-to-absent-leader", |_| false);
+        self.topology.upkeep().is_unfit(node)
+    }
+
     /// Whether the leader is so unlikely to serve the shard that another should have its replica.
     fn is_hopeless(&self, shard: ShardId, node: NodeId) -> bool {
         let (upkeep, placement) = (self.topology.upkeep(), self.topology.placement(shard));
@@ -128,14 +133,13 @@ impl<'a> RegionAssignment<'a> {
     /// gets a run of adjacent shards. If no leader is fit, the replica stays where it is, or else waits for one that is
     /// not. A drained region may have too few leaders for all of its copies.
     fn place_missing(&mut self, shard: ShardId, total_bytes: u64) {
-        let (upkeep, placement) = (self.topology.upkeep(), self.topology.placement(shard));
+        let placement = self.topology.placement(shard);
         while self.replicas[usize::from(shard)].len() < self.copies(shard) {
             let others = &self.replicas[usize::from(shard)];
             let cell = others.iter().copied().chain(placement.holders()).find_map(|it| self.cells.get(&it));
             let candidates = self.staying.iter().copied().filter(|&node| self.domains.admits(node, others));
             let best = candidates.min_by_key(|&node| {
-                let is_unfit = upkeep.is_unfit(node);
-                fail::fail_point!("copy-sent-to-absent-leader", |_| Default::default());
+                let is_unfit = self.is_unfit(node);
                 (
                     (is_unfit, is_unfit && !placement.target.has(node)),
                     self.domains.overlap(node, others),

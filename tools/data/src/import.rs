@@ -4,7 +4,7 @@
 //! type is replaced only on request: each SQL table numbers its rows from 1, but all objects share one id space, so
 //! importing a second table would otherwise overwrite the first. `--id-space` gives each table ids of its own.
 //!
-//! With `--bulk`, the rows are [sorted and ingested](crate::bulk) instead. That adds all of them or none, and replaces nothing.
+//! With `--bulk`, the rows are sorted and ingested instead, by the module `bulk`. That adds all of them or none, and replaces nothing.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -23,5 +23,5 @@ pub use memory::MemoryEngine;
 pub use readable::ReadableRows;
 pub use table::{Table, TableFile, TableWriter};
 pub use traits::read_each;
-pub use traits::{Engine, Read, StoreDamage, Visit};
+pub use traits::{Engine, Read, StoreDamage, Visit, VisitValue};
 pub use write_batch::{WriteBatch, decode};

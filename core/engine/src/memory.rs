@@ -7,11 +7,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use imbl::OrdMap;
 use liana_model::format::Format;
+use liana_model::mix64;
 
 use super::batch::{Batch, Space};
 use super::error::{DiskError, Result};
 use super::keys::{RawKey, overlap};
-use super::traits::{Engine, Read, Visit};
+use super::traits::{Engine, Read, Visit, VisitValue};
 
 /// The contents of a disk. A clone is cheap, because it shares the rows.
 #[derive(Clone, Default)]
@@ -57,6 +58,7 @@ struct State {
     unsynced: Vec<Arc<Batch>>,
     full: bool,
     format: Format,
+    cached_percent: u64,
 }
 
 /// An engine that keeps what is visible apart from what is durable, and whose disk can be filled or damaged at will.
@@ -102,6 +104,11 @@ impl MemoryEngine {
     /// Whether [`MemoryEngine::set_full`] is in force.
     pub fn is_full(&self) -> bool {
         self.state().full
+    }
+
+    /// Lets [`Engine::get_from_memory`] find this share of the keys, as a page cache would. At first it finds none.
+    pub fn set_cached_percent(&self, percent: u64) {
+        self.state().cached_percent = percent;
     }
 
     /// Makes a range of keys unreadable, as a bad block would.
@@ -204,6 +211,20 @@ impl Engine for MemoryEngine {
         state.visible.apply(&batch);
         state.unsynced.push(batch);
         Ok(())
+    }
+
+    fn get_from_memory(&self, keys: &[RawKey], visit: VisitValue) {
+        let state = self.state();
+        let (image, percent) = (state.visible.clone(), state.cached_percent);
+        drop(state);
+        let is_cached = |key: &RawKey| {
+            let hash = key.iter().fold(image.rows.len() as u64, |hash, &byte| mix64(hash ^ u64::from(byte)));
+            let is_bad = |block: &BadBlock| block.space == Space::Graph && block.range.contains(key);
+            hash % 100 < percent && !image.bad_blocks.iter().any(is_bad)
+        };
+        // The order is reversed, so that no caller comes to rely on it.
+        let mut cached = keys.iter().enumerate().rev().filter(|(_, key)| is_cached(key));
+        cached.all(|(at, key)| visit(at, image.rows.get(&(Space::Graph, key.clone())).map(|row| &row[..])));
     }
 
     fn raise_format(&self, format: Format) -> Result<()> {

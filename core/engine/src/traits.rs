@@ -31,6 +31,9 @@ impl StoreDamage {
 /// A scan's callback. It is given a key and its value, and returns whether the scan should go on.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
+/// A callback that is given a key's index, and its value if it has one. It returns whether more keys are wanted.
+pub type VisitValue<'a> = &'a mut dyn FnMut(usize, Option<&[u8]>) -> bool;
+
 /// The reads that an engine and its views have in common. They may block on the disk.
 pub trait Read: Send + Sync {
     /// Returns `None` only if the key is absent. A row that cannot be read is an error.
@@ -68,6 +71,10 @@ pub trait Engine: Read {
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
         self.write(batch.clone()).map(|()| true)
     }
+
+    /// Looks up keys of the graph without waiting for the disk. It visits each key at most once, in any order, and may leave
+    /// out any of them. A key that it cannot read is among those, so it reports no errors.
+    fn get_from_memory(&self, _keys: &[RawKey], _visit: VisitValue) {}
 
     /// Blocks until the batches so far no longer take memory of their own. That does not make the batches durable.
     fn catch_up(&self) -> Result<()> {

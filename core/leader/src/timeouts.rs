@@ -15,6 +15,9 @@ use liana_model::Millis;
 /// batch that takes longer than this has met a slow disk, and waiting for it would only spread the delay.
 pub const BATCH_WAIT: Millis = 2;
 
+/// While a miss has been at the disk for longer than this, a worker leaves even the page cache to other threads.
+pub const SLOW_READ: Millis = 5;
+
 /// A query is *slow* if it may read very many links, and such queries have a queue of their own. One that has waited
 /// there for this long is dropped, because its follower has given up on it.
 pub const SLOW_QUERY_EXPIRY: Millis = 4600;

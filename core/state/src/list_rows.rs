@@ -9,7 +9,9 @@
 //!
 //! A capped list has no inverse. If it is long, its [tail](super::list_tails) and a marker take the place of the last field.
 
-use bytes::Bytes;
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
 use liana_model::list::{Link, LinkPosition, List};
 use liana_model::{Key, TypeId, Version, expiry};
 use serde::{Deserialize, Serialize};
@@ -98,12 +100,15 @@ impl<'a> Head<'a> {
 
 /// The state that a cache holds for the item whose first row this is.
 pub fn cached_state(key: Key, mut row: Bytes) -> Bytes {
-    if !key.is_object() {
-        row.truncate(state_length(&row));
-    } else if let (Some(_), state) = expiry::split(&row) {
-        return row.slice_ref(state);
-    }
+    let state = state_range(key, &row);
+    row.truncate(state.end);
+    row.advance(state.start);
     row
+}
+
+/// Where that state lies in the row.
+pub fn state_range(key: Key, row: &[u8]) -> Range<usize> {
+    if key.is_object() { row.len() - expiry::split(row).1.len()..row.len() } else { 0..state_length(row) }
 }
 
 /// Adds the tail to a head that has none. A list that fits in its head needs none.

@@ -44,6 +44,9 @@ pub use portable::{
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 
+/// Is given a key's place in its batch, and its value if it has one. It returns whether more keys are wanted.
+pub type VisitValue<'a> = &'a mut dyn FnMut(usize, Option<&[u8]>) -> bool;
+
 /// What a [`Getter`] has learnt about a key.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Lookup {

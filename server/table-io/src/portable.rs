@@ -5,7 +5,7 @@ use std::path::Path;
 
 use rocksdb::{ColumnFamily, DB, Env, Error, Options, Snapshot};
 
-use crate::Lookup;
+use crate::{Lookup, VisitValue};
 
 /// Leaves every get to RocksDB.
 #[derive(Default)]
@@ -19,6 +19,9 @@ impl Getter {
     pub fn bytes(&self) -> usize {
         0
     }
+
+    /// Visits no key.
+    pub fn get_from_memory(&self, _: &DB, _: &ColumnFamily, _: &[impl AsRef<[u8]>], _: VisitValue) {}
 
     /// Decides no key.
     pub fn get_many(

@@ -6,8 +6,18 @@
 
 use liana_cache::Retention;
 
-/// One fill in this many is always cached, and for the usual time.
-const FULL_RETENTION_ONE_IN: u64 = 4;
+/// Where a fill was read.
+#[derive(Clone, Copy)]
+pub enum Source {
+    Memory,
+    Disk,
+}
+
+/// Fills earn the right to be cached for the usual time, which costs this much. A hit saves little if the store has the
+/// row in memory, so one such fill in 32 is cached, against one in four from the disk.
+const FULL_RETENTION_PRICE: u32 = 32;
+const EARNED_FROM_MEMORY: u32 = 1;
+const EARNED_FROM_DISK: u32 = 8;
 /// A hit saves about as much CPU as it takes to cache and evict this many fills.
 const FILLS_PER_HIT: u32 = 8;
 /// How many fills may be cached before any hit has paid for them.
@@ -16,6 +26,7 @@ const MAX_DEBT: u32 = 4096;
 #[derive(Default)]
 pub struct Admission {
     debt: u32,
+    earned: u32,
 }
 
 impl Admission {
@@ -23,9 +34,14 @@ impl Admission {
         self.debt = self.debt.saturating_sub(FILLS_PER_HIT);
     }
 
-    /// Returns how long to cache the fill with this number, if at all.
-    pub fn admit(&mut self, number: u64, is_required: bool) -> Option<Retention> {
-        if number.is_multiple_of(FULL_RETENTION_ONE_IN) {
+    /// Returns how long to cache the next fill, if at all.
+    pub fn admit(&mut self, source: Source, is_required: bool) -> Option<Retention> {
+        self.earned += match source {
+            Source::Memory => EARNED_FROM_MEMORY,
+            Source::Disk => EARNED_FROM_DISK,
+        };
+        if self.earned >= FULL_RETENTION_PRICE {
+            self.earned -= FULL_RETENTION_PRICE;
             return Some(Retention::Full);
         }
         let is_affordable = self.debt < MAX_DEBT;
@@ -41,12 +57,14 @@ mod tests {
     #[test]
     fn a_cache_without_hits_takes_only_a_sample_and_what_is_required() {
         let mut admission = Admission::default();
-        let admitted =
-            |admission: &mut Admission| (0..8_000).filter_map(|it| admission.admit(it, false)).count();
+        let admitted = |admission: &mut Admission| {
+            (0..8_000).filter_map(|_| admission.admit(Source::Disk, false)).count()
+        };
         assert_eq!(admitted(&mut admission), 2_000 + MAX_DEBT as usize);
         assert_eq!(admitted(&mut admission), 2_000);
-        assert!(admission.admit(1, true).is_some());
+        assert!(admission.admit(Source::Disk, true).is_some());
         admission.record_hit();
         assert_eq!(admitted(&mut admission), 2_000 + FILLS_PER_HIT as usize);
+        assert_eq!((0..8_000).filter_map(|_| admission.admit(Source::Memory, false)).count(), 250);
     }
 }

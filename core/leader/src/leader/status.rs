@@ -38,7 +38,7 @@ impl Leader {
     pub fn stats(&self, now: Now) -> Stats {
         let mut stats = Stats {
             fills: self.fills.requests.iter().sum(),
-            store_reads: self.fills.reads.accepted,
+            store_reads: self.fills.reads.accepted + self.fills.read_from_memory,
             blocking_reads: self.store().blocking_reads(),
             cache_bytes: self.fills.cache.bytes(),
             cache_entries: self.fills.cache.entries(),

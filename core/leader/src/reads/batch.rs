@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use liana_model::Millis;
 use liana_store::Reader;
 use liana_store::engine::{CopyPrefix, Result};
 
@@ -30,6 +31,7 @@ pub struct ItemReads {
     pub(super) result_bytes: ResultBytes,
     /// The jobs whose items come after this many bytes are shed.
     pub(super) max_bytes: usize,
+    pub(super) started_at: Millis,
 }
 
 /// The result of an [`ItemReads`].
@@ -38,6 +40,7 @@ pub struct ItemResults {
     pub(super) states: Vec<Option<States>>,
     /// The size of all the states.
     pub(super) bytes: usize,
+    pub(super) started_at: Millis,
 }
 
 impl ItemReads {
@@ -49,7 +52,7 @@ impl ItemReads {
     pub(super) fn split_off(&mut self) -> Option<ItemReads> {
         let kept = self.jobs.len().checked_sub(BatchSize::MIN).filter(|&kept| kept > 0)?;
         let (reader, result_bytes) = (self.reader.clone(), self.result_bytes.clone());
-        Some(ItemReads { reader, jobs: self.jobs.split_off(kept), result_bytes, max_bytes: self.max_bytes })
+        Some(ItemReads { reader, jobs: self.jobs.split_off(kept), result_bytes, ..*self })
     }
 
     pub(super) fn run(self) -> Result<ItemResults> {
@@ -66,7 +69,12 @@ impl ItemReads {
         // If the items were not looked up, or that met damage, no job has run, and all of them are shed. So
         // are the jobs for whose items there was no room.
         results.resize(self.jobs.len(), None);
-        Ok(ItemResults { jobs: self.jobs, bytes: results.iter().map(size_of_states).sum(), states: results })
+        Ok(ItemResults {
+            jobs: self.jobs,
+            bytes: results.iter().map(size_of_states).sum(),
+            states: results,
+            started_at: self.started_at,
+        })
     }
 }
 

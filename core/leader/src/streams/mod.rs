@@ -34,6 +34,7 @@
 mod context;
 mod replay_buffer;
 mod replay_pacer;
+mod slot_set;
 mod stream;
 mod subscribers;
 

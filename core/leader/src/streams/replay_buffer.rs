@@ -3,9 +3,9 @@
 //! A long run of changes to one item is *merged*: it is replaced by one change that carries the item's present
 //! state. So a burst of likes costs a follower at most one page of links in each update.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use liana_cache::Cache;
 use liana_model::change::{Change, Effect};
 use liana_model::history::ShardPosition;
@@ -146,7 +146,7 @@ impl ReplayBuffer {
             if run.changes > self.hot_threshold.max(depth)
                 && let Some(state) = cache.get(self.shard, key)
             {
-                let effect = Effect::State(trim_state(key, state, depth));
+                let effect = Effect::State(trim_state(key, state, depth).into_owned().into());
                 merged.insert(key, Change { key, version: run.last_version, effect });
             }
         }
@@ -161,11 +161,11 @@ fn takes_place_of(merged: &Change, change: &Change) -> bool {
 }
 
 /// Returns as much of a state as is sent to a follower that asks for `depth` links.
-pub fn trim_state(key: Key, state: &[u8], depth: u64) -> Bytes {
+pub fn trim_state(key: Key, state: &[u8], depth: u64) -> Cow<'_, [u8]> {
     let links = depth.max(MIN_LINKS_SENT);
     let list = List::decode(state);
     if key.is_object() || list.held <= links {
-        Bytes::copy_from_slice(state)
+        state.into()
     } else {
         list.trimmed(Capacity { links, ..Capacity::CACHE }).encode().into()
     }

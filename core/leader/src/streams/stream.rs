@@ -248,8 +248,13 @@ impl Stream {
         if may_be_hot {
             subscriber.hot_depth = subscriber.hot_depth.max(depth);
         }
-        let fill = StreamEvent::Fill { key, depth, state: trim_state(key, state, depth) };
-        self.buffer.send(follower, fill, context.connections);
+        context.connections.send_fill(
+            follower,
+            self.buffer.shard,
+            key,
+            depth,
+            &trim_state(key, state, depth),
+        );
     }
 
     pub fn send_answer(

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use super::context::SendContext;
 use super::replay_buffer::ReplayBuffer;
+use super::slot_set::SlotSet;
 
 /// The most data in one update. It is what a block may carry, so ordinary writes seldom reach it.
 const MAX_BYTES_IN_UPDATE: usize = block::MAX_BYTES;
@@ -34,6 +35,9 @@ pub struct Subscriber {
     pub queued_answer_bytes: usize,
     /// Covers every item that the follower has been sent a fill of, and has not been told to drop.
     subscriptions: Subscriptions,
+    /// Slots that `subscriptions` is known to cover whole. Most fills and changes are in those, and looking one up there
+    /// would wait for memory. The leader has no use for the counts of fills that this leaves behind.
+    whole_slots: SlotSet,
     /// Set if a subscribed item has changed since the last update. No such change is at or below this version, so
     /// the next update need not search the replay buffer before it.
     unsent_changes_after: Option<Version>,
@@ -88,6 +92,7 @@ impl Subscribers {
             queued_answers: Vec::new(),
             queued_answer_bytes: 0,
             subscriptions,
+            whole_slots: SlotSet::default(),
             unsent_changes_after: None,
             has_unsent_confirmation: false,
             gets_seals,
@@ -111,10 +116,13 @@ impl Subscribers {
 
     /// Marks the item's subscribers as due, because it has changed at some version above `after`.
     pub fn note_change(&mut self, key: Key, after: Version) {
-        let Some(followers) = self.by_slot.get(&slot_of(key.id)) else { return };
+        let slot = slot_of(key.id);
+        let Some(followers) = self.by_slot.get(&slot) else { return };
         for follower in followers {
             let subscriber = self.subscribers.get_mut(follower).expect("the index lists only subscribers");
-            if subscriber.unsent_changes_after.is_none() && subscriber.subscriptions.has(key) {
+            if subscriber.unsent_changes_after.is_none()
+                && (subscriber.whole_slots.contains(slot) || subscriber.subscriptions.has(key))
+            {
                 subscriber.unsent_changes_after = Some(after);
                 self.due.insert(*follower);
             }
@@ -139,9 +147,13 @@ impl Subscribers {
     ) -> Option<&mut Subscriber> {
         let subscriber = self.subscribers.get_mut(&follower)?;
         subscriber.update_before_fill(follower, buffer, context);
-        let is_first_in_slot = subscriber.subscriptions.insert(key);
-        if is_first_in_slot {
-            self.by_slot.entry(slot_of(key.id)).or_default().push(follower);
+        let slot = slot_of(key.id);
+        if !subscriber.whole_slots.contains(slot) {
+            let is_first_in_slot = subscriber.subscriptions.insert(key);
+            if is_first_in_slot {
+                self.by_slot.entry(slot).or_default().push(follower);
+            }
+            subscriber.note_whether_whole(slot);
         }
         Some(subscriber)
     }
@@ -156,6 +168,7 @@ impl Subscribers {
     ) {
         let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
         subscriber.subscriptions.remove(subscription);
+        subscriber.note_dropped(subscription.slot());
         buffer.send(follower, StreamEvent::SubscriptionDropped(subscription), connections);
         if !subscriber.still_needs_slot(subscription.slot()) {
             self.remove_from_slot(follower, subscription.slot());
@@ -239,6 +252,15 @@ impl Subscriber {
     fn update_before_fill(&mut self, follower: NodeId, buffer: &ReplayBuffer, context: &mut SendContext) {
         fail::fail_point!("fill-ahead-of-watermark", |_| ());
         self.update(follower, buffer, context);
+    }
+
+    fn note_whether_whole(&mut self, slot: Slot) {
+        self.whole_slots.set(slot, self.subscriptions.has_whole_slot(slot));
+    }
+
+    fn note_dropped(&mut self, slot: Slot) {
+        fail::fail_point!("dropped-slot-taken-for-whole", |_| ());
+        self.note_whether_whole(slot);
     }
 
     fn has_waiting_client(&self) -> bool {

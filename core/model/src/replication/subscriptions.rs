@@ -115,6 +115,11 @@ impl Subscriptions {
         self.find(key).is_some()
     }
 
+    /// Whether all of the slot is subscribed.
+    pub fn has_whole_slot(&self, slot: Slot) -> bool {
+        matches!(self.slots.get(&slot), Some(SlotEntry::Whole { .. }))
+    }
+
     /// Whether the slot, or any item in it, is subscribed.
     pub fn has_any_in_slot(&self, slot: Slot) -> bool {
         self.slots.contains_key(&slot)

@@ -1,5 +1,6 @@
 //! A message's encoding: its length in four little-endian bytes, and then the message in `postcard` format.
 
+use liana_model::{Key, ShardId};
 use postcard::de_flavors::{Flavor, Slice};
 use serde::Deserialize;
 
@@ -14,6 +15,10 @@ const MAX_STRUCTURE: usize = 128 << 10;
 /// A `Subscribe` may list eight items in each of 16,384 slots.
 const MAX_SUBSCRIBE_STRUCTURE: usize = 2 << 20;
 const SUBSCRIBE_TAG: u8 = 3;
+const STREAM_TAG: u8 = 8;
+const FILL_TAG: u8 = 3;
+/// The tags and numbers before a fill's state take less than this.
+const MAX_FILL_HEADER: usize = 48;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// The bytes are not a message, so the connection must be closed.
@@ -28,6 +33,16 @@ pub fn encode(message: &Message, out: &mut Vec<u8>) {
     postcard::to_io(message, &mut *out).expect("a message always encodes");
     let length = (out.len() - start - LENGTH_BYTES) as u32;
     out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Appends what [`encode`] would for a [fill](super::StreamEvent::Fill), but from a state that is only borrowed.
+pub fn encode_fill(shard: ShardId, key: Key, depth: u64, state: &[u8], out: &mut Vec<u8>) {
+    let mut header = [0; LENGTH_BYTES + MAX_FILL_HEADER];
+    let fields = (STREAM_TAG, shard, FILL_TAG, key, depth, state.len());
+    let used = postcard::to_slice(&fields, &mut header[LENGTH_BYTES..]).expect("the header fits").len();
+    header[..LENGTH_BYTES].copy_from_slice(&((used + state.len()) as u32).to_le_bytes());
+    out.extend_from_slice(&header[..LENGTH_BYTES + used]);
+    out.extend_from_slice(state);
 }
 
 /// Removes the first message from `input`. Returns `None`, and removes nothing, if the message is not complete yet.
@@ -94,9 +109,9 @@ impl<'a> Flavor<'a> for LimitedStructure<'a> {
 
 #[cfg(test)]
 mod tests {
+    use liana_model::MAX_NUMBER;
     use liana_model::query::Query;
     use liana_model::subscriptions::Subscriptions;
-    use liana_model::{Key, MAX_NUMBER};
 
     use super::*;
 
@@ -104,6 +119,20 @@ mod tests {
         let mut bytes = Vec::new();
         encode(&message, &mut bytes);
         decode_from_follower(&mut &bytes[..]).is_ok_and(|decoded| decoded == Some(message))
+    }
+
+    #[test]
+    fn a_borrowed_fill_is_encoded_as_its_message_is() {
+        let largest = (ShardId::MAX, Key::list(u64::MAX, u16::MAX), u64::MAX, 70_000);
+        for (shard, key, depth, length) in
+            [(0, Key::object(0), 0, 0), (200, Key::list(7, 3), 10, 128), largest]
+        {
+            let (state, mut borrowed, mut owned) = (vec![0x85; length], vec![1], vec![1]);
+            encode_fill(shard, key, depth, &state, &mut borrowed);
+            let event = crate::peer::StreamEvent::Fill { key, depth, state: state.into() };
+            encode(&Message::Stream { shard, event }, &mut owned);
+            assert_eq!(borrowed, owned);
+        }
     }
 
     #[test]

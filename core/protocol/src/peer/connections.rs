@@ -7,11 +7,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::NodeId;
 use liana_model::format::Format;
+use liana_model::{Key, NodeId, ShardId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::codec::encode;
+use super::codec::{encode, encode_fill};
 use super::message::Message;
 use crate::buffer::discard;
 
@@ -162,6 +162,11 @@ impl Connections {
     /// Queues the message. If there is no connection, it drops the message, asks for one, and returns false.
     pub fn send(&mut self, peer: NodeId, message: &Message) -> bool {
         self.append(peer, |bytes| encode(message, bytes))
+    }
+
+    /// Like [`Connections::send`] for a [fill](super::StreamEvent::Fill), whose state is then copied only once.
+    pub fn send_fill(&mut self, peer: NodeId, shard: ShardId, key: Key, depth: u64, state: &[u8]) -> bool {
+        self.append(peer, |bytes| encode_fill(shard, key, depth, state, bytes))
     }
 
     /// Sends the message to each of the peers, and encodes it only once.

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, decode, keys};
+use liana_engine::{CopyPrefix, Engine, RawKey, Read, Result, Space, decode, keys};
 use liana_model::command::LinkAssignment;
 use liana_model::list::{Capacity, Link, LinkPosition, Links, List};
 use liana_model::query::Query;
 use liana_model::{Id, Key};
 
-use crate::list_rows::{LinkTime, cached_state};
+use crate::list_rows::{LinkTime, cached_state, state_range};
 
 /// A view of the store as it was after one flush. It is cheap to clone, and may be used on any thread.
 #[derive(Clone)]
@@ -107,6 +107,20 @@ impl Reader {
             visit(Link { position: keys::position_of_link_row(row), data })
         })
     }
+}
+
+/// Visits the index and the state of those items whose first row the engine has in memory, as
+/// [`Engine::get_from_memory`] does.
+pub fn states_from_memory(
+    engine: &dyn Engine,
+    wanted: &[(CopyPrefix, Key)],
+    mut visit: impl FnMut(usize, &[u8]) -> bool,
+) {
+    let keys: Vec<_> = wanted.iter().map(|&(prefix, key)| prefix.item(key)).collect();
+    engine.get_from_memory(&keys, &mut |at, row| {
+        let row = row.unwrap_or_default();
+        visit(at, &row[state_range(wanted[at].1, row)])
+    });
 }
 
 impl StoredItem<'_> {

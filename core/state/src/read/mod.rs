@@ -10,5 +10,5 @@ mod purges;
 mod scan;
 
 pub use self::feed::FeedView;
-pub use self::items::{Reader, StoredItem};
+pub use self::items::{Reader, StoredItem, states_from_memory};
 pub use self::scan::ShardView;

@@ -53,7 +53,7 @@ use bytes::Bytes;
 use liana_consensus::LocalNode;
 use liana_consensus::election::disk_waits::Wait;
 use liana_consensus::recovery::resume::SyncedState;
-use liana_engine::{DiskError, Engine, Result, WriteBatch};
+use liana_engine::{CopyPrefix, DiskError, Engine, Result, WriteBatch};
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, LinkAssignment, Operation, OutboxWrite, Refusal};
@@ -62,7 +62,7 @@ use liana_model::{Key, Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 use liana_state::PrefetchQueue;
 use liana_state::large_entries::{LargeEntryQueue, LargeEntryTurn};
-use liana_state::read::Reader;
+use liana_state::read::{Reader, states_from_memory};
 
 pub use self::damage_count::DamageCount;
 use self::full_disks::DiskSpace;
@@ -228,6 +228,12 @@ impl Store {
     /// A view for reads. If it is taken straight after a flush, it matches the replicas' watermarks and prefixes.
     pub fn reader(&self) -> Reader {
         Reader::new(self.batch.engine().snapshot())
+    }
+
+    /// Like a [`Store::reader`], but on this thread, for those items that can be read without waiting for the disk. `visit` is
+    /// given an item's index and its state, which lacks all but the first links of a long list, and says whether to go on.
+    pub fn states_from_memory(&self, wanted: &[(CopyPrefix, Key)], visit: impl FnMut(usize, &[u8]) -> bool) {
+        states_from_memory(self.batch.engine().as_ref(), wanted, visit);
     }
 
     /// Reads an inverse write from the replica's outbox. `sequence` must lie in the replica's backlog for the shard

@@ -36,8 +36,9 @@
 //! | supervisor | the thread that calls [`run`] | [`supervisor`] |
 //!
 //! **A cache miss.** The network thread puts the request in the mailbox of the shard's worker. If the worker's cache
-//! lacks the item, the worker sends a read to the *readers*, the threads that read the disk. The result returns through
-//! the mailbox, and the worker's next iteration puts the fill in its output, which the network sends.
+//! lacks the item, the worker looks in the memtables and the page cache, and copies the row to its output, which the
+//! network sends. Any other read goes to the *readers*, the threads that read the disk. Its result returns through the
+//! mailbox, and the worker's next iteration sends the fill.
 //!
 //! **A write.** The primary's worker appends the entry to its Raft log through its write queue, asks for a sync, and
 //! outputs the entry for the other replicas. The sync thread reports back through the mailbox. Once a majority has

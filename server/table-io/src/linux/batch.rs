@@ -98,27 +98,58 @@ pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<us
     }
 }
 
-/// A block to be read from a table.
+/// Blocks to be read from a table.
 pub struct BlockRead {
     pub table: Arc<Table>,
     pub offset: u64,
     pub length: usize,
 }
 
-/// Reads blocks, and visits each with its tag, in any order. Those that are not in the page cache are submitted together.
-/// A block that cannot be read is not visited.
-pub fn read_each<T>(reads: impl Iterator<Item = (BlockRead, T)>, mut visit: impl FnMut(T, &[u8])) {
-    let (mut buffer, mut uncached) =
-        (vec![0; 2 * PAGE], VecDeque::with_capacity(reads.size_hint().1.unwrap_or(0)));
+impl BlockRead {
+    fn cached<'a>(&self, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        let buffer = self.fit(buffer);
+        self.table.read_cached(self.offset, buffer).then_some(buffer)
+    }
+
+    fn waiting<'a>(&self, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        let buffer = self.fit(buffer);
+        waiting(|| self.table.read(self.offset, buffer))
+            .is_ok_and(|read| read == self.length)
+            .then_some(buffer)
+    }
+
+    fn fit<'a>(&self, buffer: &'a mut Vec<u8>) -> &'a mut [u8] {
+        buffer.resize(self.length.max(buffer.len()), 0);
+        &mut buffer[..self.length]
+    }
+}
+
+/// Visits the bytes of each read with its tag, until some are not in the page cache or `visit` returns false. Returns
+/// whether it has visited all.
+pub fn read_cached<T>(
+    mut reads: impl Iterator<Item = (BlockRead, T)>,
+    mut visit: impl FnMut(T, &[u8]) -> bool,
+) -> bool {
+    let mut buffer = Vec::with_capacity(2 * PAGE);
+    reads.all(|(read, tag)| read.cached(&mut buffer).is_some_and(|bytes| visit(tag, bytes)))
+}
+
+/// Visits the bytes of each read with its tag, in any order, until `visit` returns false. Those that are not in the page
+/// cache are submitted together. A read that fails is not visited.
+pub fn read_each<T>(reads: impl Iterator<Item = (BlockRead, T)>, mut visit: impl FnMut(T, &[u8]) -> bool) {
+    let (mut buffer, mut uncached) = (Vec::with_capacity(2 * PAGE), VecDeque::new());
     for (read, tag) in reads {
-        buffer.resize(read.length.max(buffer.len()), 0);
-        if read.table.read_cached(read.offset, &mut buffer[..read.length]) {
-            visit(tag, &buffer[..read.length]);
-        } else {
+        let Some(bytes) = read.cached(&mut buffer) else {
             uncached.push_back((read, tag));
+            continue;
+        };
+        if !visit(tag, bytes) {
+            return;
         }
     }
-    while !uncached.is_empty() {
+    let mut wants_more = true;
+    while wants_more && !uncached.is_empty() {
+        let mut visit = |tag, bytes: &[u8]| wants_more = wants_more && visit(tag, bytes);
         if uncached.len() > 1
             && RING.with_borrow_mut(|ring| {
                 ring.as_mut().is_some_and(|ring| read_some(ring, &mut uncached, &mut visit))
@@ -126,9 +157,9 @@ pub fn read_each<T>(reads: impl Iterator<Item = (BlockRead, T)>, mut visit: impl
         {
             continue;
         }
-        let (BlockRead { table, offset, length }, tag) = uncached.pop_front().expect("it is not empty");
-        if waiting(|| table.read(offset, &mut buffer[..length])).is_ok_and(|read| read == length) {
-            visit(tag, &buffer[..length]);
+        let (read, tag) = uncached.pop_front().expect("it is not empty");
+        if let Some(bytes) = read.waiting(&mut buffer) {
+            visit(tag, bytes);
         }
     }
 }

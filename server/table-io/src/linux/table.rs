@@ -22,6 +22,10 @@ pub fn bypass_page_cache(bypass: bool) {
     BYPASS_PAGE_CACHE.store(bypass, Relaxed);
 }
 
+pub fn bypasses_page_cache() -> bool {
+    BYPASS_PAGE_CACHE.load(Relaxed)
+}
+
 /// Fails unless the file, which must exist, can be read with direct I/O.
 pub fn check_direct_io(file: &Path) -> io::Result<()> {
     Ok(fcntl_setfl(File::open(file)?, OFlags::DIRECT)?)

@@ -25,6 +25,7 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
         sync: random.pick(&[200, 5 * MS, 30 * MS]),
         confirm: random.clone().fork().pick(&[0, 200, 5 * MS, 30 * MS]),
         read: random.pick(&[100, 5 * MS, 60 * MS]),
+        cached_percent: random.clone().fork().fork().fork().fork().pick(&[0, 0, 50, 100]),
     };
     setup.leader.hot_threshold = random.pick(&[1, 1, 2, 64]);
     // These settings come from clones of the generator, so that adding them did not shift any seed's other draws.

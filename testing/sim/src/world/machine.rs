@@ -260,6 +260,7 @@ impl Machine {
                 (liana_follower::TICK, process.iterate(is_tick, (now, own), &mut self.transport, environment))
             }
             Process::Leader(process) => {
+                self.disk.set_cached_percent(self.latencies.cached_percent);
                 let proof = Some(&mut self.proof).filter(|_| self.proofs != Proofs::None && !self.read_only);
                 match process.iterate(
                     is_tick,

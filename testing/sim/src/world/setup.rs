@@ -64,6 +64,8 @@ pub struct Latencies {
     pub confirm: Micros,
     /// For one batch of reads from the disk.
     pub read: Micros,
+    /// The share of misses that need no such read, because the page cache has their rows.
+    pub cached_percent: u64,
 }
 
 impl Setup {
@@ -87,7 +89,7 @@ impl Setup {
             follower_page_bytes: 1 << 20,
             stream_policy: StreamPolicy::AllShards,
             unsubscribe_policy: UnsubscribePolicy::default(),
-            latencies: Latencies { iteration: 0, sync: 2 * MS, confirm: 0, read: MS },
+            latencies: Latencies { iteration: 0, sync: 2 * MS, confirm: 0, read: MS, cached_percent: 0 },
             proofs: Proofs::from_environment(),
         }
     }

@@ -38,6 +38,24 @@ fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
 }
 
 #[test]
+fn misses_that_are_in_memory_wait_for_no_disk_and_stay_up_to_date() -> Checked {
+    let setup = three_regions();
+    let (mut cluster, id) = start_cluster(setup.clone())?;
+    save(&mut cluster, HOME.follower, put(id, 7))?;
+    cluster.run_for(SECOND)?;
+
+    let in_memory = Latencies { cached_percent: 100, ..setup.latencies };
+    cluster.world.set_latencies(FAR.leader, Latencies { read: 60 * SECOND, ..in_memory });
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "7");
+    cluster.world.set_latencies(FAR.leader, in_memory);
+
+    save(&mut cluster, HOME.follower, put(id, 8))?;
+    cluster.run_for(SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "8");
+    Ok(())
+}
+
+#[test]
 fn a_stale_follower_answers_only_up_to_the_versions_that_it_has() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     let up_to = |version| Read { options: Options { up_to: Some(version), ..Options::default() }, ..get(id) };

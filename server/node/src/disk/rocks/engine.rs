@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use liana_model::format::Format;
-use liana_store::engine::{Batch, DiskError, Engine, RawKey, Read, Result, Space, TableWriter, Visit};
+use liana_store::engine::{
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, TableWriter, Visit, VisitValue,
+};
 use rocksdb::ReadOptions;
 
 use super::RocksEngine;
@@ -60,6 +62,10 @@ impl Engine for RocksEngine {
             Ok(write_lock) => self.try_write_concurrently(&write_lock, batch, OnStall::GiveUp),
             Err(_) => Ok(false),
         }
+    }
+
+    fn get_from_memory(&self, keys: &[RawKey], visit: VisitValue) {
+        self.view().get_from_memory(keys, visit);
     }
 
     fn raise_format(&self, format: Format) -> Result<()> {

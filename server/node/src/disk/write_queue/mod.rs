@@ -22,7 +22,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use liana_model::format::Format;
 use liana_store::engine::{
-    Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit,
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit, VisitValue,
 };
 
 use self::direct_writes::DirectWrites;
@@ -189,6 +189,20 @@ impl Engine for WriteQueue {
         state.tasks.push_back(Task::Write(batch));
         self.shared.changed.notify_all();
         Ok(())
+    }
+
+    fn get_from_memory(&self, keys: &[RawKey], visit: VisitValue) {
+        let state = self.shared.state();
+        if state.failure.is_some() || state.ingesting().next().is_some() {
+            return;
+        }
+        // The engine may get these batches at any moment, which changes only the keys that they override here.
+        let waiting: Vec<_> = state.batches().cloned().collect();
+        drop(state);
+        self.shared.engine.get_from_memory(keys, &mut |at, stored| {
+            let newer = find_in_batches(waiting.iter(), Space::Graph, &keys[at]);
+            visit(at, newer.as_ref().map_or(stored, Option::as_deref))
+        });
     }
 
     fn catch_up(&self) -> Result<()> {

@@ -1,5 +1,7 @@
 //! The write queue, in front of an in-memory engine that can stall or fail.
 
+use std::collections::BTreeMap;
+
 use liana_store::engine::MemoryEngine;
 
 use super::*;
@@ -76,6 +78,10 @@ impl Engine for StallingEngine {
     fn snapshot(&self) -> Arc<dyn Read> {
         self.engine.snapshot()
     }
+
+    fn get_from_memory(&self, keys: &[RawKey], visit: VisitValue) {
+        self.engine.get_from_memory(keys, visit);
+    }
 }
 
 #[test]
@@ -98,6 +104,23 @@ fn while_the_engine_stalls_the_queue_backs_up_and_snapshots_still_answer_gets() 
 
     drop(stall);
     assert_eq!(all_values(&*snapshot), [8, 8]);
+}
+
+#[test]
+fn a_get_from_memory_sees_the_batches_that_the_engine_has_not_taken() {
+    let engine = Arc::new(StallingEngine::default());
+    engine.engine.set_cached_percent(100);
+    let queue = WriteQueue::start(engine.clone());
+    queue.write(batch(5, 0)).unwrap();
+
+    let _stall = engine.stall_lock.lock();
+    queue.write(batch(2, 1)).unwrap();
+    queue.write(Arc::new(Batch { cleared: Vec::new(), ..(*batch(1, 2)).clone() })).unwrap();
+    let mut found = BTreeMap::new();
+    queue.get_from_memory(&[key(0), key(1), key(4)], &mut |at, value| {
+        found.insert(at, value.map(Vec::from)).is_none()
+    });
+    assert_eq!(Vec::from_iter(found.into_values()), [Some(vec![2]), Some(vec![1]), None]);
 }
 
 #[test]

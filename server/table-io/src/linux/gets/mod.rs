@@ -21,13 +21,15 @@ mod tombstones;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use rocksdb::{ColumnFamily, DB, Snapshot};
 
 use self::levels::{Levels, LiveTable};
-use self::search::{Answers, Search};
+use self::search::{Answers, Disk, Search};
 use self::summary::Summary;
 use self::super_version::SuperVersion;
-use crate::Lookup;
+use super::table::bypasses_page_cache;
+use crate::{Lookup, VisitValue};
 
 /// With more keys than this, what one step of a search has fetched would leave the processor's cache before the next step.
 const KEYS_PER_SEARCH: usize = 256;
@@ -62,25 +64,55 @@ impl Getter {
         keys: &[impl AsRef<[u8]>],
         max_bytes: usize,
     ) -> Vec<Lookup> {
-        let mut answers = Answers::new(keys.len(), max_bytes);
+        let (mut lookups, mut bytes) = (vec![Lookup::Undecided; keys.len()], 0);
+        self.search(db, family, snapshot, keys, Disk::Read, &mut |at, value| {
+            lookups[at] = value.map_or(Lookup::Absent, |value| Lookup::Found(Bytes::copy_from_slice(value)));
+            bytes += value.map_or(0, <[u8]>::len);
+            bytes <= max_bytes
+        });
+        lookups
+    }
+
+    /// Visits those keys that the memtables and the page cache decide in the present, in any order. It gives up on the
+    /// tables at the first block that is not in memory. `visit` must not call RocksDB.
+    pub fn get_from_memory(
+        &self,
+        db: &DB,
+        family: &ColumnFamily,
+        keys: &[impl AsRef<[u8]>],
+        visit: VisitValue,
+    ) {
+        if !bypasses_page_cache() {
+            self.search(db, family, None, keys, Disk::Avoid, visit);
+        }
+    }
+
+    fn search(
+        &self,
+        db: &DB,
+        family: &ColumnFamily,
+        snapshot: Option<&Snapshot>,
+        keys: &[impl AsRef<[u8]>],
+        disk: Disk,
+        visit: VisitValue,
+    ) {
         let version = SuperVersion::acquire(family);
-        let Some(levels) = self.levels_of(&version, db) else { return answers.lookups };
+        let Some(levels) = self.levels_of(&version, db) else { return };
         // The present is read after the version. Otherwise a compaction in between could drop the rows of that moment.
         let snapshot = snapshot.map_or_else(|| db.latest_sequence_number(), Snapshot::sequence_number);
+        let mut answers = Answers::new(visit);
         for (first, keys) in (0..).step_by(KEYS_PER_SEARCH).zip(keys.chunks(KEYS_PER_SEARCH)) {
-            let mut search = Search::new(&levels, snapshot, keys.len());
+            let mut search = Search::new(&levels, snapshot, disk, keys.len());
             for (at, key) in (first..).zip(keys.iter().map(AsRef::as_ref)) {
-                if !answers.has_room() {
-                    return answers.lookups;
+                if !answers.wants_more() {
+                    return;
                 }
-                match version.search_memtables(key, snapshot) {
-                    Some(lookup) => answers.set(at, lookup),
-                    None => search.add(at, key),
+                if !version.search_memtables(key, snapshot, &mut |value| answers.give(at, value)) {
+                    search.add(at, key);
                 }
             }
             search.run(&mut answers);
         }
-        answers.lookups
     }
 
     fn levels_of(&self, version: &SuperVersion, db: &DB) -> Option<Arc<Levels>> {

@@ -3,12 +3,12 @@
 
 use std::ffi::c_void;
 
-use bytes::Bytes;
 use librocksdb_sys::rocksdb_column_family_handle_t as RawFamily;
 use rocksdb::{AsColumnFamilyRef, ColumnFamily};
 
 use super::sort_key::SortKey;
-use crate::Lookup;
+
+type Found<'a> = &'a mut dyn FnMut(Option<&[u8]>);
 
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -115,21 +115,20 @@ impl SuperVersion<'_> {
         tables
     }
 
-    /// Returns `None` if the answer lies in the tables.
-    pub fn search_memtables(&self, key: &[u8], sequence: u64) -> Option<Lookup> {
-        unsafe extern "C" fn copy(to: *mut c_void, value: RawBytes) {
-            // SAFETY: the value is lent for this call, and `to` is the variable below.
-            unsafe { *to.cast::<Bytes>() = Bytes::copy_from_slice(value.as_slice()) };
+    /// Gives the key's value or absence to `found`, unless the search fails. Returns false if the answer lies in the tables.
+    pub fn search_memtables(&self, key: &[u8], sequence: u64, mut found: Found) -> bool {
+        unsafe extern "C" fn lend(found: *mut c_void, value: RawBytes) {
+            // SAFETY: the value is lent for this call, and `found` is the argument above.
+            unsafe { (*found.cast::<Found>())(Some(value.as_slice())) };
         }
-        let mut value = Bytes::new();
-        let (key, to) = (RawBytes::new(key), (&raw mut value).cast());
+        let (key, context) = (RawBytes::new(key), (&raw mut found).cast());
         // SAFETY: the version is held until `self` is dropped.
-        match unsafe { liana_version_search_memtables(self.raw, key, sequence, to, copy) } {
-            Memtables::DoNotHaveKey => None,
-            Memtables::HaveValue => Some(Lookup::Found(value)),
-            Memtables::HaveDeletion => Some(Lookup::Absent),
-            Memtables::Failed => Some(Lookup::Undecided),
+        match unsafe { liana_version_search_memtables(self.raw, key, sequence, context, lend) } {
+            Memtables::DoNotHaveKey => return false,
+            Memtables::HaveDeletion => found(None),
+            Memtables::HaveValue | Memtables::Failed => {}
         }
+        true
     }
 }
 

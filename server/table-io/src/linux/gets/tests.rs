@@ -101,6 +101,19 @@ impl Store {
                 assert_eq!(answer.as_deref(), self.db.get_opt(key, &options).unwrap().as_deref(), "{key:?}");
             }
         }
+        if snapshot.is_none() {
+            let mut visited = Vec::new();
+            self.getter.get_from_memory(
+                &self.db,
+                self.db.cf_handle("default").unwrap(),
+                &keys,
+                &mut |at, value| {
+                    visited.push((at, value.map(Vec::from)));
+                    true
+                },
+            );
+            visited.iter().for_each(|(at, value)| assert_eq!(*value, self.db.get(&keys[*at]).unwrap()));
+        }
         lookups.iter().filter(|lookup| **lookup == Lookup::Undecided).count()
     }
 
@@ -149,6 +162,32 @@ impl Drop for SetOnDrop<'_> {
 }
 
 /// Set `LIANA_GETTER_SEEDS` for a longer run.
+#[test]
+fn a_get_from_memory_loads_no_summary_visits_each_key_once_and_stops_when_it_is_told_to() {
+    let (store, _) = Store::with_one_table(true, 400);
+    let keys: Vec<_> = (0..300).chain(0..20).map(key).collect();
+    let visited = |most: usize| {
+        let mut visited = Vec::new();
+        store.getter.get_from_memory(
+            &store.db,
+            store.db.cf_handle("default").unwrap(),
+            &keys,
+            &mut |at, _| {
+                visited.push(at);
+                visited.len() < most
+            },
+        );
+        visited.sort_unstable();
+        visited
+    };
+    assert_eq!(visited(usize::MAX), []);
+    store.get(None, &keys, usize::MAX);
+    // A file system may be unable to say what its cache holds. Only the filter decides keys then, and none that is there.
+    let all = visited(usize::MAX);
+    assert!(all == Vec::from_iter(0..keys.len()) || all.iter().all(|at| at % 2 == 1), "{all:?}");
+    assert_eq!(visited(3).len(), 3);
+}
+
 #[test]
 fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
     for seed in 0..std::env::var("LIANA_GETTER_SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {

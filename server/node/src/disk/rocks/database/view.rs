@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_store::engine::{RawKey, Result, Space, StoreDamage, Visit};
+use liana_store::engine::{RawKey, Result, Space, StoreDamage, Visit, VisitValue};
 use liana_table_io::Lookup;
 use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 
@@ -110,6 +110,13 @@ impl StoreView {
             liana_table_io::batched_together(get_all, get)
         };
         found.into_iter().collect::<Result<_>>().map(Ok)
+    }
+
+    pub fn get_from_memory(&self, keys: &[RawKey], visit: VisitValue) {
+        let Instance { db, getter, .. } = &*self.instance;
+        getter.get_from_memory(db, self.instance.family(Space::Graph), keys, &mut |at, value| {
+            self.unreadable.check(Space::Graph, &keys[at]).is_err() || visit(at, value)
+        });
     }
 
     /// Asks the graph's getter. The other spaces have no filters and few gets, which are left to RocksDB.

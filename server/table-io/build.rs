@@ -37,6 +37,7 @@ fn main() {
         build
             .cpp(true)
             .std("c++20")
+            .flag("-fno-access-control")
             .flag(format!("-isystem{sources}/rocksdb/include"))
             .flag(format!("-isystem{sources}/rocksdb"))
             .files(SOURCES)

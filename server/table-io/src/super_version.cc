@@ -5,6 +5,7 @@
 #include "db/column_family.h"
 #include "db/db_impl/db_impl.h"
 #include "db/lookup_key.h"
+#include "db/memtable.h"
 #include "db/merge_context.h"
 #include "db/version_set.h"
 #include "util/hash.h"
@@ -60,6 +61,13 @@ void liana_version_tables(SuperVersion* version, void* context, void (*visit)(vo
                        Lend(file->smallest.user_key()), Lend(file->largest.user_key())};
       visit(context, &table);
     }
+  }
+}
+
+// The filter is private, and RocksDB prefetches it only within its own MultiGet.
+void liana_version_prefetch(SuperVersion* version, LianaBytes key) {
+  if (const auto& filter = static_cast<MemTable*>(version->mem)->bloom_filter_) {
+    filter->Prefetch(BloomHash(Slice(key.data, key.length)));
   }
 }
 

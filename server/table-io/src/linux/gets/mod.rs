@@ -103,6 +103,7 @@ impl Getter {
         let mut answers = Answers::new(visit);
         for (first, keys) in (0..).step_by(KEYS_PER_SEARCH).zip(keys.chunks(KEYS_PER_SEARCH)) {
             let mut search = Search::new(&levels, snapshot, disk, keys.len());
+            keys.iter().for_each(|key| version.prefetch(key.as_ref()));
             for (at, key) in (first..).zip(keys.iter().map(AsRef::as_ref)) {
                 if !answers.wants_more() {
                     return;

@@ -43,6 +43,7 @@ unsafe extern "C" {
         context: *mut c_void,
         visit: unsafe extern "C" fn(*mut c_void, &RawTable),
     );
+    fn liana_version_prefetch(version: *mut c_void, key: RawBytes);
     fn liana_version_search_memtables(
         version: *mut c_void,
         key: RawBytes,
@@ -113,6 +114,12 @@ impl SuperVersion<'_> {
         // SAFETY: the version is held until `self` is dropped.
         unsafe { liana_version_tables(self.raw, (&raw mut tables).cast(), push) };
         tables
+    }
+
+    /// Starts to load the key's line of the newest memtable's Bloom filter.
+    pub fn prefetch(&self, key: &[u8]) {
+        // SAFETY: the version is held until `self` is dropped.
+        unsafe { liana_version_prefetch(self.raw, RawBytes::new(key)) };
     }
 
     /// Gives the key's value or absence to `found`, unless the search fails. Returns false if the answer lies in the tables.

@@ -1,9 +1,10 @@
-//! Compiles the C++ file system that RocksDB reads its tables through, its listener for errors, its partitioner, and the
-//! access to its memtables.
+//! Compiles the C++ file system that RocksDB reads its tables through, its listener for errors, its partitioner, its
+//! policy for filters, and the access to its memtables.
 
 use std::env::var;
 
-const SOURCES: [&str; 5] = [
+const SOURCES: [&str; 6] = [
+    "src/filters.cc",
     "src/file_system.cc",
     "src/memtable.cc",
     "src/compaction_errors.cc",

@@ -60,6 +60,11 @@ pub fn options_with_gaps(options: Options) -> Result<Options, Error> {
 /// Does nothing.
 pub fn keep_gap_after(_key: &[u8]) {}
 
+/// Changes nothing, so all levels have the same kind of filter.
+pub fn with_exact_upper_filters(options: Options) -> Result<Options, Error> {
+    Ok(options)
+}
+
 /// Returns `get(0)` to `get(count - 1)`, running the gets one after another.
 pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
     // There is no telling whether these gets will wait for the disk.

@@ -5,6 +5,7 @@ mod batch;
 #[cfg(test)]
 mod failed_commits;
 mod ffi;
+mod filters;
 mod gaps;
 mod gets;
 mod memtable;
@@ -17,6 +18,7 @@ mod tests;
 
 pub use batch::{batched, batched_together};
 pub use ffi::{environment, options_for_full_disks};
+pub use filters::with_exact_upper_filters;
 pub use gaps::{keep_gap_after, options_with_gaps};
 pub use gets::Getter;
 pub use memtable::options_for_memtables;

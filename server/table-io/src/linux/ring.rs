@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use io_uring::{IoUring, opcode, types};
 use rustix::io::Errno;
@@ -16,6 +17,12 @@ use super::table::{AlignedBuffer, Table, copy_from};
 const MAX_READS: usize = 256;
 /// The maximum bytes that one batch reads.
 const BUFFER_BYTES: usize = 1 << 20;
+/// The kernel need not pin the pages of each read in a *registered* buffer. Registered memory counts against a limit that
+/// is usually 8 MiB, so only a batch's usual size is registered, and only by the first rings that read a large batch.
+const REGISTERED_BYTES: usize = 384 << 10;
+const MAX_REGISTERED_RINGS: usize = 8;
+const MIN_READS_TO_REGISTER: usize = 16;
+static REGISTERED_RINGS: AtomicUsize = AtomicUsize::new(0);
 /// A larger read takes so long that batching it saves nothing.
 pub const MAX_READ_BYTES: usize = 64 << 10;
 
@@ -30,6 +37,8 @@ pub struct Ring {
     /// The reads of the current batch. The first `finished` of them have completed.
     reads: Vec<QueuedRead>,
     finished: usize,
+    /// How many of the first bytes of `memory` are registered, once that has been tried.
+    registered: Option<usize>,
 }
 
 struct QueuedRead {
@@ -48,7 +57,13 @@ impl Ring {
         let with_deferred_completions =
             IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(MAX_READS as u32);
         let uring = with_deferred_completions.or_else(|_| IoUring::new(MAX_READS as u32))?;
-        Ok(Ring { uring, memory: AlignedBuffer::new(BUFFER_BYTES), reads: Vec::new(), finished: 0 })
+        Ok(Ring {
+            uring,
+            memory: AlignedBuffer::new(BUFFER_BYTES),
+            reads: Vec::new(),
+            finished: 0,
+            registered: None,
+        })
     }
 
     /// Queues a read for the next [`Ring::run`]. Returns false if the batch has no room for it.
@@ -67,7 +82,18 @@ impl Ring {
 
     /// Submits the queued reads, and waits for all of them.
     pub fn run(&mut self) {
+        if self.registered.is_none() && self.reads.len() >= MIN_READS_TO_REGISTER {
+            self.registered = Some(if self.register() { REGISTERED_BYTES } else { 0 });
+        }
         QUEUE_DEPTH.run(self.reads.len() - self.finished, || self.submit_and_wait());
+    }
+
+    fn register(&mut self) -> bool {
+        let buffer =
+            libc::iovec { iov_base: self.memory.bytes().as_mut_ptr().cast(), iov_len: REGISTERED_BYTES };
+        // SAFETY: the memory never moves, and is dropped after the ring.
+        let register = || unsafe { self.uring.submitter().register_buffers(&[buffer]) };
+        REGISTERED_RINGS.fetch_add(1, Relaxed) < MAX_REGISTERED_RINGS && register().is_ok()
     }
 
     fn submit_and_wait(&mut self) {
@@ -75,11 +101,15 @@ impl Ring {
         for (number, read) in self.reads.iter().enumerate().skip(self.finished) {
             let file = types::Fd(read.table.file.as_raw_fd());
             let length = length_of(&read.sectors) as u32;
-            let entry = opcode::Read::new(file, memory.wrapping_add(read.buffer_offset), length)
-                .offset(read.sectors.start);
+            let (buffer, offset) = (memory.wrapping_add(read.buffer_offset), read.sectors.start);
+            let entry = if read.buffer_offset + length as usize <= self.registered.unwrap_or(0) {
+                opcode::ReadFixed::new(file, buffer, length, 0).offset(offset).build()
+            } else {
+                opcode::Read::new(file, buffer, length).offset(offset).build()
+            };
             // SAFETY: `queue` gave this read a part of the memory to itself, and `self.reads` keeps its file open.
             // This function does not return until the kernel has finished with both.
-            unsafe { self.uring.submission().push(&entry.build().user_data(number as u64)) }
+            unsafe { self.uring.submission().push(&entry.user_data(number as u64)) }
                 .expect("the ring has an entry for every read");
         }
         while self.finished < self.reads.len() {

@@ -62,6 +62,7 @@ mod network;
 mod orders;
 mod scheduler;
 mod shared;
+mod spare_time;
 mod startup;
 mod supervisor;
 mod unapplied_writes;

@@ -1,7 +1,10 @@
 //! The change feed that each shard must have. The model never trims it, but knows which entries the store may have
 //! trimmed.
 
+use liana_model::block::BlockWrite;
+use liana_model::command::{Command, LinkEdit, ObjectEdit, Operation, OutboxPayload, OutboxWrite};
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedQuery, FeedRetention};
+use liana_model::format::Format;
 use liana_model::{NodeId, Now, ShardId, Version};
 use liana_store::{Reader, Replica};
 
@@ -12,6 +15,46 @@ use crate::violation::{Checked, Promise, check, violated};
 
 /// An entry takes at most this many bytes on disk, besides its data.
 const MAX_ENTRY_OVERHEAD: u64 = 80;
+/// A mark takes at most this many, besides its write's data. So does a row that has nothing but marks.
+const MAX_MARK_OVERHEAD: u64 = 48;
+
+/// The most that a log entry's [marks](liana_model::feed_row::Mark) add to the feed's size. Plain writes get no allowance.
+pub(super) fn max_mark_bytes(commands: &[Command], format: Format) -> u64 {
+    let of_row = |row: &OutboxWrite| match &row.payload {
+        OutboxPayload::BlockPart(part) => {
+            let of_write = |(_, write): &(_, BlockWrite)| match write {
+                BlockWrite::Object { edit: ObjectEdit::Update(data), .. }
+                | BlockWrite::Link { edit: LinkEdit::AddWith { data, .. }, .. } => {
+                    2 * MAX_MARK_OVERHEAD + data.len() as u64
+                }
+                BlockWrite::Object { edit: ObjectEdit::Delete, .. }
+                | BlockWrite::Link {
+                    edit: LinkEdit::Delete | LinkEdit::Increment(_) | LinkEdit::Retype(_),
+                    ..
+                } => 2 * MAX_MARK_OVERHEAD,
+                _ => 0,
+            };
+            MAX_MARK_OVERHEAD + part.writes.iter().map(of_write).sum::<u64>()
+        }
+        OutboxPayload::PurgeDelete(_) => MAX_MARK_OVERHEAD,
+        OutboxPayload::Relayed(write) if matches!(write.operation, Operation::Block(_)) => MAX_MARK_OVERHEAD,
+        _ => 0,
+    };
+    let of_command = |command: &Command| match command {
+        Command::Delivery { writes, .. } => writes.iter().map(of_row).sum(),
+        Command::PurgeSteps(steps) => MAX_MARK_OVERHEAD * steps.len() as u64,
+        Command::Expire(due) => MAX_MARK_OVERHEAD * due.len() as u64,
+        _ => match command.as_write().map(|write| &write.operation) {
+            Some(Operation::Block(_) | Operation::Purge(_) | Operation::Define { .. }) => MAX_MARK_OVERHEAD,
+            _ => 0,
+        },
+    };
+    match commands.iter().map(of_command).sum() {
+        bytes @ 1.. if format >= Format::FLEET => MAX_MARK_OVERHEAD + bytes,
+        _ => 0,
+    }
+}
+
 impl Model {
     /// The feed of the shard's present history.
     pub fn feed(&self, shard: ShardId) -> &Feed {
@@ -34,7 +77,7 @@ impl Model {
     }
 
     /// Appends to the shard's feed what the log entry that has just been executed did to the items.
-    pub(super) fn extend_feed(&mut self, shard: ShardId, retention: FeedRetention) {
+    pub(super) fn extend_feed(&mut self, shard: ShardId, retention: FeedRetention, mark_bytes: u64) {
         let changes = self.items.take_changes();
         let changes: Vec<_> =
             changes.into_iter().map(|(version, it)| (version, self.feed_change(it))).collect();
@@ -42,17 +85,12 @@ impl Model {
         let feed = self.feeds[usize::from(shard)].last_mut().expect("a shard has a history");
         feed.retention = retention;
         feed.age = age;
-        let bytes_before_log_entry = feed.bytes();
+        let bytes_before_log_entry = feed.bytes;
+        feed.bytes += mark_bytes;
         for (version, change) in changes {
-            let bytes_through = feed.bytes() + MAX_ENTRY_OVERHEAD + change.data_len() as u64;
+            feed.bytes += MAX_ENTRY_OVERHEAD + change.data_len() as u64;
             let entry = FeedEntry { id: feed.next_id(version), change };
-            feed.entries.push(TrueEntry {
-                entry,
-                committed_at: self.now,
-                age,
-                bytes_before_log_entry,
-                bytes_through,
-            });
+            feed.entries.push(TrueEntry { entry, committed_at: self.now, age, bytes_before_log_entry });
         }
     }
 

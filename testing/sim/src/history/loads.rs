@@ -126,7 +126,7 @@ impl Model {
                 (load.phase, load.next_chunk, load.committed) = (Phase::Ingesting, 0, committed);
             }
             LoadCommand::Open if is_in(Phase::Ingested) => {
-                self.extend_feed(shard, self.feed(shard).retention);
+                self.extend_feed(shard, self.feed(shard).retention, 0);
                 (0..self.topology.catalog_shard()).try_for_each(|shard| self.reveal_load(shard))?;
                 self.loads[at].phase = Phase::Done;
                 let loaded_at = FeedId { version: self.next_version(shard), sequence: 0 };

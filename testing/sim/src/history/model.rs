@@ -13,6 +13,7 @@ use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
 use super::data_loss::DataLoss;
+use super::feed::max_mark_bytes;
 use super::items::WriteId;
 use super::items::{Items, Value};
 use super::loads::ShardLoad;
@@ -127,6 +128,7 @@ impl Model {
         state.age += if stops_age { 0 } else { entry.elapsed };
         let age = state.age;
         let mut cost = 0;
+        let mark_bytes = max_mark_bytes(&entry.commands, entry.format);
         for command in entry.commands {
             if self.is_refused_by_load(shard, &command) {
                 continue;
@@ -174,7 +176,7 @@ impl Model {
             }
             self.pad_unless_issued(shard, owed);
         }
-        self.extend_feed(shard, entry.feed_retention);
+        self.extend_feed(shard, entry.feed_retention, mark_bytes);
         Ok(())
     }
 

@@ -20,6 +20,8 @@ pub struct Feed {
     /// The retention in the shard's latest log entry, and the shard's age after that entry.
     pub(super) retention: FeedRetention,
     pub(super) age: Millis,
+    /// An upper bound on the size of all that the feed's rows have ever held.
+    pub(super) bytes: u64,
 }
 
 /// An entry that the feed must have.
@@ -31,9 +33,8 @@ pub struct TrueEntry {
     pub committed_at: Micros,
     /// The shard's age at the change.
     pub(super) age: Millis,
-    /// An upper bound on the size of all the entries of earlier log entries, and on the size up to this entry.
+    /// An upper bound on the size of the rows of earlier log entries.
     pub(super) bytes_before_log_entry: u64,
-    pub(super) bytes_through: u64,
 }
 
 impl Feed {
@@ -48,7 +49,7 @@ impl Feed {
             return true;
         }
         let Some(next) = self.after(position).first() else { return false };
-        let bytes = self.bytes() - next.bytes_before_log_entry + self.retention.bytes / SEGMENTS;
+        let bytes = self.bytes - next.bytes_before_log_entry + self.retention.bytes / SEGMENTS;
         self.age - next.age >= self.retention.age || bytes > self.retention.bytes
     }
 
@@ -56,10 +57,6 @@ impl Feed {
     pub fn readable_after(&self, position: FeedId) -> impl Iterator<Item = &TrueEntry> {
         let load = self.loads.iter().find(|&&load| position < load);
         self.after(position).iter().take_while(move |it| load.is_none_or(|&load| it.entry.id < load))
-    }
-
-    pub(super) fn bytes(&self) -> u64 {
-        self.entries.last().map_or(0, |last| last.bytes_through)
     }
 
     pub(super) fn next_id(&self, version: Version) -> FeedId {

@@ -48,8 +48,20 @@ it after other writes. A late retype that really found nothing would have stayed
 `IFVERSION 0` and `IFLINK` miss an add that has been deleted again, and a tombstone for every delete would cost every cluster. The repair of links already had a *watch*, which any write ends. Undo sets one, reads
 the feed up to the present, and writes only if the watch still stands. That is two commits for each item, and nothing for a cluster that is not undoing.
 
+## What the tests have shown
+
+[The test of moments](../cli/tests/processes/backup_moments.rs) passed at its first run, so we broke the replay in three ways to see whether it can fail. Dating a part by the entry that makes it, and using a late
+write's effects, both failed it. Ignoring unfinished purges did not, because a short purge's deletes are all in the next segments, and are dated by the purge. A test that holds a purge back now covers that.
+
+- A backup stalled for good when its region was cut off, since a client stays with its region. It now turns to the next address after two failures.
+- `--verify` named times as covered that a restore refused, because the restore tried only the newest full backup.
+- Marks count towards `--feed-size`, which bounds the disk. The simulator's bound on the feed's size lacked them, and about one seed in ninety failed. Not counting them would have left the disk without a bound, so the model was changed.
+
 ## What is left
 
+- A restore rewrites the full backup as gzipped JSON, and the loader parses that again on one thread. We expect that to be why it is [slower than a bulk load](../docs/benchmarks.md#continuous-backup), and have not profiled it.
+- A full backup is not paced, and renders suffered from it on a saturated machine.
+- What the trailer costs a write's CPU has not been measured. Its size is from the encoding.
 - A purge that is unfinished at the moment is finished by rule. A link whose inverse was still on its way to the purge's shard is told by its time, so one that raced the purge may be dropped although it really survived.
 - The first process takes every full backup alone, and reads the cluster twice for it.
 - A segment's file is checked only when it is read. Retention reads back the full backup that it will rely on, but not the days of changes after it.

@@ -32,7 +32,7 @@ impl Consensus {
     pub(crate) fn entry_to_announce(&self, last: &liana_log::LogEntry) -> Option<EntryId> {
         let counts = self.members.is_voter(self.node.id) && self.may_announce();
         let is_news = last.term == self.raft.term() && last.index > self.raft.commit_index();
-        (counts && is_news && (self.node.topology.regions_commit_locally() && trial_steps() >= 1))
+        (counts && is_news && self.node.topology.regions_commit_locally())
             .then(|| EntryId::of(last.term, last.index, &last.data))
     }
 
@@ -115,7 +115,7 @@ impl Consensus {
 impl Consensus {
     /// Must be called on each tick. It makes up for any announcement that was lost, or that a voter had to withhold.
     pub(crate) fn spread_commit(&mut self) {
-        let others_count = (self.node.topology.regions_commit_locally() && trial_steps() >= 1)
+        let others_count = self.node.topology.regions_commit_locally()
             && self.as_primary.as_ref().is_some_and(|primary| primary.recovering_peers.is_empty())
             && self.members.all_voters().all(|voter| self.is_healthy_member(voter));
         let was_deferred = self.raft.defer_spreading_commits(others_count);
@@ -127,10 +127,4 @@ impl Consensus {
             self.raft.spread_commit();
         }
     }
-}
-
-fn trial_steps() -> u8 {
-    static STEPS: std::sync::LazyLock<u8> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_STEPS").map_or(4, |it| it.parse().unwrap()));
-    *STEPS
 }

@@ -93,10 +93,7 @@ impl Router {
         let is_there = |&node: &NodeId| {
             usize::from(node) < self.topology.nodes().len() && self.topology.region_of(node) == region
         };
-        let members = replica
-            .members()
-            .all()
-            .filter(|_| (self.topology.regions_commit_locally() && trial_steps() >= 3));
+        let members = replica.members().all().filter(|_| self.topology.regions_commit_locally());
         primary.into_iter().chain(members).find(is_there).or(primary)
     }
 
@@ -111,10 +108,4 @@ impl Router {
         let request = OutboxRequest { source, attempt: 0, probe_round: None }.encode();
         self.reply_to_origin(destination, node, request, Outcome::Reported(Box::new(report)));
     }
-}
-
-fn trial_steps() -> u8 {
-    static STEPS: std::sync::LazyLock<u8> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_STEPS").map_or(4, |it| it.parse().unwrap()));
-    *STEPS
 }

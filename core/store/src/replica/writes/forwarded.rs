@@ -50,7 +50,7 @@ impl Replica {
         let mut forwarded = BTreeMap::<_, Vec<_>>::new();
         let topology = &self.node.topology;
         // Only the primary has a verdict on such evidence, which may be that no write must be acknowledged.
-        if !(topology.regions_commit_locally() && trial_steps() >= 2)
+        if !topology.regions_commit_locally()
             || self.shard == topology.catalog_shard()
             || self.has_undecided_evidence()
         {
@@ -87,10 +87,4 @@ impl Replica {
     pub(crate) fn receive_notice(&mut self, notice: Forwarded) {
         self.writes.notices.push(notice);
     }
-}
-
-fn trial_steps() -> u8 {
-    static STEPS: std::sync::LazyLock<u8> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL_STEPS").map_or(4, |it| it.parse().unwrap()));
-    *STEPS
 }

@@ -9,6 +9,7 @@
 //! through that position, so that the numbers mean the same rows to both.
 
 use liana_model::command::{Outcome, Report, ReportedOutcome};
+use liana_model::format::Format;
 use liana_model::history::Relation;
 use liana_model::{Map, Millis, NodeId, Now, ShardId};
 use liana_store::Replica;
@@ -37,6 +38,14 @@ impl Reports {
     pub fn forget_old(&mut self, now: Now) {
         self.primary_changed_at.retain(|_, &mut at| now.since(at) < OUTBOX_REPLY_EXPIRY);
         self.early.retain(|&(.., at)| now.since(at) < OUTBOX_REPLY_EXPIRY);
+    }
+
+    /// Whether another replica may wait for the outcomes of this one's deliveries. A courier's may come after the cluster has
+    /// stopped using couriers.
+    pub fn may_be_wanted(&self, source: ShardId, router: &Router) -> bool {
+        router.topology.format() >= Format::FLEET
+            && (self.primary_changed_at.contains_key(&source)
+                || router.store.replica(source).is_some_and(|replica| !replica.is_primary()))
     }
 
     /// Tells the primary what has come of this replica's own delivery, because a row's result goes only to the delivery that

@@ -1,11 +1,11 @@
 //! Each region commits, delivers and answers for itself, and the primary makes up for any replica that cannot.
 
-use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, NodeId, RegionId, ShardId};
 use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::{Latencies, Setup};
-use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
+use liana_sim::{Checked, Cluster, MS, Micros, Operator, SECOND};
 
 use crate::blocks::block;
 use crate::fixtures::*;
@@ -146,6 +146,25 @@ fn no_block_fails_when_its_courier_stops_and_nobody_can_be_watched() -> Checked 
     let pairs = links(&cluster, 0, destination).zip(links(&cluster, destination, 2));
     let writes = pairs.map(|(one, other)| block([one, other])).take(120).collect();
     stream(&mut cluster, &[CLIENT_REGION], writes, |cluster| cluster.world.begin_shutdown(courier))
+}
+
+/// The couriers' last outcomes come after the cluster has stopped using couriers, and only they have the links' versions.
+#[test]
+fn no_link_fails_when_the_cluster_stops_surviving_a_region() -> Checked {
+    let mut cluster = five_regions(3, 1)?;
+    let mut operator = Operator::new(0, &cluster);
+    operator.edits = vec![Edit::Survive(Survive::Node)];
+    let mut sent = Vec::new();
+    for link in links(&cluster, 2, 3).take(100) {
+        if sent.len() >= 20 {
+            operator.act(&mut cluster)?;
+        }
+        sent.push(send(&mut cluster, CLIENT_REGION, link));
+        cluster.run_for(20 * MS)?;
+    }
+    assert!(!cluster.world.topology().regions_commit_locally());
+    sent.into_iter()
+        .try_for_each(|command_id| cluster.reply(command_id).map(|reply| assert_eq!(reply.code(), None)))
 }
 
 /// The client's replica has the deposed primary's entries, announcements and notices. Other writes then take those places.

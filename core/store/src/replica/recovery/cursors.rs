@@ -186,8 +186,8 @@ impl Replica {
                 term: self.consensus.raft().term(),
                 index: self.consensus.raft().last_index() + 1,
             };
-            // The secondaries count the majority too, so one of them may have committed any entry of the log.
-            let committed = match self.node.topology.regions_commit_locally() {
+            // The secondaries may count the majority too, so one of them may have committed any entry of the log.
+            let committed = match self.node.topology.format() >= Format::FLEET {
                 true => self.consensus.raft().last_index(),
                 false => self.consensus.raft().commit_index(),
             };

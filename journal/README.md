@@ -94,6 +94,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 ### Writes
 
 - [What a write costs](commit-path.md): we blamed RocksDB, but writes were waiting in flow-control windows, on one thread and on one disk.
+- [Every replica counts the majority](local-commits.md): announcements, couriers and watches, which take a third off a write between regions.
 - [What limits a bulk load](loading.md): replies in order, Bloom filters at level 0, and a window that filled with writes for the slowest shard.
 - [Write amplification: how often a byte is written to disk](write-volume.md): what saved a sixth, and why saving half needs another design.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.

@@ -89,4 +89,5 @@ def main():
             print(f"{region:10} {kind:28} median {statistics.median(samples):5.0f} ms, slowest {max(samples):5.0f} ms")
 
 
-main()
+if __name__ == "__main__":
+    main()

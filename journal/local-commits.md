@@ -18,7 +18,7 @@ The primary still owes every write an outcome, and still delivers if its courier
 ## What each step gains
 
 Open-loop writes in the feed benchmark's mix, 3,000 a second, on five regions with one leader each and the disks in memory. The five variants ran at the same moment, four times.
-TRIAL_COMMIT has the switches. The machine's load average was 130 to 190, so the latencies are those of the calmest round. In the worst, a like took 1,240 ms before and 780 after.
+The commit "Add a switch for each step of local commits" has the switches. The machine's load average was 130 to 190, so the latencies are those of the calmest round. In the worst, a like took 1,240 ms before and 780 after.
 
 | Steps | Object, p50 in ms | Like, p50 and p99 | µs of CPU for a write on each replica | Packets a second from all leaders, mean |
 |---|---|---|---|---|
@@ -29,8 +29,6 @@ TRIAL_COMMIT has the switches. The machine's load average was 130 to 190, so the
 | All | 299 | 503, 748 | 68.6, 89.2, 85.0, 62.7 | 1,463 |
 
 Step 1 gains nothing for a writer by itself, and the others nothing without it. The CPU is the same within the noise, because the announcements replace the empty append that spread each commit, and its response.
-
-MULTI_LEADER
 
 `make measure-commits`, alternating with the commit before, at load averages of 65 to 150:
 

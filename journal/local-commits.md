@@ -4,7 +4,7 @@
 
 In five regions a like took 675 ms, and a block with inverses over a second. A like went to its source's primary, to a majority and back, to the destination's primary, to its majority and back, and then home
 by the way that it had come. The geography allows 312 ms at the median. We aimed at 400 ms for a like, 240 for an object, and 350 and 520 for blocks, with no more CPU or packets.
-**We took a third or more off each, and missed all four targets,** the first two narrowly.
+**We took about a third off each, and missed all four targets,** the first two narrowly. With several leaders in a region, it costs about 4% more CPU and 11% more packets.
 
 ## The design
 
@@ -29,6 +29,15 @@ The commit "Add a switch for each step of local commits" has the switches. The m
 | All | 299 | 503, 748 | 68.6, 89.2, 85.0, 62.7 | 1,463 |
 
 Step 1 gains nothing for a writer by itself, and the others nothing without it. The CPU is the same within the noise, because the announcements replace the empty append that spread each commit, and its response.
+
+With three leaders in each region, the watches cross between them, and at this rate each has a packet of its own. **That does cost something.** In three rounds, at load averages of 250 to 550:
+
+| | Without | With all steps |
+|---|---|---|
+| Packets a second | 4,887, 3,665, 3,951 | 4,802, 4,529, 4,506 |
+| µs of CPU for a write on each leader | 37.8, 31.3, 30.3 | 39.6, 32.2, 31.6 |
+
+Packets within a region are not paced. A watch could wait for tens of milliseconds to share one, which we have not tried. We did not measure a large cluster.
 
 `make measure-commits`, alternating with the commit before, at load averages of 65 to 150:
 

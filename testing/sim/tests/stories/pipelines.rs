@@ -3,6 +3,7 @@
 
 use liana_follower::StreamPolicy;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, LIKES};
 use liana_sim::world::Setup;
@@ -317,7 +318,7 @@ fn a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_i
 #[test]
 #[ignore = "a known issue"]
 fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
-    let (mut cluster, _) = start_cluster(far_apart())?;
+    let (mut cluster, _) = start_cluster(in_format(Format::SAFEGUARDS, far_apart()))?;
     let [home, near, far] = ids_in_each_region(&cluster);
     let blocks = [
         block([put(near, 0), put(home, 0)]),

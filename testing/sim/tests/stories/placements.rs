@@ -120,20 +120,20 @@ fn a_block_that_has_met_a_conflict_is_placed_anew_and_is_not_overtaken_meanwhile
 
 #[test]
 fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_shard_has_left() -> Checked {
-    retry_delegated_blocks(200.0)
+    retry_delegated_blocks(Format::FLEET, 200.0)
 }
 
 /// The longest of those retries is relayed three times.
 #[test]
 #[ignore = "a known issue"]
 fn the_retry_of_a_block_that_its_delegate_has_placed_is_not_refused_between_distant_regions() -> Checked {
-    retry_delegated_blocks(280.0)
+    retry_delegated_blocks(Format::SAFEGUARDS, 280.0)
 }
 
 /// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.
-fn retry_delegated_blocks(rtt_ms: f64) -> Checked {
+fn retry_delegated_blocks(format: Format, rtt_ms: f64) -> Checked {
     for delay in [100, 200, 350] {
-        let mut setup = three_regions();
+        let mut setup = in_format(format, three_regions());
         setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
         let mut cluster = start_with_six_shards(setup)?;
         let author = cluster.ids_on(2).next().unwrap();

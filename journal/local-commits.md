@@ -18,7 +18,7 @@ The primary still owes every write an outcome, and still delivers if its courier
 ## What each step gains
 
 Open-loop writes in the feed benchmark's mix, 3,000 a second, on five regions with one leader each and the disks in memory. The five variants ran at the same moment, four times.
-The commit "Add a switch for each step of local commits" has the switches. The machine's load average was 130 to 190, so the latencies are those of the calmest round. In the worst, a like took 1,240 ms before and 780 after.
+Commit dd5fdf68 has the switches. The machine's load average was 130 to 190, so the latencies are those of the calmest round. In the worst, a like took 1,240 ms before and 780 after.
 
 | Steps | Object, p50 in ms | Like, p50 and p99 | µs of CPU for a write on each replica | Packets a second from all leaders, mean |
 |---|---|---|---|---|

@@ -35,20 +35,25 @@ an hour old would pass for intact. Without any reminder, a cell whose followers 
 
 ## What it gains
 
-These are single runs of five regions with 250 processes, slowed four times, on a machine that was overloaded with other work. Each cell has two windows of four seconds. The load is 100 renders a second for each node.
-The second column also has [the leaders' own savings](connections-between-leaders.md), which do not touch a follower's counts.
+These are single runs of five regions as processes, on a machine that was overloaded with other work. They were slowed four times at 250 nodes, and eight times at 500. Each cell has two windows of a few seconds, and the load is 100 renders a second for each node.
+`make measure-packets` repeats them. The runs with cells also have [the leaders' own savings](connections-between-leaders.md), and the largest has the catalog's resting stream.
 
-| A follower's | d155d02d | With cells |
-|---|---|---|
-| Connections, idle | 20 | 8 |
-| Packets a second, idle | 304, 293 | 123, 122 |
-| Connections under routed load | 20 | **17** |
-| Packets with leaders, for each render | 3.8, 3.5 | 3.4, 3.3 |
+| A follower's | 250 nodes, d155d02d | 250, with cells | 500, with cells |
+|---|---|---|---|
+| Connections, idle | 20 | 8 | 8 |
+| Packets a second, idle | 304, 293 | 123, 122 | 120, 122 |
+| Connections under routed load | 20 | **17, 17** | **21, 24**, and 33 at most, of 40 leaders |
+| Packets a second with leaders, under that load | 634, 578 | 567, 543 | 510, 533 |
+
+We did not run 1,000 nodes, whose threads would have used up the machine's process ids. Nor do these runs say anything about latency: at 250 nodes, only 57% of renders were on time without cells, and 23% with them, in runs that met different loads on the machine.
+That must be measured again on a quiet one, since a shard's first read in another cell now waits for a dial.
+
+A region of 80 leaders and 120 followers was healthy 3 and 4 s after its followers started, on six cores. Each follower had used under 50 ms of CPU.
 
 ## What it does not gain
 
 **Under a load with writes, a follower still has more than twelve connections.** A write is acknowledged only once the follower's own streams cover it, in its shard and in that of its inverse. The inverse is in another cell nine times in ten, and so is a new object.
-Each such write keeps a connection to both copies for ten seconds. So a follower has about 8 + 18 *w* connections at *w* such writes a second, up to all of its region's leaders. That cost follows the load and not the cluster's size, but it reaches the old one at a few writes a second.
+Each such write keeps a connection to both copies for ten seconds. That cost follows the rate of writes and not the cluster's size, but at a high rate it is a connection to every leader of the region, as before.
 
 We rejected three remedies on paper.
 

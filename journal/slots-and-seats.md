@@ -21,6 +21,8 @@ replacement left more of them, and the test of ten ranges for each follower fail
 
 **A follower counts as warm while it keeps up.** Its hit rate would be the obvious measure, but the rate that it should reach depends on the application. So it gains a step every four seconds, unless its misses take as long as a hedge waits.
 
+Replacing one leader of eight now moves no slot, and hits stay at 100%. With 16,384 past names, the first `CLUSTER SLOTS` after a change delays a hit by under 1 ms. Each is one run of its script in `testing/defects/scale`.
+
 ## Seats
 
 A seat is a follower that the config names in advance, and that is expected to run only while it has slots. So there is no state besides the owners, and starting and stopping adds nothing to the config.

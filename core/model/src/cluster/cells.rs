@@ -6,7 +6,7 @@
 //!
 //! A cell is only a preference. Any node can serve anything, and whatever crosses cells merely costs a connection.
 //!
-//! Each config records the cells of the one before it, and [`arrange`] fits in the leaders that have come or gone since. So
+//! Each config records the cells of the one before it, and `arrange` fits in the leaders that have come or gone since. So
 //! no leader changes its cell, unless that cell is split or dissolved. Before [`Format::FLEET`], a region is one cell.
 
 use std::cmp::Reverse;

@@ -43,7 +43,7 @@ pub struct Applied {
     pub kind: CommandKind,
     /// The result may still have to wait for an inverse write.
     pub result: CommandResult,
-    /// The term of the command's entry, if that has been committed in format 10.
+    /// The term of the command's entry, if the reply depends on a move that has been committed in format 10.
     pub old_format_term: Option<u64>,
 }
 

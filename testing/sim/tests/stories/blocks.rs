@@ -297,6 +297,34 @@ fn a_retried_part_that_is_delivered_minutes_late_finds_its_key() -> Checked {
     cluster.audit()
 }
 
+#[test]
+fn large_retypes_that_meet_a_handover_are_acknowledged() -> Checked {
+    in_each_format(|format| {
+        let (mut cluster, id1) = start_cluster(in_format(format, three_regions()))?;
+        let topology = cluster.world.topology().clone();
+        let is_ordered_at_home = |&id: &Id| topology.shards_for_link(id1, FRIEND, id) == (SHARD, Some(1));
+        let ids = Vec::from_iter(cluster.ids_on(1).filter(is_ordered_at_home).take(100));
+        let link = |id2, edit| Operation::Link { id1, kind: FRIEND, id2, edit };
+        let add = |&id2| link(id2, LinkEdit::Add { time: None, data: format!("{id2:300}").into() });
+        save(&mut cluster, NEAR.follower, block(ids.iter().map(add)))?;
+        cluster.world.pause(HOME.leader);
+        cluster.run_for(5 * SECOND)?;
+        assert_ne!(cluster.world.primary_of(SHARD), Some(HOME.leader));
+
+        cluster.world.resume(HOME.leader);
+        let mut retypes = Vec::new();
+        for id2 in ids {
+            retypes.push(send_write(&mut cluster, NEAR.follower, link(id2, LinkEdit::Retype(LIKES))));
+            cluster.run_for(120 * MS)?;
+        }
+        for retype in retypes {
+            assert_eq!(cluster.reply(retype)?.code(), None);
+        }
+        assert_eq!(cluster.world.primary_of(SHARD), Some(HOME.leader));
+        Ok(())
+    })
+}
+
 /// The recovered shard has lost the link's data, so it must ask for that before the retype can be acknowledged.
 #[test]
 fn a_retype_whose_data_had_to_be_fetched_is_acknowledged() -> Checked {

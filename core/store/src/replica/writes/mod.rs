@@ -23,8 +23,8 @@ mod propose;
 use std::collections::VecDeque;
 
 use liana_log::LogEntry;
-use liana_model::Now;
 use liana_model::feed::EarlierEnd;
+use liana_model::{Map, Now, ShardId};
 
 use self::feed_ends::FeedEnds;
 use self::forwarded::Notices;
@@ -41,6 +41,8 @@ pub struct Writes {
     /// Committed entries that wait for their rows to be prefetched, or for a later flush.
     apply_backlog: VecDeque<LogEntry>,
     feed_ends: FeedEnds,
+    /// In format 10, the last row for each destination whose reply waits until the row is trimmed.
+    awaited_trims: Map<ShardId, u64>,
     step_work: StepWork,
 }
 

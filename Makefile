@@ -22,7 +22,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
 .PHONY: step-compile step-seeds step-assertions step-dependencies step-protocols step-clients step-history step-disks step-known-issues
-.PHONY: dist test-dist bench bench-disk bench-stalls
+.PHONY: profile dist test-dist bench bench-disk bench-stalls
 
 ##@ Build and try
 
@@ -36,6 +36,10 @@ demo: build ## Start five regions on this machine, load a graph, and render feed
 
 dist: build ## Build the archive, the Debian package, the image, the chart and the clients' packages into target/dist
 	@scripts/dist/build.sh $(PARTS)
+
+profile: ## Record the profile that guides the optimizer, for this compiler and this code
+	@scripts/install.sh build
+	@pgo/record.sh
 
 help: ## List these tasks
 	@scripts/help.sh

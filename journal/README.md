@@ -80,7 +80,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [One encoding for the store, the network and both caches](one-encoding.md): how a list is stored, so that most fills are one lookup.
 - [Making a cache hit cheap](hit-path.md): overlapping the waits for memory, and a gain that hardly showed in the feed benchmark.
 - [A leaner follower](lean-follower.md): huge pages that first made it slower, tokens that are cheaper to verify than to remember, and longer batches.
-- [Profile-guided builds](profile-guided-builds.md): a gain of 14%, for a build that takes too long.
+- [Profile-guided builds](profile-guided-builds.md): a recorded profile gives every build a tenth.
 - [Choosing what to evict from a cache](eviction.md): why an entry's size matters more than resistance to scans.
 - [Tickets: hits that do not wait behind misses](tickets.md): replies out of order, and two client features that we removed.
 - [Making a read of the store cheaper](store-reads.md): over half of a RocksDB get went to finding its index.

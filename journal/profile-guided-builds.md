@@ -1,10 +1,10 @@
-# Profile-guided optimization is worth 14%, and is not yet the default
+# A recorded profile guides every build
 
 ## The problem
 
 A render's profile is flat: no function of a follower or a leader takes more than a few per cent. The compiler's choices of inlining and layout reach all of them at once.
 
-## What was tried
+## Training in each build, which lost
 
 Commit 9b33eccc holds `scripts/optimize.sh`. It builds the program with counters, trains it for about a minute, and builds it again, both times with `lto = "fat"` and one codegen unit.
 The training used three other workloads, another seed, another mix of reads, and three regions. Both builds link the ordinary build's RocksDB, which Cargo would otherwise compile again for each set of flags.
@@ -19,13 +19,32 @@ These are alternating runs of `benchmarks/renders.sh` on 32 idle cores, with `GE
 The medians differ by 19%. The second pair ended at the same rate, and differs by 14%, which is the better figure. The host kept the first ordinary run waiting four times as long as any other.
 The profile and the fat LTO were not measured apart.
 
-## Why it is set aside
+We had guessed five minutes for that build, but fat LTO runs on one core, twice. It also needs an `llvm-profdata` of the compiler's own LLVM version, which a Rust installation lacks by default.
 
-- We had guessed five minutes for the build. Fat LTO runs on one core, twice.
-- It needs an `llvm-profdata` of the compiler's own LLVM version, which a Rust installation lacks by default.
-- A committed profile would need neither. It was not built: its function names depend on the compiler's version and on every dependency, so it would silently stop applying.
+## A profile in the repository
 
-The next trial is the same script with thin LTO, whose builds use every core.
+We had first rejected this, because function names depend on the compiler's version and on every dependency, so the profile would silently stop applying. But Cargo passes exactly that dependence to the compiler, as `-C metadata`.
+So [a wrapper](../pgo/rustc.sh) adds the profile only to the crates whose metadata was recorded. An older compiler never sees a file that it cannot read, and the worst case is today's build.
+
+| Option | Why not |
+|---|---|
+| `-Cprofile-use` in `.cargo/config.toml` | Its path must be absolute, and every compiler would have to read the file. |
+| `rustc-workspace-wrapper` | Cargo hashes its path into the metadata, so the names would depend on where the checkout is. |
+| Pinning the toolchain | A machine that cannot download that version could not build. |
+| A dense profile | What the training never ran, such as backups, would be optimized for size. |
+| One codegen unit | It makes the profile outlast more edits, but gained nothing below, and its three builds took 802 s against 708. |
+
+Commit TRIAL compares four builds with thin LTO, at 520,000 renders a second in the feed benchmark's cluster, with one load generator. The figures are the servers' cores, and the µs of a render where at least 99% were on time.
+**The host starved all runs but the last two**, so the others show only the direction.
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 16 codegen units | 11.20; 21.7 µs | 10.74 | 11.02 |
+| 16, with the profile | 10.22 | 9.40 | 9.25; 17.8 µs |
+| One codegen unit | 11.24 | 10.62 | 10.08; **19.4 µs** |
+| One, with the profile | 10.43; 20.1 µs | 10.11 | 9.15; **17.6 µs** |
+
+So the profile alone saves about 9%. The 14% above included fat LTO, which would add minutes to the linking of every test.
 
 ## The load generator
 

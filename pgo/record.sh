@@ -30,3 +30,5 @@ train deep-paging 6000
 # Without --sparse, whatever the training did not run would be optimized for size.
 "$profdata" merge --sparse --output pgo/liana.profdata "$scratch/counts"
 LC_ALL=C sort -k 2 "$scratch/crates.txt" >pgo/crates.txt
+# Cargo does not know that the crates which were built without a profile now have one.
+find cli clients/rust core server tools \( -name lib.rs -o -name main.rs \) -exec touch {} +

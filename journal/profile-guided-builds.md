@@ -34,7 +34,7 @@ So [a wrapper](../pgo/rustc.sh) adds the profile only to the crates whose metada
 | A dense profile | What the training never ran, such as backups, would be optimized for size. |
 | One codegen unit | It makes the profile outlast more edits, but gained nothing below, and its three builds took 802 s against 708. |
 
-Commit TRIAL compares four builds with thin LTO, at 520,000 renders a second in the feed benchmark's cluster, with one load generator. The figures are the servers' cores, and the µs of a render where at least 99% were on time.
+Commit 3383eca9 compares four builds with thin LTO, at 520,000 renders a second in the feed benchmark's cluster, with one load generator. The figures are the servers' cores, and the µs of a render where at least 99% were on time.
 **The host starved all runs but the last two**, so the others show only the direction.
 
 | Build | Run 1 | Run 2 | Run 3 |

@@ -34,35 +34,39 @@ Two things stayed with the operator. Only the tool removes a leader, since that 
 - **Each step lowers one sum of squares**, over all leaders and the three measures. The old planner made a whole plan and began its first 32 moves. With three measures, a part of a plan can be worse than none, and the next plan would undo it. So the planner now stops after the moves that it may begin.
 - **The loads change rarely.** They are the means of a period in which every sample was uneven, and are recorded only if some leader then comes 5% nearer to its share.
 
-Four guesses were wrong.
+Three guesses were wrong.
 
 | Guess | What showed it | The rule now |
 |---|---|---|
 | A shard that has just moved can be sampled like any other. | Its new replica had no rate yet, so it looked idle for one sample. Beside one hot shard, a second round of moves followed the first. | It keeps its earlier rate. |
 | One miss a second is enough of a floor. | With a period of 5 s, shards in the simulator went on moving for chance differences. | The floor also has 100 misses for each period. |
 | Counts always say enough. | With three shards on three leaders, a change of one home reshuffled every rank, and four stories lost their staging. | With under two shards for each leader, ranks wait for measurements. |
-| Evening out each cell first moves least. | Adding one leader to 80, after a repair, made 515 copies, and a round took up to 5 s. | Counts go to the idlest leader of any cell, and the search tries fewer receivers. |
 
 ## The cost of planning
 
-`cargo test --release --workspace --lib cost_of_planning -- --ignored --nocapture` runs the real controller over five regions with two copies, whose shards arrive at once. It ran once, on a machine with three times as many busy threads as cores.
+`cargo test --release --workspace --lib cost_of_planning -- --ignored --nocapture` runs the real controller over five regions with two copies, whose shards arrive at once. Each version ran once, on a machine with three times as many busy threads as cores.
 
-| With 80 leaders in a region and 4,096 shards | Slowest round | Configs | Copies |
-|---|---|---|---|
-| Idle | 2 ms | 0 | 0 |
-| One leader is away. | 262 ms | 13 | 0 |
-| It is repaired. | 188 ms | 6 | 100 |
-| One leader is added. | 5 s | 14 | 515 |
-| Twenty are added. | 5 s | 54 | 1,637 |
-| The misses become uneven. | 3 s | 91 | 182 |
+| With 80 leaders in a region and 4,096 shards | Slowest round of the first search | Slowest round now | Configs | Copies |
+|---|---|---|---|---|
+| Idle | 2 ms | 15 ms | 0 | 0 |
+| One leader is away. | 262 ms | 173 ms | 13 | 0 |
+| It is repaired. | 188 ms | 331 ms | 6 | 100 |
+| One leader is added. | 5 s | 293 ms | 10 | 521 |
+| Twenty are added. | 5 s | 1 s | 30 | 1,653 |
+| The misses become uneven. | 3 s | 13 s | 105 | 272 |
 
-Those figures are from before the search left out the receivers that cannot gain, and all but the idlest of each other cell.
+The search now leaves out the receivers that cannot gain, and all but the idlest of each other cell. The last row had 1,100 s in the first run and 950 s in the second, so its two times do not compare.
+
+**Adding one leader copies five times its share.** The repair before it had left one cell 14% over, and replicas that are merely counted are evened out exactly, with both copies of each shard that changes its cell.
+We guessed that evening out each cell first caused most of that, and sent counts to the idlest leader of any cell. That gained nothing: 515 copies became 521. A tolerance between cells is the next thing to try.
 
 ## Limits of the evidence
 
 - `liana verify` kept all of its 28 checks through 20 faults in 270 s, with `repair-after 5s` on three regions of three leaders. The controller made 18 decisions in that run, and the config reached epoch 65.
 - `liana-sim --controller` adds a rival controller that hears answers late, and may be deaf to one leader. 200 of its seeds passed, with 5,485 configs.
 - Its first form compared the members with the config a second after the cluster had settled. In 2 of 300 seeds, the balancing had begun another move by then. It now compares them at once.
+- Its leaders at first forgot their made-up shard sizes at a restart. A size then depended on where the shard was, and in seed 324 of 5aa9ec09 the shards never came to rest. The trial now reports the sizes again, as a server does.
+- In seed 331 of that commit, a reader of a feed with 2 KiB of retention got a `TRIMMED` that the checker did not expect. That has not been traced.
 - The share of renders that are on time during a repair has not been measured here, and neither has a repair with large shards.
 - The limit of 256 votes at once is a precaution for the loss of a large region. No run has shown that it is needed, or that it is low enough.
 - A limit of two copies for each receiver was not built. [Copying few shards at a time protected nothing](reconfiguration.md), because the sender's window already paces the bytes.

@@ -56,7 +56,8 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     scenario.traffic.load(&mut scenario.cluster);
     scenario.run_without_faults()?;
     scenario.cluster.clients.allow_failures();
-    invent_sizes(scenario)?;
+    let usage = &invent_sizes(scenario);
+    report_sizes(usage, scenario)?;
     let old_disks = DiskRollbacks::new(&scenario.cluster);
     if scenario.random.one_in(2) {
         scenario.rival = Some(Rival::new(scenario.random.fork(), &scenario.cluster));
@@ -77,24 +78,30 @@ pub fn run(scenario: &mut Scenario) -> Checked {
         reconfiguration::finish(scenario)?;
     }
     let followers = scenario.cluster.world.tier(Role::Follower);
-    settle(scenario, |config| {
+    settle(usage, scenario, |config| {
         config.upkeep().away.is_empty() && !followers.iter().any(|&it| config.is_vacant(it))
     })?;
     reconfiguration::check_members(scenario)?;
     if scenario.random.one_in(2) {
         reconfiguration::restore_regions(old_disks, scenario)?;
-        settle(scenario, |config| config.upkeep().away.is_empty())?;
+        settle(usage, scenario, |config| config.upkeep().away.is_empty())?;
     }
     scenario.check_convergence()?;
-    lose_a_leader(scenario)
+    lose_a_leader(usage, scenario)
 }
 
-/// Gives the balancing something to do. A leader forgets the sizes when it restarts.
-fn invent_sizes(scenario: &mut Scenario) -> Checked {
-    let Scenario { cluster, random, .. } = scenario;
+/// Gives the balancing something to do.
+fn invent_sizes(Scenario { cluster, random, .. }: &mut Scenario) -> Arc<DiskUsage> {
     let sizes = cluster.world.topology().shards().map(|shard| (shard, random.skewed(1 << 30))).collect();
-    let usage = Arc::new(DiskUsage { room: None, sizes });
-    for leader in cluster.world.tier(Role::Leader) {
+    Arc::new(DiskUsage { room: None, sizes })
+}
+
+/// A leader forgets the sizes when it restarts, so this must be repeated, as a server's measurements are. Otherwise a shard's
+/// size would depend on where it is, and no placement could last.
+fn report_sizes(usage: &Arc<DiskUsage>, Scenario { cluster, .. }: &mut Scenario) -> Checked {
+    let mut leaders = cluster.world.tier(Role::Leader);
+    leaders.retain(|&leader| cluster.world.store(leader).is_some());
+    for leader in leaders {
         _ = cluster.world.run_operator_command(leader, "measures its disk", |workers| {
             workers.iter_mut().for_each(|worker| worker.set_disk_usage(usage.clone()));
             Ok(Ok(()))
@@ -143,7 +150,8 @@ fn flap(leader: NodeId, scenario: &mut Scenario) -> Checked {
 }
 
 /// Runs until the config has been `is_done`, with nothing left to move, for a while.
-fn settle(scenario: &mut Scenario, is_done: impl Fn(&Topology) -> bool) -> Checked {
+fn settle(usage: &Arc<DiskUsage>, scenario: &mut Scenario, is_done: impl Fn(&Topology) -> bool) -> Checked {
+    report_sizes(usage, scenario)?;
     let began = scenario.cluster.world.now();
     let (mut epoch, mut quiet_since) = (0, began);
     while scenario.cluster.world.now() < quiet_since + QUIET {
@@ -184,7 +192,7 @@ fn check_survive(config: &Topology) -> Checked {
     Ok(())
 }
 
-fn lose_a_leader(scenario: &mut Scenario) -> Checked {
+fn lose_a_leader(usage: &Arc<DiskUsage>, scenario: &mut Scenario) -> Checked {
     let before = scenario.cluster.world.topology().clone();
     let lost = scenario.random.pick(&scenario.cluster.world.tier(Role::Leader));
     let in_region = |node: &NodeId| before.distance(*node, lost) == 0;
@@ -192,7 +200,7 @@ fn lose_a_leader(scenario: &mut Scenario) -> Checked {
     let has_spare = |shard| before.group(shard).replicas().filter(in_region).count() < leaders;
     scenario.cluster.clients.allow_failures();
     scenario.cluster.world.destroy(lost);
-    settle(scenario, |config| {
+    settle(usage, scenario, |config| {
         let is_rebuilt = |shard| !has_spare(shard) || !config.group(shard).has(lost);
         config.upkeep().absence(lost).is_some_and(|it| it.is_overdue) && config.shards().all(is_rebuilt)
     })?;

@@ -86,6 +86,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Making a read of the store cheaper](store-reads.md): over half of a RocksDB get went to finding its index.
 - [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
 - [Answering gets from summaries of RocksDB's tables](table-summaries.md): a reader of our own, compared with a hash index over rows.
+- [A miss on the leader](misses-on-the-worker.md): the worker reads the page cache itself, and the disk job turned out to be bound by its reads.
 - [One memory budget for each node](memory-budget.md): most of the excess was freed memory that the allocator kept.
 - [A graph ten times as large as the memory](big-graph.md): 30 GB for half an hour, indexes that outgrew their memory, and a missed target.
 - [One post that everyone reads and likes](celebrity-posts.md): merging its changes, and a Bloom filter of who liked it.

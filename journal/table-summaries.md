@@ -77,7 +77,7 @@ These figures are from one region on four cores of a machine whose cores and dis
 
 - We expected scans of long lists to matter. They were 0.2% of the store's jobs, and lookups by id were 0.4%. Scans still use RocksDB's iterator.
 - Comparing keys as two 128-bit words, in place of four 64-bit words, gained nothing that we could measure.
-- Registering the ring's buffers saved about a tenth of the readers' CPU from disk (0.73 and 0.71, against 0.79 and 0.81, in the runs that also cached no fills). It pins 1 MiB for each of 32 readers, which is four times the usual limit on locked memory, so we left it out.
+- Registering the ring's buffers saved about a tenth of the readers' CPU from disk (0.73 and 0.71, against 0.79 and 0.81, in the runs that also cached no fills). It pins 1 MiB for each of 32 readers, which is four times the usual limit on locked memory, so we left it out. [A few readers now register less](misses-on-the-worker.md).
 - A get from the page cache is at 2.7 µs, against the floor of 2. About half of it is the kernel finding and copying the block. Blocks of 1 KiB would save part of what the hash index saved, but would compress less well. We did not try them.
 - From the disk, the kernel takes about 6 µs for each read, and that is now most of a miss.
 - The worker's part of a miss, and its queues and copies, are nearly unchanged, and the last runs show no gain there. Its largest costs are cache misses in the tables of subscriptions and of pending fills.

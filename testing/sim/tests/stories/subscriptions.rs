@@ -36,6 +36,7 @@ fn a_follower_is_sent_the_changes_to_an_item_only_while_the_item_is_being_read()
         (10..70).try_for_each(|data| is_sent_to_far_follower(&mut cluster, id, data).map(drop))?;
         assert!(!is_sent_to_far_follower(&mut cluster, id, 70)?);
         assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "70");
+        assert!(is_sent_to_far_follower(&mut cluster, id, 71)?);
     }
     Ok(())
 }

@@ -54,7 +54,7 @@ These runs had 48,000 users, on four cores of an overloaded machine where everyt
 
 ¹ This row includes the joined reads, the filters and the prefetch, a bitmap of each follower's whole slots, and caching one such fill in 32 instead of one in four. They were not measured apart. The bitmap took subscribing from 1.6% of a profile to 0.7%.
 
-The network thread's gain is within the noise, and so may be that of the separate batches.
+The network thread's gain (5d4a13c6) was within the noise, so **we reverted it**. It had no part in the result above, where the leader had one worker. The gain of the separate batches may be noise too.
 
 ## Decisions
 

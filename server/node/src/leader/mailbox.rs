@@ -68,8 +68,8 @@ impl Mailbox {
 
     /// Returns whether the next iteration will be short. An iteration with a tick is not, because it visits every
     /// replica.
-    pub fn has_only_small_work(&self, max_input_bytes: usize) -> bool {
-        self.shared.input_bytes.load(Ordering::Relaxed) <= max_input_bytes
+    pub fn has_only_small_work(&self) -> bool {
+        self.shared.input_bytes.load(Ordering::Relaxed) <= SMALL_INPUT_BYTES
             && self.reads.len() <= 1
             && !self.shared.tick_is_due.load(Ordering::Relaxed)
     }

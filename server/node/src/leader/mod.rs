@@ -62,7 +62,6 @@ mod network;
 mod orders;
 mod scheduler;
 mod shared;
-mod spare_time;
 mod startup;
 mod supervisor;
 mod unapplied_writes;

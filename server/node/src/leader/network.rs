@@ -3,7 +3,7 @@
 //! This thread also makes the ticks for all workers. Their heartbeats therefore leave together, and share packets and
 //! syncs.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use liana_leader::Dispatcher;
 use liana_model::cluster::Role;
@@ -16,7 +16,6 @@ use mio::Events;
 
 use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
 use super::shared::{Failure, LeaderNode};
-use super::spare_time::{SPARE_TIME_INPUT_BYTES, SpareTime};
 use super::worker_set::WorkerSet;
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::disk::ProofFile;
@@ -33,7 +32,6 @@ pub struct Network<'a> {
     /// The last forbidden message that was logged. A follower that repeats it does not fill the log.
     last_forbidden: Option<(NodeId, Forbidden)>,
     ticker: Ticker,
-    spare_time: SpareTime,
     /// The latest time at which the network thread wakes from its current sleep.
     wakes_at: Millis,
 }
@@ -56,7 +54,6 @@ impl<'a> Network<'a> {
             keys,
             last_forbidden: None,
             ticker: Ticker::new(TICK),
-            spare_time: SpareTime::default(),
             wakes_at: 0,
         }
     }
@@ -119,14 +116,12 @@ impl<'a> Network<'a> {
         if self.node.mailboxes.len() == 1 {
             return workers.run_as_owner(0);
         }
-        let began = Instant::now();
-        let max_bytes =
-            if self.spare_time.is_left(began) { SPARE_TIME_INPUT_BYTES } else { SMALL_INPUT_BYTES };
-        if bytes <= max_bytes {
-            with_inputs.into_iter().try_for_each(|worker| workers.run_or_wake(worker, max_bytes))?;
-            self.spare_time.spend(began..Instant::now());
-        } else {
-            with_inputs.into_iter().for_each(|worker| self.node.mailboxes[worker].wake());
+        for worker in with_inputs {
+            if bytes <= SMALL_INPUT_BYTES {
+                workers.run_or_wake(worker)?;
+            } else {
+                self.node.mailboxes[worker].wake();
+            }
         }
         Ok(Duration::MAX)
     }

@@ -18,7 +18,6 @@ use liana_store::engine;
 use mio::{Events, Poll};
 use parking_lot::Mutex;
 
-use super::mailbox::SMALL_INPUT_BYTES;
 use super::network::Network;
 use super::shared::{Failure, LeaderNode};
 use super::worker_set::WorkerSet;
@@ -62,7 +61,7 @@ impl<'a> Scheduler<'a> {
 
     /// Runs or wakes a worker for which a disk thread has left a result, and sends any output.
     pub fn run_and_send(&self, worker: usize) -> engine::Result<()> {
-        self.workers.run_or_wake(worker, SMALL_INPUT_BYTES)?;
+        self.workers.run_or_wake(worker)?;
         self.send_outputs();
         Ok(())
     }

@@ -65,9 +65,9 @@ impl<'a> WorkerSet<'a> {
 
     /// Runs an iteration on this thread if the worker is idle and its mailbox holds little work, and otherwise wakes the
     /// owner. The caller must see that the output is sent.
-    pub fn run_or_wake(&self, worker: usize, max_input_bytes: usize) -> Result<()> {
+    pub fn run_or_wake(&self, worker: usize) -> Result<()> {
         let mailbox = &self.node.mailboxes[worker];
-        if mailbox.has_only_small_work(max_input_bytes)
+        if mailbox.has_only_small_work()
             && let Some(mut slot) = self.slots[worker].try_lock()
             && slot.as_ref().is_some_and(|slot| !slot.worker.is_busy())
             && let Some(mut leader) = self.node.leaders[worker].try_lock()

@@ -26,7 +26,7 @@ impl Model {
     /// may remain, and those of a recovered copy, whose contents the model does not know.
     pub fn client_writes_are_delivered(&self) -> bool {
         self.outboxes.values().all(|outbox| {
-            let mut waiting = outbox.issued.range(outbox.done.max(outbox.excused) + 1..);
+            let mut waiting = outbox.issued.range(outbox.done.max(outbox.excused).saturating_add(1)..);
             waiting.all(|(_, row)| matches!(row, Pending::PurgeDelete(_) | Pending::PurgeInverse(..)))
         })
     }

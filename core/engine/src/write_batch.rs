@@ -64,6 +64,23 @@ impl WriteBatch {
         self.engine.get(key.0, &key.1)
     }
 
+    /// Reads keys of the graph space as they will be after the batch. Returns `None` if that would wait for the disk, or if the
+    /// values have more than `max_bytes`.
+    pub fn get_from_memory(&self, keys: &[RawKey], max_bytes: usize) -> Option<Vec<Option<Bytes>>> {
+        let mut values = vec![None; keys.len()];
+        let (mut found, mut bytes) = (0, 0);
+        self.engine.get_from_memory(keys, &mut |at, stored| {
+            bytes += stored.map_or(0, <[u8]>::len);
+            if bytes <= max_bytes {
+                let pending = self.pending.find(&(Space::Graph, RawKey::from_slice(&keys[at])));
+                values[at] = pending.unwrap_or_else(|| stored.map(Bytes::copy_from_slice));
+                found += 1;
+            }
+            bytes <= max_bytes
+        });
+        (found == keys.len()).then_some(values)
+    }
+
     /// Whether the batch sets or deletes this key of the graph space, so that the engine's row is out of date.
     pub fn is_pending(&self, key: &[u8]) -> bool {
         self.pending.find(&(Space::Graph, key.into())).is_some()

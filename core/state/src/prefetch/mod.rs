@@ -5,6 +5,10 @@
 //! batches. Those reads overlap the entry's replication and sync. A committed entry is applied when its reads have
 //! finished, and a row is dropped when the last entry that needs it has been applied.
 //!
+//! While the engine has the rows in memory, there is no wait to hide. A small entry is then prepared only once it is committed,
+//! and the replica [reads its rows itself](PrefetchQueue::read_from_memory). That saves two hand-offs between threads, and
+//! the entry and its rows are still in the processor's cache when they are applied.
+//!
 //! A read can finish late, after an earlier entry has rewritten the row. Three rules keep the rows current:
 //!
 //! 1. A row enters the [`RowCache`] *before* the snapshot that reads it is taken, so the snapshot has every write
@@ -20,6 +24,7 @@
 //! meets and handles itself. The cache belongs to the [`StateMachine`], so it goes when a snapshot replaces the state.
 
 mod cursors;
+mod memory_tries;
 mod once_filter;
 mod queue;
 mod read_set;

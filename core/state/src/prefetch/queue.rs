@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_engine::{CopyPrefix, DiskError, Engine, RawKey, Read, Result, Space};
+use liana_engine::{CopyPrefix, DiskError, Engine, RawKey, Read, Result, Space, WriteBatch};
 use liana_model::list::List;
 use liana_model::{Map, ShardId};
 use smallvec::{SmallVec, smallvec};
 
+use super::memory_tries::MemoryTries;
 use super::once_filter::OncePage;
 use super::rows::RowHandle;
 
@@ -22,6 +23,9 @@ const OBJECT_WEIGHT: usize = 16;
 /// A worker prepares no more bytes of entries than this. The entries of a longer backlog would leave the processor's
 /// cache before they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
+/// A replica reads no more than this itself, which takes about half a millisecond. More is worth the help of other threads.
+const MAX_OWN_LOOKUPS: usize = 192;
+const MAX_OWN_BYTES: usize = 1 << 20;
 
 /// One lookup that a log entry waits for.
 pub struct Request {
@@ -100,6 +104,7 @@ pub struct PrefetchQueue {
     unfinished: VecDeque<u64>,
     reads_numbered: u64,
     entries_numbered: u64,
+    memory_tries: MemoryTries,
     max_in_flight: usize,
     /// The memory of each replica that has prepared any entries, and the sum.
     held: Map<ShardId, PrefetchMemory>,
@@ -118,6 +123,7 @@ impl PrefetchQueue {
             unfinished: VecDeque::new(),
             reads_numbered: 0,
             entries_numbered: 0,
+            memory_tries: MemoryTries::default(),
             max_in_flight: MAX_IN_FLIGHT / workers,
             held: Map::default(),
             total: PrefetchMemory::default(),
@@ -163,6 +169,33 @@ impl PrefetchQueue {
 
     pub(super) fn push_page(&mut self, request: PageRequest) {
         self.pages.push_back(request);
+    }
+
+    /// Whether an entry's rows can probably be read at the last moment, without a wait for the disk.
+    pub fn are_rows_in_memory(&self) -> bool {
+        self.memory_tries.has_succeeded()
+    }
+
+    /// Answers the shard's waiting lookups on this thread, if they are few and all their rows are in memory. Otherwise it
+    /// returns nothing, and leaves them for [`PrefetchQueue::start`].
+    pub fn read_from_memory(&mut self, shard: ShardId, batch: &WriteBatch) -> Vec<FetchedRows> {
+        // To ask for a page that is not in memory can block while the disk is stalled.
+        let may_try = self.memory_tries.is_due(self.entries_numbered)
+            && (self.are_rows_in_memory() || self.unfinished.is_empty());
+        if !may_try || !self.pages.is_empty() || !self.has_room_for_rows() {
+            return Vec::new();
+        }
+        let few = self.waiting.by_shard.get_mut(&shard).filter(|requests| requests.len() <= MAX_OWN_LOOKUPS);
+        let Some(requests) = few else { return Vec::new() };
+        let get_many = |keys: &[RawKey]| batch.get_from_memory(keys, MAX_OWN_BYTES).ok_or(());
+        let values = read_rows(requests.make_contiguous(), get_many);
+        fail::fail_point!("row-on-disk-taken-for-absent", values.is_err(), |_| {
+            let requests = self.waiting.take_all(shard);
+            let absent = vec![[None, None]; requests.len()];
+            answer(requests, absent)
+        });
+        self.memory_tries.note(self.entries_numbered, values.is_ok());
+        values.map_or_else(|()| Vec::new(), |values| answer(self.waiting.take_all(shard), values))
     }
 
     /// The engine must have been given every write of the entries applied so far.
@@ -218,6 +251,11 @@ impl RequestQueues {
         queue.push_back(request);
     }
 
+    fn take_all(&mut self, shard: ShardId) -> VecDeque<Request> {
+        self.rotation.retain(|&other| other != shard);
+        self.by_shard.remove(&shard).unwrap_or_default()
+    }
+
     /// Returns requests and their weight, which exceeds `room` only by the last of them.
     fn next_batch(&mut self, room: usize) -> (Vec<Request>, usize) {
         let mut batch = Vec::new();
@@ -267,25 +305,12 @@ impl PrefetchRead {
 
     /// Reads from the engine, and may block. Damage is no error here: the rows are just left unread.
     pub fn run(self) -> Result<PrefetchResults> {
-        let values = match self.read() {
+        let values = match read_rows(&self.requests, |keys| self.snapshot.get_many(Space::Graph, keys)) {
             // Each replica then reads its rows for itself, and the replica whose copy is damaged is quarantined.
             Err(DiskError::Damaged(_)) => Vec::new(),
             values => values?,
         };
-        let mut values = values.into_iter();
-        let answer = |Request { shard, entry, wanted }| {
-            let rows = match (wanted, values.next()) {
-                (_, None) => SmallVec::new(),
-                (WantedRows::Row(row) | WantedRows::Object(row), Some([value, _])) => {
-                    smallvec![(row.handle, value)]
-                }
-                (WantedRows::Link { head, time }, Some([first, second])) => {
-                    smallvec![(head.handle, first), (time.handle, second)]
-                }
-            };
-            FetchedRows { shard, entry, rows, once_page: None }
-        };
-        let mut rows: Vec<_> = self.requests.into_iter().map(answer).collect();
+        let mut rows = answer(self.requests, values);
         if let Some(PageRequest { prefix, number, first }) = self.page {
             match OncePage::read(&*self.snapshot, prefix, &first) {
                 // The filter then never answers.
@@ -300,34 +325,55 @@ impl PrefetchRead {
         }
         Ok(PrefetchResults { number: self.number, rows, weight: self.weight })
     }
+}
 
-    /// For each request, its row or its list's head, and then its link's time.
-    fn read(&self) -> Result<Vec<[Option<Bytes>; 2]>> {
-        // Several links of one list often come together.
-        let runs = || self.requests.chunk_by(|a, b| a.wanted.first_key() == b.wanted.first_key());
-        let keys: Vec<_> = runs().map(|run| RawKey::from_slice(run[0].wanted.first_key())).collect();
-        let mut values = Vec::with_capacity(self.requests.len());
-        for (run, first) in runs().zip(self.snapshot.get_many(Space::Graph, &keys)?) {
-            values.extend(std::iter::repeat_n([first, None], run.len()));
-        }
-
-        let mut time_keys = Vec::new();
-        let mut times = Vec::new();
-        for (request, [first, second]) in self.requests.iter().zip(&mut values) {
-            if let (WantedRows::Link { time, .. }, Some(head)) = (&request.wanted, first)
-                && !List::decode(head).is_whole()
-            {
-                time_keys.push(time.key.clone());
-                times.push(second);
-            }
-        }
-        if !time_keys.is_empty() {
-            for (slot, time) in times.into_iter().zip(self.snapshot.get_many(Space::Graph, &time_keys)?) {
-                *slot = time;
-            }
-        }
-        Ok(values)
+/// For each request, its row or its list's head, and then its link's time.
+fn read_rows<E>(
+    requests: &[Request],
+    get_many: impl Fn(&[RawKey]) -> std::result::Result<Vec<Option<Bytes>>, E>,
+) -> std::result::Result<Vec<[Option<Bytes>; 2]>, E> {
+    // Several links of one list often come together.
+    let runs = || requests.chunk_by(|a, b| a.wanted.first_key() == b.wanted.first_key());
+    let keys: Vec<_> = runs().map(|run| RawKey::from_slice(run[0].wanted.first_key())).collect();
+    let mut values = Vec::with_capacity(requests.len());
+    for (run, first) in runs().zip(get_many(&keys)?) {
+        values.extend(std::iter::repeat_n([first, None], run.len()));
     }
+
+    let mut time_keys = Vec::new();
+    let mut times = Vec::new();
+    for (request, [first, second]) in requests.iter().zip(&mut values) {
+        if let (WantedRows::Link { time, .. }, Some(head)) = (&request.wanted, first)
+            && !List::decode(head).is_whole()
+        {
+            time_keys.push(time.key.clone());
+            times.push(second);
+        }
+    }
+    if !time_keys.is_empty() {
+        for (slot, time) in times.into_iter().zip(get_many(&time_keys)?) {
+            *slot = time;
+        }
+    }
+    Ok(values)
+}
+
+/// Pairs the requests with the results of [`read_rows`]. If there are none, the answers have no rows.
+fn answer(requests: impl IntoIterator<Item = Request>, values: Vec<[Option<Bytes>; 2]>) -> Vec<FetchedRows> {
+    let mut values = values.into_iter();
+    let answer_one = |Request { shard, entry, wanted }| {
+        let rows = match (wanted, values.next()) {
+            (_, None) => SmallVec::new(),
+            (WantedRows::Row(row) | WantedRows::Object(row), Some([value, _])) => {
+                smallvec![(row.handle, value)]
+            }
+            (WantedRows::Link { head, time }, Some([first, second])) => {
+                smallvec![(head.handle, first), (time.handle, second)]
+            }
+        };
+        FetchedRows { shard, entry, rows, once_page: None }
+    };
+    requests.into_iter().map(answer_one).collect()
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Keeps the state machine's lookahead in step with the log. [`liana_state::prefetch`] explains the method.
 
+use liana_engine::WriteBatch;
 use liana_model::cluster::LogPosition;
 use liana_state::{FetchedRows, PrefetchQueue};
 
@@ -8,14 +9,20 @@ use crate::replica::Replica;
 /// A replica may prepare this much of its log even if the shared memory is used up. Otherwise it would apply only one
 /// small entry for each read of the disk.
 const RESERVED_BYTES: usize = 4 << 10;
+/// A larger entry is always prepared early, so that other threads can share its reads.
+const MAX_LATE_BYTES: usize = 32 << 10;
 
 impl Replica {
-    /// Starts the reads for the entries that have been appended, as far as memory allows. The next entry to be applied
-    /// is always prepared, so the replica cannot get stuck.
-    pub(crate) fn prefetch(&mut self, queue: &mut PrefetchQueue) {
+    /// Starts the reads for the entries that need them now, as far as memory allows. The next entry to be applied is always
+    /// prepared once it is committed, so the replica cannot get stuck.
+    pub(crate) fn prefetch(&mut self, queue: &mut PrefetchQueue, batch: &WriteBatch) {
+        let committed = self.writes.apply_backlog.back().map_or(0, |entry| entry.index);
         let state = &mut self.state;
         let last_prepared = state.lookahead.last().unwrap_or(state.applied());
         for entry in self.consensus.raft().log().unapplied_after(last_prepared.index) {
+            if entry.index > committed && entry.data.len() <= MAX_LATE_BYTES && queue.are_rows_in_memory() {
+                break;
+            }
             queue.note_memory(self.shard, state.lookahead.memory());
             let has_room = state.lookahead.memory().entries < RESERVED_BYTES || queue.has_room_for_entries();
             if state.lookahead.last().is_some() && !has_room {
@@ -23,6 +30,9 @@ impl Replica {
             }
             let position = LogPosition { term: entry.term, index: entry.index };
             state.prepare(position, &entry.data, &self.node.topology, queue);
+        }
+        for fetched in queue.read_from_memory(self.shard, batch) {
+            state.lookahead.finish_read(fetched);
         }
         queue.note_memory(self.shard, state.lookahead.memory());
     }

@@ -22,6 +22,7 @@ const char* liana_index_previous(const LianaIndex* index, const char* entry, boo
 namespace {
 
 constexpr const char* kName = "LianaBTrees";
+constexpr size_t kCacheLine = 64, kPrefetchDistance = 4096;
 
 class BTreesIterator : public MemTableRep::Iterator {
  public:
@@ -68,6 +69,16 @@ class BTrees : public MemTableRep {
  public:
   explicit BTrees(Allocator* allocator) : MemTableRep(allocator) {}
   ~BTrees() override { liana_index_free(index_); }
+
+  // The arena hands out cold memory from the top down, which the processor does not foresee.
+  KeyHandle Allocate(size_t length, char** buffer) override {
+    KeyHandle entry = MemTableRep::Allocate(length, buffer);
+    uintptr_t ahead = reinterpret_cast<uintptr_t>(*buffer) - kPrefetchDistance;
+    for (size_t at = 0; at < std::min(length, kPrefetchDistance); at += kCacheLine) {
+      __builtin_prefetch(reinterpret_cast<const void*>(ahead + at), 1);
+    }
+    return entry;
+  }
 
   void Insert(KeyHandle entry) override { liana_index_insert(index_, static_cast<const char*>(entry)); }
   void InsertConcurrently(KeyHandle entry) override { Insert(entry); }

@@ -20,6 +20,8 @@ const MAX_GAP: Millis = 20;
 const BURST: Millis = 3;
 /// A worker with a thread of its own makes its entries this long before the packets leave.
 const WORKER_LEAD: Millis = 2;
+/// What a sync is allowed beyond twice its first step, for the clock's resolution and three threads' wake-ups.
+const SYNC_MARGIN: Millis = 3;
 
 /// Paces one series of events. The default has no gap, and never delays an event.
 #[derive(Default)]
@@ -41,7 +43,7 @@ impl Pacer {
         Pacer { gap: round_down(gap, commit_gap(topology, me)), ..Pacer::default() }
     }
 
-    /// Paces a leader's syncs, if every commit has to cross regions. A sync has half a gap to end before the packets leave.
+    /// Paces a leader's syncs, if every commit has to cross regions. They begin early enough to end before the packets leave.
     pub fn for_syncs(topology: &Topology, me: NodeId) -> Pacer {
         let gap = commit_gap(topology, me);
         Pacer { gap, lead: gap / 2, full_at: 0 }
@@ -59,6 +61,12 @@ impl Pacer {
     /// Returns how long the next event must be delayed.
     pub fn wait(&self, now: Millis) -> Millis {
         self.full_at.saturating_sub(now + self.lead + BURST * self.gap)
+    }
+
+    /// Records how long a sync's first step took. The second takes about as long. A sync that ends after the packets have left
+    /// costs a whole gap, so the lead rises at once and falls slowly.
+    pub fn note_sync_time(&mut self, first_step: Millis) {
+        self.lead = (2 * first_step + SYNC_MARGIN).max(self.lead.saturating_sub(1)).min(self.gap / 2);
     }
 
     /// Records that an event has happened.
@@ -113,5 +121,15 @@ mod tests {
         let paced = |lead, start| send(Pacer { gap: 20, lead, full_at: 0 }, start..90).split_off(4);
         assert_eq!([paced(0, 0), paced(0, 13)], [[20, 40, 60, 80]; 2]);
         assert_eq!(paced(WORKER_LEAD, 7), [18, 38, 58, 78]);
+    }
+
+    #[test]
+    fn syncs_begin_closer_to_the_packets_while_the_disk_is_fast() {
+        let mut pacer = Pacer { gap: 20, lead: 10, full_at: 0 };
+        let lead_after = |first_step| {
+            pacer.note_sync_time(first_step);
+            pacer.lead
+        };
+        assert_eq!([0, 0, 0, 0, 0, 0, 0, 0, 2, 50].map(lead_after), [9, 8, 7, 6, 5, 4, 3, 3, 7, 10]);
     }
 }

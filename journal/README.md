@@ -100,6 +100,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Write amplification: how often a byte is written to disk](write-volume.md): what saved a sixth, and why saving half needs another design.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
 - [What a write costs each replica](write-cost.md): B-trees in the memtables, a filter of `ONCE` keys, and a target that we missed.
+- [Fuller entries, and rows read at the last moment](fuller-entries.md): a seventh less CPU for a write, and why its bytes stay.
 - [Keeping RocksDB's write-ahead log beside the Raft log](one-log.md): what raft-engine would save, and what a recovery would then lose.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, what they cost in five regions and in memory, and how a backup keeps them whole.

@@ -54,4 +54,4 @@ We did not stop the primary from decoding the entry that it has just encoded. Al
 
 No function has over 5% of the profile, apart from `memmove`, with a tenth. A write becomes five rows of 2 to 2.7 KB together, and RocksDB copies each into its batch, its log and its memtable.
 Syncs take a tenth at this rate, flushes 7%, and the readers 12%. The rest is spread over Raft, encoding, allocation, the streams and the sockets.
-The trials suggest that larger batches would gain most, and each way to get them that we tried costs latency. Entries could be made just before the paced packets leave, which should cost none.
+The trials suggest that larger batches would gain most, and each way to get them that we tried costs latency. [A later entry](fuller-entries.md) makes entries just before the paced packets leave, which costs little.

@@ -2,7 +2,8 @@
 //!
 //! 1. The primary accepts the command, and queues it with the others of this event-loop iteration ([`proposals`]).
 //! 2. The next flush puts the queued commands into one log entry ([`propose`]), which Raft replicates.
-//! 3. While the entry is replicated and synced, other threads read the rows that it will need ([`prefetch`]).
+//! 3. While the entry is replicated and synced, other threads read the rows that it will need, unless those are in
+//!    memory ([`prefetch`]).
 //! 4. When the entry is committed, every replica applies it ([`apply`]). The replica that proposed it also reports each
 //!    command's result, as an [`Event::Decided`](crate::Event::Decided), and so does one that has [`forwarded`] it.
 //!    [`feed_ends`] notes when the feed grew.

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 
 from faults import start_server, stop_server
+from moments import PLACE
 from wire import Log, code, connect, load
 
 
@@ -18,15 +19,17 @@ async def read_restored(log, port, name, queries, token):
 
 def record(cluster, history, queries, most):
     events = load(history, "steady*")
-    names = [event["name"] for event in events if event["k"] == "backup" and not event["status"]]
+    backups = [event for event in events if event["k"] == "backup" and not event["status"]]
     token = next(event["r"][0][2] for event in events if event["k"] == "write" and not code(event["r"]))
     log, port, folder = Log(history / "restored.jsonl"), cluster.port + 980, history.parent
     ports = ["--port", port, "--http-port", port + 1, "--cluster-port", port + 2, "--peer-port", port + 3]
     command = [cluster.program, "serve", "--data", folder / "restored", "--memory", "128MiB", "--threads", 1]
-    for name in names[:: -(len(names) // -most) or 1]:
+    for backup in backups[:: -(len(backups) // -most) or 1]:
+        name = backup["name"]
+        place, *moment = (PLACE, "--until", backup["until"]) if "until" in backup else (name,)
         server = start_server(command + ports, folder / "restored.log", {})
         try:
-            cluster.must("restore", "--connect", f"127.0.0.1:{port}", folder / "backups" / name)
+            cluster.must("restore", "--connect", f"127.0.0.1:{port}", folder / "backups" / place, *moment)
             asyncio.run(read_restored(log, port, name, queries, token))
         finally:
             stop_server(server)

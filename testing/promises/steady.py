@@ -11,6 +11,8 @@ import subprocess
 
 from clients import HOT, Workload
 from everyday import Everyday
+from load_readers import LoadReaders
+from moments import Archivist
 from wire import BROKEN, code, connect, now
 
 FANS = range(400, 600)
@@ -22,7 +24,7 @@ def position(text):
     return int(version), int(count or 0)
 
 
-class Steady(Workload, Everyday):
+class Steady(Workload, Everyday, LoadReaders, Archivist):
     def __init__(self, folder, phase, plan, stop, cluster):
         super().__init__(folder, f"steady{phase}", plan["seed"], plan, stop)
         self.cluster, self.new_ids = cluster, itertools.count(FIRST_NEW_ID * (phase + 1))

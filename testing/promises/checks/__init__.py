@@ -8,7 +8,7 @@ from collections import namedtuple
 
 import judge
 
-from checks import backups, conditions, feed, follow, loss, purges, writes
+from checks import backups, conditions, feed, follow, loads, loss, moments, purges, repairs, writes
 
 Selection = namedtuple("Selection", "required optional")
 
@@ -29,6 +29,7 @@ INCIDENTAL = [
     judge.the_clients_relay_the_final_feed,
     judge.a_home_region_writes_while_another_is_away,
     judge.a_block_on_one_shard_is_one_step,
+    judge.a_proxy_fails_no_read_when_one_follower_is_lost,
 ]
 SPEED = [judge.most_writes_are_visible_within_a_second, judge.most_changes_reach_a_consumer_within_a_second]
 DURING_A_LONG_FAULT = [
@@ -63,6 +64,17 @@ SELECTIONS = {
     "tools": Selection(WITH_TOOLS, INCIDENTAL + SPEED),
     "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),
     "everyday": Selection([*checks_in(conditions), judge.nodes_and_tools_work], []),
+    "cells": Selection(checks_in(repairs), GENERAL),
+    "bulk": Selection(
+        [
+            *checks_in(loads),
+            conditions.a_like_has_one_winner_whose_data_stays,
+            conditions.each_increment_counts_once_and_in_order,
+            judge.nodes_and_tools_work,
+        ],
+        [],
+    ),
+    "moments": Selection(checks_in(backups, moments, purges), GENERAL),
     "retention": Selection(WITHOUT_THE_FINAL_FEED, []),
     "loss": Selection(checks_in(loss) + WITHOUT_THE_FINAL_FEED, []),
 }

@@ -23,6 +23,18 @@ replacement left more of them, and the test of ten ranges for each follower fail
 
 Replacing one leader of eight now moves no slot, and hits stay at 100%. With 16,384 past names, the first `CLUSTER SLOTS` after a change delays a hit by under 1 ms. Each is one run of its script in `testing/defects/scale`.
 
+## Gathering after balancing
+
+Computed owners followed the first copies. Recorded ones stay put, so balancing left some followers with more leaders than the four that the test of a thousand nodes allows. We guessed that the test merely lacked the slot keeper, but that looks only at cells.
+
+| When a fifth region has joined, in each region of 160 followers | Followers with five or six leaders | Slots that move, of 16,384 |
+|---|---|---|
+| The keeper alone | 2 to 5 | 96 to 140 |
+| With gathering | 0 | 103 to 149 |
+
+So the config that ends a round of balancing names new heirs: such a follower exchanges its smallest group of slots with another follower of its cell. It is a best effort, since a region with few followers has no partner to offer.
+We rejected gathering at each of the keeper's steps, because a follower's removal would then move other slots than its own. Pairing everyone anew is what moved 88% of the slots.
+
 ## Seats
 
 A seat is a follower that the config names in advance, and that is expected to run only while it has slots. So there is no state besides the owners, and starting and stopping adds nothing to the config.

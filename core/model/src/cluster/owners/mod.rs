@@ -8,11 +8,13 @@
 //! to that leader. Slots move in runs, so that a follower owns few ranges and the reply to `CLUSTER SLOTS` stays short.
 //!
 //! A cluster's first followers get even shares. Every later config records the owners, so a slot moves only for a reason:
-//! its follower has gone, another has come, or its shard has left the cell. The [`SlotKeeper`] then hands a few over at a time.
+//! its follower has gone, another has come, its shard has left the cell, or balancing has left a follower with too many leaders.
+//! The [`SlotKeeper`] then hands a few over at a time.
 //!
 //! Format 10 records no owners. There they are computed anew, by replaying each addition and removal of a follower.
 
 mod assignment;
+mod gathering;
 mod keeper;
 mod pools;
 mod table;
@@ -30,6 +32,7 @@ use self::table::SlotTable;
 use super::changes::ConfigChanges;
 use super::spec::Role;
 use super::topology::Topology;
+use super::upkeep::Rebalance;
 use crate::slot::{SLOTS, Slot};
 use crate::{NodeId, RegionId};
 
@@ -125,23 +128,33 @@ impl Topology {
     }
 }
 
-/// Records the owners of `before` in the changes of the next config, apart from those that it removes.
+/// Records the owners of `before` in the changes of the next config, apart from those that it removes. If that config ends a
+/// round of balancing, the followers that were left with too many leaders get other slots.
 pub(super) fn carry_over(before: &Topology, next: &mut ConfigChanges) {
     next.follower_changes.clear();
     next.slots.resize(before.regions().len(), Vec::new());
+    let ends_balancing = before.upkeep().rebalance != Rebalance::No && next.upkeep.rebalance == Rebalance::No;
     for (region, runs) in (0..).zip(&mut next.slots) {
+        // The first copies move again when an absent leader is back or replaced.
+        let is_settled =
+            ends_balancing && next.upkeep.away.iter().all(|it| before.region_of(it.node) != region);
         let is_removed = |follower| next.removed.contains(&follower);
         let is_outdated =
             |runs: &[SlotRun]| runs.iter().any(|&(_, owner, heir)| is_removed(owner) || is_removed(heir));
         // A new region's followers are paired with its leaders only once those have their shards.
-        if before.changes().joining.contains(&region) || !(runs.is_empty() || is_outdated(runs)) {
+        if before.changes().joining.contains(&region) || !(runs.is_empty() || is_outdated(runs) || is_settled)
+        {
             continue;
         }
         let holders = Holders::new(before, region);
         let mut table = table_of(before, region, &holders);
-        if is_outdated(&table.runs()) {
+        let is_scattered = is_settled && gathering::is_scattered(&table.planned(), &holders);
+        if is_scattered || is_outdated(&table.runs()) {
             let heirs = table.planned().into_keys().filter(|&follower| !is_removed(follower)).collect();
             table.plan(&holders, &heirs, is_removed);
+        }
+        if is_scattered {
+            table.name_heirs(&gathering::gather(table.planned(), &holders));
         }
         *runs = table.runs();
     }

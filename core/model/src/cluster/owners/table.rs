@@ -79,6 +79,13 @@ impl SlotTable {
         *self = next;
     }
 
+    /// Makes each follower the heir of its share. No owner changes yet.
+    pub fn name_heirs(&mut self, shares: &Shares) {
+        for (&heir, slots) in shares {
+            slots.iter().for_each(|&slot| self.0[usize::from(slot)].1 = heir);
+        }
+    }
+
     /// Gives a few slots to those of their heirs that can take more.
     pub fn hand_over(&mut self, can_take_more: impl Fn(NodeId) -> bool) {
         let allowance = |(heir, share): (NodeId, Vec<Slot>)| (heir, share.len().div_ceil(STEPS_PER_SHARE));

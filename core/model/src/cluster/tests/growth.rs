@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::owners::{STEP_EVERY, SlotKeeper};
 use crate::token::Token;
 use crate::token_keys::{TokenKey, TokenKeys};
 
@@ -49,6 +50,21 @@ fn settle(mut config: Topology) -> Topology {
             None => return config,
         }
     }
+}
+
+/// Runs the controller's slot keeper until it rests, while every follower is working.
+fn hand_over_slots(mut config: Topology) -> Topology {
+    let nodes = || (0..).zip(config.nodes());
+    let attendees = nodes().filter(|(_, it)| it.role == Role::Follower).map(|(id, _)| (id, true)).collect();
+    let reports = config.staying_leaders().iter().map(|&leader| (leader, &attendees)).collect();
+    let mut keeper = SlotKeeper::default();
+    for step in 0..100 {
+        match keeper.next_step(&config, &reports, step * STEP_EVERY) {
+            Some(next) => config = next,
+            None => return config,
+        }
+    }
+    panic!("the slots keep moving");
 }
 
 /// One region, whose leaders are on these machines.
@@ -191,7 +207,7 @@ fn a_thousand_nodes_in_zones_are_placed_evenly_and_each_follower_needs_few_leade
     let began = std::time::Instant::now();
     let step = joining.next_step(&BTreeMap::new(), 32).unwrap();
     println!("one step took {:?}, and its config has {} bytes", began.elapsed(), step.encode().len());
-    let grown = settle(step);
+    let grown = hand_over_slots(settle(step));
 
     for region in 0..5 {
         let local =

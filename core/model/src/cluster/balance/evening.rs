@@ -122,8 +122,8 @@ impl RegionAssignment<'_> {
             let mut tried = BTreeSet::new();
             receivers.retain(|to| !is_in_other_cell(to) || tried.insert(self.cells[to]));
         }
-        // A shard that leaves its cell takes its slots to other followers. But counts are evened out between cells in any case,
-        // and to do so within each cell first would copy many replicas twice.
+        // A shard that leaves its cell takes its slots to other followers. Counts are evened out between cells in any case,
+        // so they go to the idlest leader of any cell. That saves no copies; see `journal/controller.md`.
         if !is_counted {
             receivers.sort_by_key(is_in_other_cell);
         }

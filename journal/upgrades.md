@@ -72,3 +72,10 @@ The old build is this source with format 9 compiled out. An earlier commit would
 
 In the second run we sorted the errors that `liana verify` recorded. Apart from its deliberate conflicts, all were broken connections, which a follower's restart causes. None was
 `UNAVAILABLE` or `OVERLOADED`. The benchmark does not retry a write, so 52 of its 7,253 failed for the same reason.
+
+## A record that the previous release can refuse
+
+On an empty folder, only a leader's record of the config tells an outdated program that it is too old. But d155d02d takes a record with an unknown key for damaged, so with format 11's keys it started, and only its peers refused it. The trial caught that.
+
+Its parser tolerates nothing but comments, so the record writes each new line behind `#11`. A second file would have needed two renames to agree, and a whole config in one comment would have doubled the size.
+The cause is gone for later formats: a program now reads the id and the format of an intact record by themselves, before it parses the rest.

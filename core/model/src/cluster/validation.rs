@@ -170,6 +170,7 @@ impl ClusterSpec {
             && (1..=self.regions.len()).contains(&changes.first_regions)
             && changes.follower_changes.len() <= 2 * self.nodes.len()
             && changes.cells.iter().flatten().flatten().all(|&id| in_cells.insert(id))
+            && (self.format >= Format::FLEET || (changes.cells.is_empty() && changes.slots.is_empty()))
             && changes.slots.len() <= self.regions.len()
             && self
                 .regions

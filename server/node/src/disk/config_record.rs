@@ -5,6 +5,8 @@
 //! config to `FILE.NODE.latest`, in the folder of `--record` or else beside its cluster file, and starts from the latest of
 //! the two files and its disk. Where it cannot write there, the operator must replace the cluster file. `liana reconfigure`
 //! waits for one or the other.
+//!
+//! The record also keeps an outdated program from starting on an empty disk, because it names the cluster's format.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -13,8 +15,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use liana_model::cluster::Topology;
+use liana_model::format::{Format, Formats};
+use serde::Deserialize;
 
-use super::data_folder::{has_checksum, with_checksum};
+use super::data_folder::{CHECKSUM_LINE, has_checksum, with_checksum};
+
+/// Turns a line that is new in format 11 into a comment for the program of format 10. That takes a record with an unknown
+/// key for damaged, and would start from its cluster file. Later formats need no such mark; see [`ConfigRecord::check_format`].
+const MARK: &str = "#11 ";
+const MARKED_KEYS: [&str; 5] = ["cell_size", "weight", "seat", "cells", "slots"];
+const MARKED_TABLES: [&str; 2] = ["controller", "changes.upkeep"];
 
 /// The two files outside the data folder from which a node can learn a config when it starts.
 #[derive(Clone)]
@@ -51,6 +61,23 @@ impl ConfigRecord {
         Ok(Some(ConfigRecord { cluster_file, latest, is_chosen: chosen.is_some() }))
     }
 
+    /// Fails if the record is intact, belongs to this cluster, and names a later format than this program knows. Such a
+    /// record may not parse as a config, but must not be ignored and replaced as a damaged one is.
+    pub fn check_format(&self, cluster: &Topology) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Heading {
+            id: String,
+            format: Format,
+        }
+        let text = has_checksum(&self.latest).then(|| fs::read_to_string(&self.latest).ok()).flatten();
+        match text.and_then(|text| toml::from_str(&text).ok()) {
+            Some(Heading { id, format }) if id == cluster.spec().id && format > Formats::KNOWN.newest => {
+                Formats::KNOWN.check(format).map_err(|unknown| anyhow!("the cluster {unknown}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The config that was last saved, unless it is missing or damaged.
     pub fn saved(&self) -> Option<Topology> {
         has_checksum(&self.latest).then(|| read_cluster_file(&self.latest).ok())?
@@ -76,18 +103,134 @@ impl ConfigRecord {
         ensure!(self.is_chosen || is_one_volume, "the cluster file is on another volume than its folder");
         let new = self.latest.with_extension("tmp");
         let mut file = File::create(&new)?;
-        file.write_all(with_checksum(&toml::to_string(config.spec())?).as_bytes())?;
+        file.write_all(with_checksum(&marked(&toml::to_string(config.spec())?)).as_bytes())?;
         file.sync_all()?;
         fs::rename(new, &self.latest)?;
         Ok(folder.sync_all()?)
     }
 }
 
+/// Puts the [`MARK`] before each line that needs it. `toml::to_string` writes every key with its value on one line.
+fn marked(toml: &str) -> String {
+    let mut is_in_new_table = false;
+    let parts = toml.split_inclusive('\n').flat_map(|line| {
+        if line.starts_with('[') {
+            is_in_new_table =
+                MARKED_TABLES.iter().any(|table| line.trim_start_matches('[').starts_with(table));
+        }
+        let is_new_key = line.split_once(" = ").is_some_and(|(key, _)| MARKED_KEYS.contains(&key));
+        [if is_in_new_table || is_new_key { MARK } else { "" }, line]
+    });
+    parts.collect()
+}
+
+/// Reads a cluster file, or a saved config.
 pub fn read_cluster_file(file: &Path) -> Result<Topology> {
     let text = fs::read_to_string(file)?;
+    // A comment in an operator's own file is never a setting, however it begins.
+    let text = if text.starts_with(CHECKSUM_LINE) { text.replace(&format!("\n{MARK}"), "\n") } else { text };
     let spec = toml::from_str(&text).map_err(|error: toml::de::Error| {
         let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
         anyhow!("line {line}: {}", error.message().replace('\n', "; "))
     })?;
     Ok(Topology::new(spec)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use liana_model::cluster::{ClusterSpec, Edit, Loads, NodeSpec, Policy, Role, Survive};
+
+    use super::*;
+
+    /// Every key that the program of format 10 accepts in a config.
+    const KEYS_OF_FORMAT_10: &str = "id format survive shards copies regions planned_regions rtt_ms node name role region \
+        zone host peer peer_listen client cluster_client http changes epoch first_nodes first_regions leaving removed turnover \
+        drained joining retired unplanned_key_shards shard home target first voters learners from arrived term index \
+        voter_changes era version";
+
+    fn unknown_keys(value: &toml::Value) -> BTreeSet<String> {
+        match value {
+            toml::Value::Table(table) => {
+                let unknown =
+                    table.keys().filter(|key| KEYS_OF_FORMAT_10.split(' ').all(|known| known != *key));
+                unknown.cloned().chain(table.values().flat_map(unknown_keys)).collect()
+            }
+            toml::Value::Array(values) => values.iter().flat_map(unknown_keys).collect(),
+            _ => BTreeSet::new(),
+        }
+    }
+
+    fn first_spec(format: Format) -> ClusterSpec {
+        ClusterSpec { shards: 30, format, ..ClusterSpec::uniform(3, 13, 3, Survive::Region) }
+    }
+
+    fn record_in(folder: &Path, first: &ClusterSpec) -> ConfigRecord {
+        let file = folder.join("cluster.toml");
+        fs::write(&file, toml::to_string(first).unwrap()).unwrap();
+        ConfigRecord::locate(&file, None, "leader", &folder.join("data")).unwrap().unwrap()
+    }
+
+    /// Saves the config, and returns the text of its record.
+    fn assert_both_programs_read(record: &ConfigRecord, config: &Topology) -> String {
+        record.update(config).unwrap();
+        assert_eq!(record.saved().unwrap().spec(), config.spec());
+        let text = fs::read_to_string(&record.latest).unwrap();
+        assert_eq!(unknown_keys(&toml::from_str(&text).unwrap()), BTreeSet::new());
+        text
+    }
+
+    #[test]
+    fn a_record_of_format_11_loses_nothing_and_shows_the_previous_program_no_unknown_key() {
+        let mut spec = ClusterSpec { cell_size: Some(4), ..first_spec(Format::FLEET) };
+        (spec.nodes[0].weight, spec.nodes[15].seat) = (Some(50), true);
+        let folder = tempfile::tempdir().unwrap();
+        let record = record_in(folder.path(), &spec);
+        let edits = [
+            Edit::Policy(Policy { balancing_paused: true, ..Policy::default() }),
+            Edit::Away(1, 1000),
+            Edit::HasRoom(2, false),
+            Edit::Measured(Loads { bytes: vec![1; 31], misses: Vec::new() }),
+        ];
+        let config = Topology::new(spec).unwrap().edited(&edits).unwrap().unwrap();
+        assert!(assert_both_programs_read(&record, &config).contains("\nformat = 11\n"));
+    }
+
+    #[test]
+    fn no_change_in_format_10_adds_anything_that_the_previous_program_does_not_know() {
+        let (folder, spec) = (tempfile::tempdir().unwrap(), first_spec(Format::SAFEGUARDS));
+        let record = record_in(folder.path(), &spec);
+        let add = |role, name: &str| {
+            Edit::Add(NodeSpec::new(name.into(), role, "r0", format!("{name}:1"), format!("{name}:2")))
+        };
+        let mut config = Topology::new(spec).unwrap();
+        let (leader, follower) = (add(Role::Leader, "leader"), add(Role::Follower, "follower"));
+        for edit in [leader, follower, Edit::Remove(0), Edit::Remove(13), Edit::Drain(1), Edit::Copies(2)] {
+            let mut next = config.edited(&[edit, Edit::Hold, Edit::Resume(8)]).unwrap();
+            while let Some(step) = next {
+                assert!(!assert_both_programs_read(&record, &step).contains(MARK));
+                next =
+                    step.next_step(&step.moving().map(|it| (it, Default::default())).collect(), usize::MAX);
+                config = step;
+            }
+        }
+        let finalized = config.finalized(Format::FLEET).unwrap();
+        assert!(
+            Topology::new(ClusterSpec { format: Format::SAFEGUARDS, ..finalized.spec().clone() }).is_err()
+        );
+    }
+
+    #[test]
+    fn a_record_of_a_later_format_is_refused_whatever_its_keys_unless_it_is_damaged_or_another_clusters() {
+        let (folder, spec) = (tempfile::tempdir().unwrap(), first_spec(Format::FLEET));
+        let (record, cluster) = (record_in(folder.path(), &spec), Topology::new(spec).unwrap());
+        let check = |text: String| {
+            fs::write(&record.latest, text).unwrap();
+            record.check_format(&cluster)
+        };
+        let later = |id| with_checksum(&format!("id = '{id}'\nformat = 99\nunheard_of = 1\n"));
+        assert!(check(later("uniform")).unwrap_err().to_string().contains("the cluster is in format 99"));
+        assert!(check(later("other")).is_ok() && check(later("uniform").replace("99", "98")).is_ok());
+    }
 }

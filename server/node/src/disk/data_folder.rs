@@ -26,6 +26,8 @@ pub(super) const NEXT_STORE: &str = "store.next";
 pub(super) const DAMAGED_PREFIX: &str = "damaged-";
 /// The folder of the writes that recoveries have not applied.
 const UNAPPLIED_WRITES: &str = "unapplied-writes";
+/// How the first line of a file [`with_checksum`] begins.
+pub(super) const CHECKSUM_LINE: &str = "# checksum ";
 /// The saved cluster config. The file's name is part of the disk format.
 const CONFIG: &str = "shape.toml";
 const NEW_CONFIG: &str = "shape.tmp";
@@ -243,7 +245,7 @@ fn explain_replacement(path: &Path) -> String {
 
 /// Puts a comment with the text's checksum on the first line.
 pub(super) fn with_checksum(toml: &str) -> String {
-    format!("# checksum {:016x}\n{toml}", xxh3_64(toml.as_bytes()))
+    format!("{CHECKSUM_LINE}{:016x}\n{toml}", xxh3_64(toml.as_bytes()))
 }
 
 /// Whether the file exists, and is as [`with_checksum`] made it.

@@ -77,5 +77,7 @@ These needed care, and the model does not cover them:
 ## What went wrong
 
 - We tied reports to the setting that turns couriers on. When a cluster changed from surviving a region to a node, the couriers' last outcomes went unreported, and two seeds in 500 left a write `UNKNOWN`.
+- Two planted defects of bare moves went uncaught. A former primary now hears its successor's report before it is connected to the destination again. It then acknowledged wrongly, as planted, but its follower held the reply until
+  the region's replica had caught up, and by then the former primary's own deliveries had nearly set the link right. The stories now also send the later writes to the successor, so that the link stays one-sided.
 - With step 1 alone, `a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary` failed, and with all steps it passes. We did not trace that. By reading, a secondary that is ahead of
   its primary, and restarts just as a third region dies, makes the primary's followers hold reads until their replica has caught up. The window is half a round trip, and the reverse was always possible.

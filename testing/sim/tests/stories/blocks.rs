@@ -2,11 +2,12 @@
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
-use liana_model::cluster::{Role, Survive};
-use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation, Outcome, ReportedOutcome};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
+use liana_protocol::peer::Message;
 use liana_sim::clients::{CommandId, FRIEND, LIKED_BY, LIKES, Options, Read, Reply};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
@@ -448,12 +449,16 @@ fn the_retry_of_a_retype_is_not_acknowledged_while_its_link_lacks_a_side() -> Ch
 /// to. The successor is then cut off, before the other links' rows and the one that sets the link right have all arrived.
 #[test]
 fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() -> Checked {
-    in_each_format(|format| retype_across_a_handover(format, Pause::None, 1))
+    in_each_format(|format| retype_across_a_handover(format, Pause::None, 1))?;
+    retype_given_up_by_the_successor(News::OwnDelivery, 1)?;
+    retype_given_up_by_the_successor(News::Report, 1)
 }
 
 #[test]
 fn a_former_primary_does_not_acknowledge_the_retry_of_a_retype_while_its_link_lacks_a_side() -> Checked {
-    in_each_format(|format| retype_across_a_handover(format, Pause::None, 2))
+    in_each_format(|format| retype_across_a_handover(format, Pause::None, 2))?;
+    retype_given_up_by_the_successor(News::OwnDelivery, 2)?;
+    retype_given_up_by_the_successor(News::Report, 2)
 }
 
 #[test]
@@ -630,6 +635,132 @@ fn retype_across_a_handover(format: Format, pause: Pause, attempts: usize) -> Ch
     cluster.world.kill(former);
     cluster.world.start(former)?;
     cluster.run_for(20 * SECOND)?;
+    cluster.audit()
+}
+
+/// How a former primary first learns that the retype's row has arrived.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum News {
+    /// The successor reports the outcome of its delivery.
+    Report,
+    /// The destination confirms the former primary's own delivery.
+    OwnDelivery,
+}
+
+/// The later writes go to the successor. A former primary delivers every row for which it has a client, so if they were its own,
+/// it would race the client's read to set the link right. Here the link lacks a side for as long as the successor is cut off.
+fn retype_given_up_by_the_successor(news: News, attempts: usize) -> Checked {
+    let (mut cluster, link) = lost_links_in(Setup::standard(2, Survive::Node), 200)?;
+    let topology = cluster.world.topology().clone();
+    let [sources, destinations] = [0, 1].map(|it| Vec::from_iter(topology.present_in(it, Role::Leader)));
+    let [follower, far_follower] = [0, 1].map(|it| topology.present_in(it, Role::Follower).next().unwrap());
+    let former = cluster.world.primary_of(SHARD).unwrap();
+    let others = Vec::from_iter(sources.iter().copied().filter(|&node| node != former));
+    cluster.clients.allow_failures();
+    cluster.world.block_packets(&[former], &destinations);
+    let write = cluster.model.registry.register(link(0, FRIEND, LinkEdit::Retype(LIKES)), true).unwrap();
+    let commands = Vec::from_iter((0..attempts).map(|_| {
+        let client = cluster.connect(follower);
+        cluster.send_write(client, write, None)
+    }));
+    let retype = cluster.keep_reply(commands[attempts - 1]);
+    cluster.run_for(20 * MS)?;
+    let sequence = cluster.world.store(former).unwrap().replica(SHARD).unwrap().outbox_backlog(1).issued;
+    cluster.world.begin_shutdown(former);
+    let end = cluster.world.now() + 2 * SECOND;
+    while cluster.world.primary_of(SHARD) == Some(former) {
+        assert!(cluster.world.now() < end, "the primary must hand the shard over");
+        cluster.run_for(MS)?;
+    }
+    cluster.world.block_packets(&others, &destinations);
+    cluster.run_for(100 * MS)?;
+    let add = |at| link(at, LIKES, LinkEdit::Add { time: None, data: format!("later {at}").into() });
+    send_write(&mut cluster, follower, block((1..200).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES)))));
+    cluster.run_for(10 * MS)?;
+    send_write(&mut cluster, follower, block((0..200).map(add)));
+    cluster.run_for(20 * MS)?;
+
+    cluster.world.reconnect(&others, &destinations);
+    let end = cluster.world.now() + 2 * SECOND;
+    while highest_cursor(&cluster, &destinations) < Some(sequence) {
+        assert!(cluster.world.now() < end, "the successor must give the move's data up");
+        cluster.run_for(MS)?;
+    }
+    cluster.world.block_packets(&others, &destinations);
+    if news == News::OwnDelivery {
+        cluster.world.block_packets(&others, &[former]);
+    }
+    cluster.world.reconnect(&[former], &destinations);
+    cluster.world.take_captured();
+    let reply = cluster.reply(retype)?;
+    let first_news = cluster.world.take_captured().into_iter().find_map(|(_, to, message)| match message {
+        Message::Outcome { origin, outcome, .. } if to == former && origin == former => match outcome {
+            Outcome::Delivered(it) if it.through >= sequence => Some(News::OwnDelivery),
+            Outcome::Reported(report) => {
+                matches!(report.outcome, ReportedOutcome::Delivered(it) if it.through >= sequence)
+                    .then_some(News::Report)
+            }
+            _ => None,
+        },
+        _ => None,
+    });
+    cluster.world.stop_capturing();
+    assert_eq!(
+        first_news,
+        Some(news),
+        "the former primary must hear of the row before its client is answered"
+    );
+
+    let Operation::Link { id2, .. } = add(0) else { unreachable!() };
+    let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
+    let links = cluster.read(far_follower, inverse)?.parts()[2].parts().len();
+    assert_eq!(links, 0, "the link must still lack a side");
+    assert_eq!(reply.code(), Some("UNKNOWN"), "the defect: the acknowledged retype's link lacks a side");
+    cluster.world.reconnect_all();
+    cluster.world.kill(former);
+    cluster.world.start(former)?;
+    cluster.run_for(20 * SECOND)?;
+    cluster.audit()
+}
+
+/// The courier gives the move's data up. Clients wait at the primary, at the courier, and at a replica that only watches.
+#[test]
+fn no_region_acknowledges_a_retype_that_a_courier_has_sent_without_its_link() -> Checked {
+    let (mut cluster, link) = lost_links_in(Setup::standard(3, Survive::Node), 3)?;
+    reconfigure(&mut cluster, &[Edit::Survive(Survive::Region)], 30 * SECOND)?;
+    cluster.await_healthy()?;
+    let topology = cluster.world.topology().clone();
+    assert!(topology.regions_commit_locally());
+    cluster.clients.allow_failures();
+    for (at, follower) in cluster.world.tier(Role::Follower).into_iter().enumerate() {
+        let earlier_rows = highest_cursor(&cluster, &cluster.world.tier(Role::Leader)).unwrap();
+        cluster.world.take_captured();
+        let write = cluster.model.registry.register(link(at, FRIEND, LinkEdit::Retype(LIKES)), true).unwrap();
+        let attempts = [(); 2].map(|()| {
+            let client = cluster.connect(follower);
+            let command = cluster.send_write(client, write, None);
+            cluster.keep_reply(command)
+        });
+        cluster.run_for(5 * MS)?;
+        let add = LinkEdit::Add { time: None, data: format!("later {at}").into() };
+        send_write(&mut cluster, follower, link(at, LIKES, add));
+        for attempt in attempts {
+            assert_eq!(cluster.reply(attempt)?.code(), Some("UNKNOWN"), "in region {at}");
+        }
+        cluster.run_for(3 * SECOND)?;
+        let mut reporters = Vec::new();
+        for (from, _, message) in cluster.world.take_captured() {
+            if let Message::Outcome { outcome: Outcome::Reported(report), .. } = message
+                && let ReportedOutcome::Delivered(delivered) = report.outcome
+                && delivered.bare_move.is_some_and(|bare| bare.sequence > earlier_rows)
+            {
+                reporters.push((usize::from(topology.region_of(from)), report.is_from_sender));
+            }
+        }
+        assert!(reporters.contains(&(1, true)), "the courier must deliver the move");
+        assert!(at == 1 || reporters.contains(&(at, false)), "a watch must be answered in region {at}");
+    }
+    cluster.world.stop_capturing();
     cluster.audit()
 }
 

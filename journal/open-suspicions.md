@@ -22,3 +22,14 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.
+
+## Gaps in the tests
+
+- The simulator's model demands that a relayed write is sent with its own expiry or with 0. It does not check that 0 is sent only when no client waits, and no planted defect lets every relayed write expire.
+- Four reproductions of known issues were changed so that they keep failing: `a_block_behind_the_retry_of_a_delegated_block…`, `the_retry_of_a_block_that_its_delegate_has_placed…`, `chain_of_merges_and_blocks_is_shed.py` and `paced_ids_stall_other_links.py`.
+  Their earlier workloads pass in format 11, but no test runs them there. The distance at which the two stories would fail in format 11 is unknown.
+- No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.
+- The simulator's list of the messages that format 10 lacks is kept by hand. It does not look into a proposal's command.
+- No planted defect trims the feed too early, so nothing shows that the check of its size can fail.
+- `a_cursor_that_is_ahead…` runs only in format 10, though local commits changed that rule in format 11.
+- The controller runs in one simulator seed in 50, and a recovery's six-minute wait meets real processes only in a script that `make test` does not run.

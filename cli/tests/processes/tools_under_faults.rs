@@ -85,8 +85,9 @@ fn restore_through_faults(env: &TestEnv, backup: &str) {
     }
     let mut db = dev.client("x");
     let (second, release) = spawn_until(env, &env.address(), &restore, ("ADVANCE", "4"));
+    dev.fault("kill x-leader-1");
     release.send(()).unwrap();
-    restart(&dev, "x-leader-1");
+    dev.fault("start x-leader-1");
     succeeds(second);
     dev.await_ready("x-leader-1");
     env.run(&format!("check --connect {}", env.address()));

@@ -32,9 +32,12 @@ fn count_friends(cluster: &mut Cluster, id: Id) -> u64 {
     }
 }
 
-/// The primary's deliveries then cross the network, where a test can lose them.
-fn without_couriers() -> Cluster {
-    Cluster::start(ClusterSpec::uniform(3, 1, 2, Survive::Nothing))
+/// The clusters in which the primary's deliveries cross the network, where a test can lose them.
+fn without_couriers() -> impl Iterator<Item = Cluster> {
+    let kinds = [(Format::SAFEGUARDS, Survive::Region), (Format::FLEET, Survive::Nothing)];
+    kinds.into_iter().map(|(format, survive)| {
+        Cluster::start(ClusterSpec { format, ..ClusterSpec::uniform(3, 1, 2, survive) })
+    })
 }
 
 fn outbox_length(cluster: &Cluster) -> u64 {
@@ -62,61 +65,69 @@ fn a_link_is_acknowledged_with_its_inverse_and_the_outbox_is_then_trimmed() {
 
 #[test]
 fn the_reply_waits_while_a_lost_inverse_write_is_sent_again() {
-    let mut cluster = without_couriers();
-    cluster.loses = is_inverse_write;
-    let bob = propose_friendship(&mut cluster);
-    assert_eq!(cluster.take_outcome(FOLLOWER), None);
-    assert_eq!(count_friends(&mut cluster, bob), 0);
+    for mut cluster in without_couriers() {
+        cluster.loses = is_inverse_write;
+        let bob = propose_friendship(&mut cluster);
+        assert_eq!(cluster.take_outcome(FOLLOWER), None);
+        assert_eq!(count_friends(&mut cluster, bob), 0);
 
-    cluster.loses = |_| false;
-    cluster.wait(OUTBOX_RESEND + 300);
+        cluster.loses = |_| false;
+        cluster.wait(OUTBOX_RESEND + 300);
 
-    assert!(cluster.take_receipt(FOLLOWER).inverse.is_some());
-    assert_eq!(count_friends(&mut cluster, bob), 1);
+        assert!(cluster.take_receipt(FOLLOWER).inverse.is_some());
+        assert_eq!(count_friends(&mut cluster, bob), 1);
+    }
 }
 
 #[test]
 fn an_inverse_write_whose_confirmation_is_lost_is_sent_twice_and_applied_once() {
-    let mut cluster = without_couriers();
-    cluster.loses = |message| matches!(message, Message::Outcome { outcome: Outcome::Delivered(_), .. });
-    let bob = propose_friendship(&mut cluster);
-    assert_eq!(cluster.take_outcome(FOLLOWER), None);
+    for mut cluster in without_couriers() {
+        cluster.loses = |message| {
+            matches!(
+                message,
+                Message::Outcome { outcome: Outcome::OutboxApplied { .. } | Outcome::Delivered(_), .. }
+            )
+        };
+        let bob = propose_friendship(&mut cluster);
+        assert_eq!(cluster.take_outcome(FOLLOWER), None);
 
-    cluster.loses = |_| false;
-    cluster.wait(OUTBOX_RESEND + 300);
+        cluster.loses = |_| false;
+        cluster.wait(OUTBOX_RESEND + 300);
 
-    assert!(cluster.take_receipt(FOLLOWER).inverse.is_some());
-    assert_eq!(count_friends(&mut cluster, bob), 1);
+        assert!(cluster.take_receipt(FOLLOWER).inverse.is_some());
+        assert_eq!(count_friends(&mut cluster, bob), 1);
+    }
 }
 
 #[test]
 fn after_a_long_outage_the_client_is_told_unknown_and_the_inverse_still_arrives() {
-    let mut cluster = without_couriers();
-    cluster.loses = is_inverse_write;
-    let bob = propose_friendship(&mut cluster);
-    cluster.wait(OUTBOX_REPLY_EXPIRY + 100);
-    assert_eq!(cluster.take_outcome(FOLLOWER), Some(Outcome::Unknown));
+    for mut cluster in without_couriers() {
+        cluster.loses = is_inverse_write;
+        let bob = propose_friendship(&mut cluster);
+        cluster.wait(OUTBOX_REPLY_EXPIRY + 100);
+        assert_eq!(cluster.take_outcome(FOLLOWER), Some(Outcome::Unknown));
 
-    cluster.loses = |_| false;
-    cluster.wait(OUTBOX_RESEND + 600);
+        cluster.loses = |_| false;
+        cluster.wait(OUTBOX_RESEND + 600);
 
-    assert_eq!((count_friends(&mut cluster, bob), outbox_length(&cluster)), (1, 0));
+        assert_eq!((count_friends(&mut cluster, bob), outbox_length(&cluster)), (1, 0));
+    }
 }
 
 /// The primary learns of the divergence only as it applies the second write, and is then still resending the first.
 #[test]
 fn a_replica_that_has_diverged_delivers_no_inverse_write() {
-    let spec = ClusterSpec::uniform(3, 1, 2, Survive::Region);
-    let mut cluster = Cluster::start(ClusterSpec { format: Format::SAFEGUARDS, ..spec });
-    cluster.loses = is_inverse_write;
-    let bob = propose_friendship(&mut cluster);
-    show_lost_position(&mut cluster);
-    propose_friendship(&mut cluster);
-    assert_eq!(outbox_length(&cluster), 2);
+    for mut cluster in without_couriers() {
+        cluster.loses = is_inverse_write;
+        let bob = propose_friendship(&mut cluster);
+        show_lost_position(&mut cluster);
+        propose_friendship(&mut cluster);
+        assert_eq!(outbox_length(&cluster), 2);
 
-    cluster.loses = |_| false;
-    cluster.wait(OUTBOX_RESEND + 300);
-    assert_eq!(count_friends(&mut cluster, bob), 0);
+        cluster.loses = |_| false;
+        cluster.wait(OUTBOX_RESEND + 300);
+        assert_eq!(count_friends(&mut cluster, bob), 0);
+    }
 }
 
 #[test]

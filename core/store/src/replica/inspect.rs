@@ -52,7 +52,8 @@ impl Replica {
 
     /// The encoded rows of the change feed, each after the version in its key.
     pub fn feed_rows(&self, reader: &Reader) -> Result<Vec<(u64, Vec<u8>)>> {
-        let range = self.prefix().feed_rows(FeedId::START, FeedId::end_of(self.watermark().version));
+        // A bulk load stages its chunks at the end of the same table.
+        let range = self.prefix().feed_row(FeedId::START)..self.prefix().staged_chunks().start;
         let mut rows = Vec::new();
         reader.view.scan(Space::Feed, keys::borrow(&range), &mut |key, row| {
             rows.push((keys::version_of_feed_row(key), row.to_vec()));

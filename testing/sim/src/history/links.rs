@@ -142,7 +142,7 @@ impl Model {
                 {
                     self.track_once_keys(to, part);
                 }
-                follow_early_expiry(&mut pending, &logged.payload);
+                follow_early_expiry(&mut pending, &logged.payload)?;
                 self.follow_superseded_move(&mut pending, &logged.payload);
                 self.apply_pending((from, to), pending)?;
             } else {
@@ -249,9 +249,17 @@ pub(super) fn list_edits(
     })
 }
 
-/// A sender may let a relayed write expire early.
-fn follow_early_expiry(pending: &mut Pending, sent: &OutboxPayload) {
+/// A sender may let a relayed write expire at once. It may not give it any other expiry than its own.
+fn follow_early_expiry(pending: &mut Pending, sent: &OutboxPayload) -> Checked {
     if let (Pending::Relayed(write), OutboxPayload::Relayed(sent)) = (pending, sent) {
-        write.expires = write.expires.min(sent.expires);
+        check!(
+            sent.expires == write.expires || sent.expires == 0,
+            Promise::Inverses,
+            "a write that expires at {} was relayed with the expiry {}",
+            write.expires,
+            sent.expires
+        );
+        write.expires = sent.expires;
     }
+    Ok(())
 }

@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
+use liana_model::command::Outcome;
 use liana_model::format::{Format, Formats};
 use liana_model::{NodeId, ShardId};
+use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, Visitor};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, StreamEvent, Visitor};
 
 use super::environment::{ConnectionId, Environment, Packet, Payload};
 use crate::time::{MS, Micros};
@@ -348,7 +350,21 @@ fn first_format(message: &Message) -> Format {
         | Message::CatalogWord { .. }
         | Message::FullDisks(_)
         | Message::ConfigDelta(_)
-        | Message::Group { message: peer::raft::GroupMessage::HistoryRefused(_), .. } => Format::FLEET,
+        | Message::Attendance { .. }
+        | Message::FollowersOf { .. }
+        | Message::Survey(_)
+        | Message::SurveyAnswer(_)
+        | Message::FeedRows { .. }
+        | Message::DeliveryWatch(_)
+        | Message::Stream { event: StreamEvent::Loading, .. }
+        | Message::Outcome {
+            outcome: Outcome::Delivered(_) | Outcome::CheckFailed(_) | Outcome::Reported(_),
+            ..
+        }
+        | Message::Group {
+            message: GroupMessage::HistoryRefused(_) | GroupMessage::Synced(_) | GroupMessage::Forwarded(_),
+            ..
+        } => Format::FLEET,
         _ => Format::SAFEGUARDS,
     }
 }

@@ -202,32 +202,52 @@ fn send_pipeline(cluster: &mut Cluster, follower: NodeId, operations: Vec<Operat
 }
 
 /// The merge waits over a second for the block, and then for a change of primary whose vote takes that long to sync.
-/// Only in format 10 does a block take so long.
-fn merge_behind_a_block_in_a_failover(sync: Micros) -> Checked<Reply> {
-    let (mut cluster, _) = start_cluster(in_format(Format::SAFEGUARDS, far_apart()))?;
+/// In format 11 a block takes so long only on slow disks, which are fast again by the time of the failover.
+fn merge_behind_a_block_in_a_failover(format: Format, sync: Micros) -> Checked<Reply> {
+    let (mut cluster, _) = start_cluster(in_format(format, far_apart()))?;
+    let (usual, leaders) = (far_apart().latencies, [HOME.leader, NEAR.leader, FAR.leader]);
+    if format >= Format::FLEET {
+        let slow = Latencies { sync: 400 * MS, ..usual };
+        leaders.into_iter().for_each(|leader| cluster.world.set_latencies(leader, slow));
+    }
+    let sent_at = cluster.world.now();
     let [home, near, _] = ids_in_each_region(&cluster);
     let merge =
         Operation::Object { id: home, if_version: None, edit: ObjectEdit::Merge(r#"{"b":1}"#.into()) };
     let writes = vec![block([put(near, "block"), put(home, r#"{"a":1}"#)]), merge];
     let commands = send_pipeline(&mut cluster, FAR.follower, writes);
     cluster.run_for(920 * MS)?;
+    leaders.into_iter().for_each(|leader| cluster.world.set_latencies(leader, usual));
     cluster.world.kill(HOME.leader);
-    cluster.world.set_latencies(NEAR.leader, Latencies { sync, ..far_apart().latencies });
+    cluster.world.set_latencies(NEAR.leader, Latencies { sync, ..usual });
     assert_eq!(cluster.reply(commands[0])?.code(), None);
+    let waited = cluster.world.now() - sent_at;
+    assert!((SECOND..1500 * MS).contains(&waited), "set-up: the block took {waited} us");
     cluster.reply(commands[1])
 }
 
 #[test]
 fn a_write_that_has_waited_for_a_block_still_outlasts_an_ordinary_failover() -> Checked {
-    assert_eq!(merge_behind_a_block_in_a_failover(far_apart().latencies.sync)?.code(), None);
+    let reply = merge_behind_a_block_in_a_failover(Format::SAFEGUARDS, far_apart().latencies.sync)?;
+    assert_eq!(reply.code(), None);
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_write_that_has_waited_for_a_block_on_slow_disks_still_outlasts_an_ordinary_failover() -> Checked {
+    let reply = merge_behind_a_block_in_a_failover(Format::FLEET, far_apart().latencies.sync)?;
+    assert_eq!(reply.code(), None, "the defect: {reply:?}");
     Ok(())
 }
 
 #[test]
 fn a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage() -> Checked {
-    let reply = merge_behind_a_block_in_a_failover(4 * SECOND)?;
-    assert!(format!("{reply:?}").contains("waited too long"), "{reply:?}");
-    Ok(())
+    in_each_format(|format| {
+        let reply = merge_behind_a_block_in_a_failover(format, 4 * SECOND)?;
+        assert!(format!("{reply:?}").contains("waited too long"), "{reply:?}");
+        Ok(())
+    })
 }
 
 /// The last block's link goes by way of three shards, which takes six round trips. The writes before it take a varying time.

@@ -24,7 +24,7 @@
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
 //! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
 //! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]) and better Bloom filters for its
-//! upper levels ([`with_exact_upper_filters`]), and leaves room for ingested tables ([`keep_gap_after`]).
+//! upper levels ([`with_exact_upper_filters`]), and leaves room for ingested tables ([`Gaps`]).
 
 #[cfg(target_os = "linux")]
 mod linux;
@@ -34,15 +34,13 @@ mod waits;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    keep_gap_after, options_for_full_disks, options_for_memtables, options_with_gaps,
-    with_exact_upper_filters,
+    Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    options_for_full_disks, options_for_memtables, with_exact_upper_filters,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
-    Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    keep_gap_after, options_for_full_disks, options_for_memtables, options_with_gaps,
-    with_exact_upper_filters,
+    Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    options_for_full_disks, options_for_memtables, with_exact_upper_filters,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

@@ -52,13 +52,19 @@ pub fn options_for_memtables() -> Result<Options, Error> {
     Ok(Options::default())
 }
 
-/// Returns the options unchanged, so more ingested tables go to level 0.
-pub fn options_with_gaps(options: Options) -> Result<Options, Error> {
-    Ok(options)
-}
+/// Keeps no gaps, so more ingested tables go to level 0.
+#[derive(Default)]
+pub struct Gaps {}
 
-/// Does nothing.
-pub fn keep_gap_after(_key: &[u8]) {}
+impl Gaps {
+    /// Returns the options unchanged.
+    pub fn add_to(&self, options: Options) -> Result<Options, Error> {
+        Ok(options)
+    }
+
+    /// Does nothing.
+    pub fn keep_after(&self, _key: &[u8]) {}
+}
 
 /// Changes nothing, so all levels have the same kind of filter.
 pub fn with_exact_upper_filters(options: Options) -> Result<Options, Error> {

@@ -19,7 +19,7 @@ mod tests;
 pub use batch::{batched, batched_together};
 pub use ffi::{environment, options_for_full_disks};
 pub use filters::with_exact_upper_filters;
-pub use gaps::{keep_gap_after, options_with_gaps};
+pub use gaps::Gaps;
 pub use gets::Getter;
 pub use memtable::options_for_memtables;
 pub use ring::check_io_uring;

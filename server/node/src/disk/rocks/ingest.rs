@@ -102,8 +102,9 @@ impl TableWriter for RocksTableWriter {
             return Ok(Table::Rows(Arc::new(Batch { values: values.collect(), cleared: Vec::new() })));
         };
         file.with_dependent_mut(|_, writer| writer.finish()).map_err(write_failure)?;
-        liana_table_io::keep_gap_after(&table.last_key);
-        upgrade(&self.engine)?.wait_for_compaction();
+        let rocks = upgrade(&self.engine)?;
+        rocks.memory.gaps.keep_after(&table.last_key);
+        rocks.wait_for_compaction();
         Ok(Table::File(Arc::new(table)))
     }
 }

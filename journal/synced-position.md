@@ -56,12 +56,17 @@ synced edit either lists a file that is gone, which we notice, or still describe
 | A torn end beyond the synced position, or a missing `CURRENT` | Nothing, since nothing that was acknowledged is lost. |
 | The log ends before the synced position | *Rolled back*: the store holds the state after an earlier batch. |
 | The log ends before writes that some tables already have | *Salvaged*: the graph and the Raft log no longer agree. |
-| No usable MANIFEST, or missing data beside tables that the MANIFEST does not list | *Salvaged*, by RocksDB's repair tool and a replay of the log. |
+| No usable MANIFEST, or unlisted tables that may hold missing data | *Salvaged*, by RocksDB's repair tool and a replay of the log. |
 
 A repair never changes a file. It builds a new folder from hard links, and renames that folder into place once the report is durable in it.
 
 ## Wrong guesses
 
+- We salvaged whenever a table was missing and another was unlisted, since a MANIFEST that has lost a compaction's edit looks like that. But any crash during a flush
+  or a compaction leaves an unlisted table, and a store's first full compaction follows a start at once. One lost table then cost every shard, and a recovery listed the writes of a complete log instead of running them. If no batch is missing,
+  a repair is always right, and the only question is whether a salvage would save more. So we now salvage only if an unlisted table can be opened, and has a row in the
+  missing table's column family and range that is no newer than that table. The finished output of an interrupted compaction of such rows looks like that of a lost
+  one, so it still causes a salvage. To repair in every case would give up rows that only the unlisted tables have.
 - We expected every damaged write-ahead log to mean a clean rollback. But the Raft log is flushed every 4 MiB and the graph every 28 MiB. So on a busy node, most of the
   write-ahead log is needed by the graph alone, and damage in that part leaves the graph and the Raft log at different batches.
 - We thought that a missing log file was harmless if it had been empty. But RocksDB then gave the two column families different log numbers, and the start after next saw a gap.

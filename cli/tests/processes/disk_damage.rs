@@ -249,12 +249,21 @@ fn a_recovery_rebuilds_the_rows_of_a_lost_table_from_a_log_that_is_complete() {
     recover_every_write(&env, &write_and_lose_tables(&env));
 }
 
-/// The unfinished table may be all that is left of a later one, so the store is salvaged, and its log cannot be verified.
 #[test]
-fn a_lost_table_beside_an_unfinished_one_has_all_of_its_writes_listed() {
+fn a_complete_log_rebuilds_a_lost_table_although_a_crash_has_left_an_unfinished_one() {
+    let env = TestEnv::new();
+    let writes = write_and_lose_tables(&env);
+    fs::write(env.path("data/store/009999.sst"), [7; 100]).unwrap();
+    recover_every_write(&env, &writes);
+}
+
+/// Without a MANIFEST the store is salvaged, and its log cannot be verified.
+#[test]
+fn a_lost_table_of_a_salvaged_store_has_all_of_its_writes_listed() {
     let env = TestEnv::new();
     let mut writes = write_and_lose_tables(&env);
-    fs::write(env.path("data/store/009999.sst"), [7; 100]).unwrap();
+    let current = fs::read_to_string(env.path("data/store/CURRENT")).unwrap();
+    fs::remove_file(env.path("data/store").join(current.trim())).unwrap();
 
     let server = env.spawn(&format!("serve --data data --port {}", env.port));
     eventually("the log names the remedy", || server.output().contains("liana recover"));

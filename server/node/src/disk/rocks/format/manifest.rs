@@ -30,6 +30,8 @@ const SKIPPABLE: u64 = 1 << 13;
 const END_OF_NEW_FILE: u64 = 1;
 /// The bytes of the sequence number and the type that RocksDB appends to each key.
 const KEY_TRAILER: usize = 8;
+/// A sequence number that no store reaches.
+pub const ANY_SEQUENCE: u64 = 1 << 55;
 
 /// What the MANIFEST says about one table.
 #[derive(Clone, Debug)]
@@ -40,7 +42,7 @@ pub struct TableMetadata {
     /// A range that contains all of the table's keys, including those of its tombstones.
     pub keys: Range<RawKey>,
     /// The sequence numbers of the table's oldest and newest writes.
-    sequences: (u64, u64),
+    pub sequences: (u64, u64),
 }
 
 /// The state that results from applying the intact edits at the start of a MANIFEST.
@@ -117,11 +119,11 @@ impl Manifest {
         file.split_off(start)
     }
 
-    /// Returns the bytes of a MANIFEST for a database that consists of one table.
-    pub fn encode_for_one_table(number: u64, size: u64, level: u64) -> Vec<u8> {
-        const ANY_SEQUENCE: u64 = 1 << 55;
+    /// Returns the bytes of a MANIFEST for a database that consists of one table. Its reads see the writes up to
+    /// `last_sequence`.
+    pub fn encode_for_one_table(number: u64, size: u64, level: u64, last_sequence: u64) -> Vec<u8> {
         let mut edit =
-            encode_varints(&[LOG_NUMBER, 0, NEXT_FILE_NUMBER, number + 1, LAST_SEQUENCE, ANY_SEQUENCE]);
+            encode_varints(&[LOG_NUMBER, 0, NEXT_FILE_NUMBER, number + 1, LAST_SEQUENCE, last_sequence]);
         edit.extend(encode_varints(&[NEW_FILE, level, number, size]));
         for bound in [&[][..], &[0xff; 64]] {
             edit.extend(encode_varints(&[(bound.len() + KEY_TRAILER) as u64]));

@@ -27,12 +27,12 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use liana_store::engine::{DiskError, RawKey, Result};
+use liana_store::engine::{DiskError, RawKey, Result, Space};
 use rocksdb::{BlockBasedOptions, Cache, DB, DBPath, DBRawIterator, Options, ReadOptions};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{self, CURRENT, manifest_name, table_name};
-use super::manifest::Manifest;
+use super::manifest::{ANY_SEQUENCE, Manifest, TableMetadata};
 use crate::disk::rocks::errors::{BadBlock, classify, io_failure};
 use crate::disk::rocks::keys::just_after;
 use crate::disk::scratch::ScratchFolder;
@@ -87,6 +87,20 @@ impl TableReader {
         Ok(rows.key().map(RawKey::from_slice))
     }
 
+    /// Returns whether a compaction may have moved a row of `source` to `table`, where it could still be read. Such a row
+    /// keeps its space and its key, and gets no newer sequence number.
+    pub fn may_hold_rows_of(&self, table: TableFile, source: &TableMetadata) -> Result<bool> {
+        let db = match self.open_as_of(table, PartitionLoading::OnDemand, false, source.sequences.1) {
+            Err(DiskError::Damaged(_)) => return Ok(false),
+            other => other?,
+        };
+        if space_of(table).map_err(io_failure)?.is_some_and(|space| space != source.space) {
+            return Ok(false);
+        }
+        let rows = rows_from(&db, &source.keys.start);
+        Ok(rows.status().is_err() || rows.key().is_some_and(|key| key < &source.keys.end[..]))
+    }
+
     pub fn is_damaged(&self, table: TableFile) -> Result<bool> {
         match self.check(table, &mut |_| true) {
             Err(DiskError::Damaged(_)) => Ok(true),
@@ -131,8 +145,18 @@ impl TableReader {
     }
 
     fn open(&self, table: TableFile, partitions: PartitionLoading, is_direct: bool) -> Result<DB> {
+        self.open_as_of(table, partitions, is_direct, ANY_SEQUENCE)
+    }
+
+    fn open_as_of(
+        &self,
+        table: TableFile,
+        partitions: PartitionLoading,
+        is_direct: bool,
+        sequence: u64,
+    ) -> Result<DB> {
         let folder = self.scratch.path();
-        let manifest = Manifest::encode_for_one_table(table.number, table.size, partitions as u64);
+        let manifest = Manifest::encode_for_one_table(table.number, table.size, partitions as u64, sequence);
         fs::write(folder.join(manifest_name(0)), manifest).map_err(io_failure)?;
         fs::write(folder.join(CURRENT), files::current(0)).map_err(io_failure)?;
 
@@ -146,6 +170,18 @@ impl TableReader {
         options.set_max_file_opening_threads(1);
         DB::open_for_read_only(&options, folder, false).map_err(classify)
     }
+}
+
+/// Reads a table's column family from its properties, which follow all rows and end near the footer. An ingested table
+/// names none.
+fn space_of(table: TableFile) -> std::io::Result<Option<Space>> {
+    let mut end = vec![0; table.size.min(16 << 10) as usize];
+    let offset = table.size - end.len() as u64;
+    File::open(table.folder.join(table_name(table.number)))?.read_exact_at(&mut end, offset)?;
+    // The property `rocksdb.column.family.id` shares `rocksdb.` with the one before it, and has a value of one byte.
+    let property = b"\x08\x10\x01column.family.id";
+    let found = end.windows(property.len() + 1).rev().find_map(|bytes| bytes.strip_prefix(property));
+    Ok(found.and_then(|id| Space::ALL.get(usize::from(id[0])).copied()))
 }
 
 fn rows_from<'a>(db: &'a DB, start: &[u8]) -> DBRawIterator<'a> {

@@ -74,9 +74,8 @@ pub fn inspect(store: &Path, synced: SyncedPosition) -> Result<Inspection> {
     let bad_tables = manifest.tables.iter().filter(|(n, table)| files.tables.get(n) != Some(&table.size));
     let bad_tables: Vec<_> = bad_tables.map(|(number, _)| *number).collect();
 
-    let lacks_data = loss.is_some() || bad_tables.iter().any(|number| !files.tables.contains_key(number));
-    if lacks_data && !manifest.never_listed.is_empty() {
-        // Those tables may hold the missing data, and RocksDB would delete them.
+    if loss.is_some() && !manifest.never_listed.is_empty() {
+        // Those tables may hold the missing batches, and RocksDB would delete them.
         let reason =
             "the store is damaged: data is missing, and there are tables that its MANIFEST does not list";
         return Ok(Inspection::Unusable(reason.into()));

@@ -73,8 +73,10 @@ struct StagedStore<'a> {
 
 impl<'a> Repair<'a> {
     /// Repairs the store. `message` is RocksDB's error, if an error prompted the repair. Fails with
-    /// [`DiskError::Damaged`] if RocksDB still rejects the store and no further table is to blame.
+    /// [`DiskError::Damaged`] if RocksDB still rejects the store and no further table is to blame, or if a salvage
+    /// could save rows that a repair would give up.
     pub fn run(&self, message: Option<&str>) -> Result<Repaired> {
+        self.check_unlisted_tables()?;
         let mut suspects: BTreeSet<_> = self.contents.bad_tables.iter().copied().collect();
         if let Some(message) = message {
             self.add_suspects(&mut suspects, message)?;
@@ -89,6 +91,28 @@ impl<'a> Repair<'a> {
                 }
             }
         }
+    }
+
+    /// Fails if a table that the MANIFEST does not list may hold rows of a missing table, as it does if the MANIFEST has
+    /// lost a compaction's edit. Any crash may leave other unlisted tables, which are unfinished or have other rows.
+    fn check_unlisted_tables(&self) -> Result<()> {
+        let StoreContents { manifest, bad_tables, .. } = self.contents;
+        let folder = &self.data.join(STORE);
+        let present = StoreFiles::list(folder).map_err(io_failure)?.tables;
+        for &missing in bad_tables.iter().filter(|number| !present.contains_key(number)) {
+            for (&number, &size) in
+                present.iter().filter(|(number, _)| manifest.never_listed.contains(number))
+            {
+                let table = TableFile { folder, number, size };
+                if TableReader::new(self.data)?.may_hold_rows_of(table, &manifest.tables[&missing])? {
+                    let [missing, unlisted] = [missing, number].map(table_name);
+                    return Err(DiskError::Damaged(format!(
+                        "{missing} is missing, and its rows may be in {unlisted}, which the MANIFEST does not list"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Adds the tables that RocksDB's message names. If it names none, reads every table and adds those that are
@@ -205,10 +229,13 @@ impl<'a> Repair<'a> {
         // A log that has been flushed, but not yet deleted, may have the rows of the table that is lost.
         let flushed_logs = files.wals.range(..self.contents.manifest.partly_flushed_logs().start);
         let flushed_logs = flushed_logs.map(|(&number, _)| wal_name(number));
+        // An unlisted table that cannot be opened may be all that is left of a missing one.
+        let unlisted =
+            self.contents.manifest.never_listed.iter().filter(|_| !self.contents.bad_tables.is_empty());
         let originals = match &loss {
             Some(_) => files.names(),
             None if findings.is_empty() => Vec::new(),
-            None => suspects.iter().copied().map(table_name).chain(flushed_logs).collect(),
+            None => suspects.iter().chain(unlisted).copied().map(table_name).chain(flushed_logs).collect(),
         };
         let kept = keep_originals(self.data, &originals)?;
         let old_folder = folder.commit()?;

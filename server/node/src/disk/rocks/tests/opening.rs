@@ -240,6 +240,68 @@ fn a_manifest_cut_short_among_the_edits_of_a_start_loses_no_table() {
 }
 
 #[test]
+fn what_a_crash_has_left_of_a_flush_does_not_add_to_the_cost_of_a_missing_table() {
+    for percent_written in [0, 50, 100] {
+        let mut disk = TestDisk::with_two_versions();
+        let rocks = disk.open();
+        disk.write_shard(&rocks, 3, 3);
+        rocks.flush();
+        disk.write_all(&rocks, 4);
+        let logs = [disk.files(".log"), disk.files("MANIFEST")].concat();
+        let before_flush = Vec::from_iter(logs.iter().map(|path| (path, fs::read(path).unwrap())));
+        rocks.flush();
+        drop(rocks);
+        disk.files(".log").iter().for_each(|wal| fs::remove_file(wal).unwrap());
+        before_flush.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+        // Each flush has written one table for each space, beginning with the graph.
+        let [.., missing, _, _, leftover, _, _] = &disk.files(".sst")[..] else { panic!("too few tables") };
+        open_for_writing(leftover).set_len(file_length(leftover) * percent_written / 100).unwrap();
+        let original = fs::read(leftover).unwrap();
+        fs::remove_file(missing).unwrap();
+
+        let rocks = disk.open();
+        assert_eq!((reported_damage(&rocks), unreadable_shards(&rocks)), (None, vec![(Space::Graph, 3)]));
+        disk.assert_right_or_refused(&rocks);
+        assert!(disk.quarantined_files().contains(&original));
+    }
+}
+
+#[test]
+fn the_output_of_another_spaces_compaction_does_not_add_to_the_cost_of_a_missing_table() {
+    for (lost, other) in
+        [(Space::Graph, Space::Feed), (Space::Graph, Space::Log), (Space::Feed, Space::Graph)]
+    {
+        let disk = TestDisk::with_two_versions();
+        let tables = disk.files(".sst");
+        fs::copy(&tables[other as usize], disk.path("store/009999.sst")).unwrap();
+        fs::remove_file(&tables[Space::ALL.len() + lost as usize]).unwrap();
+        let rocks = disk.open();
+        assert_eq!(reported_damage(&rocks), None);
+        disk.assert_right_or_refused(&rocks);
+    }
+}
+
+#[test]
+fn the_output_of_a_compaction_that_the_manifest_has_lost_is_salvaged() {
+    for has_bad_block in [false, true] {
+        let disk = TestDisk::with_two_versions();
+        let rocks = disk.open();
+        let manifest = disk.newest_file("MANIFEST");
+        let length = file_length(&manifest);
+        rocks.view().instance.compact(Space::Graph, &all_store_keys());
+        drop(rocks);
+        open_for_writing(&manifest).set_len(length).unwrap();
+        if has_bad_block {
+            flip_bit(&disk.newest_file(".sst"), 50, 0);
+        }
+
+        let rocks = disk.open();
+        assert_eq!((reported_damage(&rocks), rocks.unreadable()), (Some(StoreDamage::Salvaged), Vec::new()));
+        assert_eq!(rocks.get(Space::Graph, &key(3, 0)).unwrap(), Some(value(Space::Graph, &key(3, 0), 2)));
+    }
+}
+
+#[test]
 fn a_store_that_has_only_a_log_is_salvaged_too() {
     let mut disk = TestDisk::new();
     disk.write_all(&disk.open(), 1);

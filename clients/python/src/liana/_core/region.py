@@ -108,7 +108,12 @@ class Region:
         return reply
 
     def _learn(
-        self, address: str, info: dict[str, str], nodes: list[Node], owners: dict[int, str], cells: list[list[str]]
+        self,
+        address: str,
+        info: dict[str, str],
+        nodes: list[Node],
+        owners: dict[int, str],
+        cells: list[list[str]],
     ) -> None:
         if address in self._seeds:
             self._reached_at[info["node"]] = address

@@ -33,3 +33,10 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - No planted defect trims the feed too early, so nothing shows that the check of its size can fail.
 - `a_cursor_that_is_ahead…` runs only in format 10, though local commits changed that rule in format 11.
 - The controller runs in one simulator seed in 50, and a recovery's six-minute wait meets real processes only in a script that `make test` does not run.
+
+## The controller
+
+- Seed 5053 once ended before its cluster had settled: two rounds of balancing were each followed by a minute of paced slot moves. It passes now, probably only because its schedule has changed.
+- `liana-sim --controller --seeds 331`, at 5aa9ec09, got an unexpected `TRIMMED`. It was not traced, and that seed's schedule has changed too.
+- Shards moved without end in the simulator while a shard's size depended on its leader. Real replicas differ in size too, and that was not tried.
+- `liana status` does not show that [a bulk load has closed the cluster](bulk-loads.md).

@@ -326,3 +326,26 @@ The target of 3 is met by less than the runs differ. [The series before the chan
 
 At its highest rate, 1456ea2 had 88% to 89% hits at the followers. A render took 8 to 9 ms at the median and 31 to 55 ms at p99. A write, which needs one fsync and no other region there, took 10 to 13 ms at the median and 19 to 39 ms at p99.
 The machine's disk gave 172,000 to 196,000 random reads a second.
+
+## Before cheaper misses and the recorded profile
+
+The feed benchmark:
+
+| Three alternating runs of each, on 32 idle cores | Renders/s/core | Renders/s | A render's p50 and p99, ms | Resident, all nodes | Loading, links/s |
+|---|---|---|---|---|---|
+| d155d02d | 36,245, 33,804, 8,833 | 522,000, 510,000, 69,000 | 5 to 12; 28 to 37 | 2,974 MiB | 66,000, 69,000, 26,000 |
+| e5cd04ac | 48,090, 49,610, 48,118 | 523,000, 621,000, 647,000 | 13 to 17; 42 to 57 | 2,549 MiB | 60,000, 63,000, 60,000 |
+
+Both had `GENERATORS=3 PEAK_FLAGS="--budget 66 --warm-up 14 --seconds 5"`, the later commit's load generator, and 97% hits at the followers. The host starved the third run of d155d02d, which had 93%.
+Against its other two, the median is **1.33 to 1.42 times** as high for each core. The target is 2.2.
+
+A graph four times the memory:
+
+| Three alternating runs of each, on 8 cores of an idle machine of 32 | Renders/s/core | Renders/s | Loading, links/s |
+|---|---|---|---|
+| d155d02d | 25,429, 23,821, 22,880 | 93,800, 96,100, 92,200 | 71,800, 65,700, 62,700 |
+| e5cd04ac | 29,889, 29,709, 33,344 | 65,900, 72,000, 78,000 | 64,100, 70,000, 61,600 |
+| Ratio of medians; the target for each core is 2 | **1.25** | **0.77** | 0.98 |
+
+The command was `PEAK_FLAGS="--budget 62 --warm-up 18 --seconds 5" taskset -c 0-7 benchmarks/disk.sh`, with the later commit's load generator for both. **The highest rate fell** between them. It is bound by the disk, and [later builds read less](misses-on-the-worker.md#the-result).
+At that rate, e5cd04ac had 89% hits at the followers, and a render took 8 to 9 ms at the median and 36 to 49 ms at p99. The machine's disk gave 71,000 to 188,000 random reads a second.

@@ -43,7 +43,8 @@ def test_a_read_that_waits_for_a_leader_is_one_entry_which_names_the_client_the_
 
 def test_a_read_that_crosses_regions_says_why_and_the_cluster_stays_healthy(cluster):
     db = cluster.redis()
-    with repeating(lambda id: db.execute_command("OBJ.GET", id, "FRESH")):
+    # The round trip alone is about 85 ms, and a read is late only from 100.
+    with cluster.with_fault("degrade", "--jitter-ms", "60"), repeating(lambda id: db.execute_command("OBJ.GET", id, "FRESH")):
         eventually(lambda: all(text in cluster.status().stdout for text in ["ask for FRESH", "The cluster is healthy"]))
     assert "freshness" in newest_entry(cluster, "OBJ.GET")[1]
 

@@ -33,6 +33,7 @@ mod growth;
 mod harness;
 mod http_memory;
 mod import;
+mod import_keys;
 mod init;
 mod large_answers;
 mod large_entries;

@@ -43,6 +43,7 @@ mod error;
 mod feed;
 mod graph;
 pub mod hedging;
+mod keys;
 mod pool;
 mod read;
 mod reply;
@@ -56,6 +57,7 @@ pub use config::Config;
 pub use error::{Error, Result};
 pub use feed::{Change, ChangeOp, Changes, Start};
 pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
+pub use keys::key_id;
 /// What `liana proxy` shares with the client. It is not part of the client's stable interface.
 #[doc(hidden)]
 pub use pool::{Directory, Discovery, Stopwatch, check_region, timeouts};

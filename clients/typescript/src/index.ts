@@ -12,6 +12,7 @@ export {
   UnknownOutcome,
   WrongPassword,
 } from "./errors.js";
+export { keyId } from "./keys.js";
 export * as query from "./query.js";
 export type { Query } from "./query.js";
 export type { Batch, Block } from "./collectors.js";

@@ -6,7 +6,7 @@
 //!
 //! With `--bulk`, the rows are sorted and ingested instead, by the module `bulk`. That adds all of them or none, and replaces nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,9 +14,9 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
-use crate::bulk::{self, BulkArgs, Sorter};
-use crate::cluster::{Cluster, ConditionArgs, InFlightArgs, Loader, Overwrite};
-use crate::files::{Columns, Dialect, Lines, Reader};
+use crate::bulk::{self, BulkArgs, KeySorter, Sorter};
+use crate::cluster::{Cluster, ConditionArgs, InFlightArgs, KeyRegistry, Loader, Overwrite};
+use crate::files::{Columns, Dialect, Lines, NumberedRow, Reader};
 use crate::progress::Progress;
 use crate::row::RowType;
 
@@ -107,11 +107,16 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
         prepare_type(&cluster.client, &args).await?;
+        let mut registry = None;
+        if args.columns.has_hashed_keys() {
+            KeyRegistry::prepare(&cluster.client).await?;
+            registry = Some(KeyRegistry::new(&cluster.client, args.in_flight.limit()));
+        }
         let mut counts = RowCounts::default();
         for reader in readers {
             announce(&reader, &args, &progress);
             let loader = Loader::new(&cluster.client, args.in_flight, args.overwrite());
-            let loaded = load(reader, loader, &args, &mut counts, &progress).await;
+            let loaded = load(reader, registry.as_mut(), loader, &args, &mut counts, &progress).await;
             loaded.context("the import stopped; it is safe to run it again")?;
         }
         let time = progress.finish();
@@ -161,6 +166,7 @@ async fn prepare_type(client: &Client, args: &Args) -> Result<()> {
 
 async fn load(
     mut reader: Reader<'_>,
+    mut registry: Option<&mut KeyRegistry>,
     mut loader: Loader<u64>,
     args: &Args,
     counts: &mut RowCounts,
@@ -184,8 +190,14 @@ async fn load(
         progress.add_rows(1);
         Ok(())
     };
+    let mut claimed = VecDeque::new();
     let end = loop {
-        match reader.next() {
+        if let Some(registry) = &mut registry
+            && claimed.is_empty()
+        {
+            claimed = read_and_claim(&mut reader, registry).await?;
+        }
+        match claimed.pop_front().unwrap_or_else(|| reader.next()) {
             Ok(Some((line, Ok(row)))) => {
                 while let Some(outcome) = loader.wait_if_full().await {
                     count(outcome)?;
@@ -203,16 +215,51 @@ async fn load(
     end.map(drop)
 }
 
+/// Returns the next results of [`Reader::next`], once their keys have their ids. A row whose key cannot have its id is invalid.
+async fn read_and_claim(
+    reader: &mut Reader<'_>,
+    registry: &mut KeyRegistry,
+) -> Result<VecDeque<Result<Option<NumberedRow>>>> {
+    let (mut rows, mut keys, mut bytes) = (VecDeque::new(), Vec::new(), 0);
+    while !KeyRegistry::is_full_round(rows.len(), bytes) && matches!(rows.back(), None | Some(Ok(Some(_)))) {
+        let next = reader.next();
+        if let Ok(Some((_, Ok(row)))) = &next {
+            bytes += row.data().len();
+            keys.extend(reader.hashed_keys().iter().map(|key| (rows.len(), key.clone())));
+        }
+        rows.push_back(next);
+    }
+    let collisions = registry.claim(keys.iter().map(|(_, key)| key)).await?;
+    for (index, key) in &keys {
+        if let (Some(reason), Ok(Some((_, row)))) = (collisions.get(key), &mut rows[*index]) {
+            *row = Err(reason.clone());
+        }
+    }
+    Ok(rows)
+}
+
 async fn load_in_bulk(
     cluster: &Cluster,
     readers: Vec<Reader<'_>>,
     args: &Args,
     progress: &Progress,
 ) -> Result<()> {
-    let link_types = link_types_to_load(cluster, args).await?;
-    bulk::check_cluster(cluster).await?;
-    let mut sorter = Sorter::new(cluster.shards.end, &link_types, &args.sorting)?;
-    let rows = sort(readers, &mut sorter, args, progress).context("nothing was imported")?;
+    let mut link_types = link_types_to_load(cluster, args).await?;
+    let is_closed = bulk::check_cluster(cluster).await?;
+    let (mut sorting, mut keys) = (args.sorting.clone(), None);
+    if args.columns.has_hashed_keys() {
+        ensure!(!is_closed, "a closed cluster cannot say which keys it has; run: liana import --end-bulk");
+        KeyRegistry::prepare(&cluster.client).await?;
+        link_types.insert(KeyRegistry::LINK_TYPE.into(), None);
+        sorting.sort_memory = sorting.sort_memory.div_ceil(2);
+        keys = Some(KeySorter::new(cluster.shards.end, &sorting)?);
+    }
+    let mut sorter = Sorter::new(cluster.shards.end, &link_types, &sorting)?;
+    let rows = sort(readers, &mut sorter, keys.as_mut(), args, progress).context("nothing was imported")?;
+    if let Some(keys) = keys {
+        progress.print("Checking the keys against those that the cluster has");
+        keys.add_records(cluster, &mut sorter).await.context("nothing was imported")?;
+    }
     let sorted = sorter.finish().context("nothing was imported")?;
     progress.bar.finish_and_clear();
     bulk::load(cluster, sorted, args.in_flight, async || Ok(())).await?;
@@ -240,13 +287,24 @@ async fn link_types_to_load(cluster: &Cluster, args: &Args) -> Result<BTreeMap<S
 }
 
 /// Returns the number of rows, if all are valid.
-fn sort(readers: Vec<Reader<'_>>, sorter: &mut Sorter, args: &Args, progress: &Progress) -> Result<u64> {
+fn sort(
+    readers: Vec<Reader<'_>>,
+    sorter: &mut Sorter,
+    mut keys: Option<&mut KeySorter>,
+    args: &Args,
+    progress: &Progress,
+) -> Result<u64> {
     let (kind, mut rows, mut invalid) = (args.row_type.kind(), 0, 0);
     for mut reader in readers {
         announce(&reader, args, progress);
         while let Some((line, row)) = reader.next()? {
             match row.and_then(|row| sorter.check(kind, row)) {
-                Ok(row) if invalid == 0 => sorter.put(row)?,
+                Ok(row) if invalid == 0 => {
+                    sorter.put(row)?;
+                    if let Some(keys) = &mut keys {
+                        reader.hashed_keys().iter().try_for_each(|key| keys.put(key))?;
+                    }
+                }
                 Ok(_) => {}
                 Err(reason) => {
                     progress.print(format!("{}:{line}: {reason}", reader.name()));

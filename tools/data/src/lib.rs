@@ -27,5 +27,5 @@ mod files;
 mod progress;
 mod row;
 
-pub use cluster::{Cluster, Page, ReadView, Scan, ScannedList, Shard};
+pub use cluster::{Cluster, KeyRegistry, Page, ReadView, Scan, ScannedList, Shard};
 pub use liana_model::command::Fence;

@@ -2,6 +2,8 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
+use liana_data::sql::HashedKey;
+
 use crate::changes::{Change, StreamPosition};
 use crate::projection::{Field, Key, PartialValue};
 
@@ -23,6 +25,8 @@ pub struct Batch {
     pub truncated: Vec<usize>,
     /// The last value of each item, or `None` if it is deleted.
     pub writes: HashMap<Key, Option<PartialValue>>,
+    /// The keys to claim before the writes.
+    pub hashed: HashSet<HashedKey>,
     /// The items that hold unchanged values which the writes need.
     pub sources: HashSet<Key>,
     /// The sources whose values move to another key. The batch must leave them alone, since it reads them again if it
@@ -99,7 +103,8 @@ impl Batcher {
 impl Batch {
     fn accepts(&self, change: &Change) -> bool {
         match change {
-            Change::Progress => true,
+            // A claim is followed by its change. If the batch refuses that, it has others, and so it is written.
+            Change::Progress | Change::Claim(_) => true,
             Change::Truncate(_) => self.changes == 0,
             Change::Put(key, _) | Change::Delete(key) => {
                 let has_room = self.writes.len()
@@ -115,6 +120,13 @@ impl Batch {
         self.end = position;
         match change {
             Change::Progress => return,
+            Change::Claim(key) => {
+                let bytes = key.text.len();
+                if self.hashed.insert(key) {
+                    self.bytes += bytes;
+                }
+                return;
+            }
             Change::Truncate(projections) => self.truncated = projections,
             Change::Delete(key) => _ = self.writes.insert(key, None),
             Change::Put(key, value) => self.put(key, value),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
-use liana_data::sql::ColumnType;
+use liana_data::sql::{ColumnType, HashedKey};
 use pg_walstream::{ColumnInfo, LogicalReplicationMessage as Message, TupleData};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ pub struct StreamPosition {
 pub enum Change {
     Put(Key, PartialValue),
     Delete(Key),
+    /// Comes before each change that uses the key's id. A delete needs it too, or it could delete another key's item.
+    Claim(HashedKey),
     /// Deletes every item of the projections with these indexes.
     Truncate(Vec<usize>),
     /// Changes nothing, but moves the position on.
@@ -147,29 +149,27 @@ impl<'s> Decoder<'s> {
         for (projection, indexes) in
             self.tables.get(&table).context("PostgreSQL sent a row of an unknown table")?
         {
-            let mut old_key = None;
-            let mut whole_old_row = None;
-            if let Some(old) = old {
-                let row = cells(old.tuple, indexes)?;
-                old_key = projection.key_of(&row)?;
-                if old.is_whole {
-                    whole_old_row = Some(row);
-                }
-            }
-            let mut new_key = None;
+            let mut hashed = Vec::new();
+            let old_row = old.map(|old| cells(old.tuple, indexes)).transpose()?;
+            let old_key =
+                old_row.as_ref().map(|row| projection.key_of(row, &mut hashed)).transpose()?.flatten();
+            let (mut new_key, mut put) = (None, None);
             if let Some(new) = new {
                 let mut row = cells(new, indexes)?;
-                if let Some(old_row) = whole_old_row {
-                    fill_unchanged(&mut row, &old_row);
-                    if row == old_row {
+                if let Some((old, old_row)) = old.zip(old_row) {
+                    // A key may be TOASTed too, and the old row then has it.
+                    let meaningful = if old.is_whole { row.len() } else { projection.rule.ids.len() };
+                    fill_unchanged(&mut row, &old_row[..meaningful]);
+                    if old.is_whole && row == old_row {
                         continue;
                     }
                 }
-                new_key = projection.key_of(&row)?;
+                new_key = projection.key_of(&row, &mut hashed)?;
                 if let Some(key) = new_key {
-                    changes.push(Change::Put(key, projection.partial_value_of(&row, old_key)?));
+                    put = Some(Change::Put(key, projection.partial_value_of(&row, old_key)?));
                 }
             }
+            changes.extend(hashed.into_iter().map(Change::Claim).chain(put));
             // The delete comes second, since the new item may take unchanged values from the old item.
             if old_key != new_key {
                 changes.extend(old_key.map(Change::Delete));

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 
 use crate::follow::Migration;
-use crate::projection::{Key, Projection, Value};
+use crate::projection::{Key, KnownKeys, Projection, Value};
 use crate::source::Postgres;
 use crate::target::{Freshness, Target};
 
@@ -33,6 +33,8 @@ struct Comparison<'c> {
     /// A connection outside the snapshot, which sees the rows as they are now.
     postgres: Postgres,
     suspects: HashSet<Key>,
+    /// What the suspects' hashed ids stand for.
+    known: KnownKeys,
     /// All examinations share it, so that their hashes can be compared.
     hasher: RandomState,
     /// Becomes false once a wait has shown that nothing applies the stream.
@@ -60,6 +62,7 @@ impl Migration {
             target,
             postgres: Postgres::connect(&self.server)?,
             suspects: HashSet::new(),
+            known: KnownKeys::new(),
             hasher: RandomState::new(),
             is_following: true,
             differences: 0,
@@ -70,13 +73,16 @@ impl Migration {
         snapshot.lock_tables(&schema)?;
         for projection in &schema.projections {
             let mut scan = snapshot.scan(projection)?;
-            while let Some(items) = scan.next_page()? {
+            let mut hashed = Vec::new();
+            while let Some(items) = scan.next_page(&mut hashed)? {
                 rows += items.len() as u64;
-                comparison.check_rows(items).await?;
+                comparison.check_rows(items, &hashed.drain(..).map(|key| (key.id, key)).collect()).await?;
             }
         }
         snapshot.end_snapshot()?;
-        target.scan_keys(async |projection, keys| comparison.check_items(projection, keys).await).await?;
+        target
+            .scan_keys(async |projection, keys, known| comparison.check_items(projection, keys, &known).await)
+            .await?;
         comparison.examine_suspects().await?;
 
         println!(
@@ -93,27 +99,34 @@ impl Migration {
 }
 
 impl Comparison<'_> {
-    async fn check_rows(&mut self, rows: Vec<(Key, Value)>) -> Result<()> {
+    async fn check_rows(&mut self, rows: Vec<(Key, Value)>, known: &KnownKeys) -> Result<()> {
         let keys: Vec<Key> = rows.iter().map(|row| row.0).collect();
         for ((key, expected), found) in
             rows.into_iter().zip(self.target.read(&keys, Freshness::Recent).await?)
         {
             if found != Some(expected) {
-                self.add_suspect(key).await?;
+                self.add_suspect(key, known).await?;
             }
         }
         Ok(())
     }
 
-    async fn check_items(&mut self, projection: &Projection, keys: Vec<Key>) -> Result<()> {
-        let rows = self.postgres.look_up(projection, &keys)?;
+    async fn check_items(
+        &mut self,
+        projection: &Projection,
+        keys: Vec<Key>,
+        known: &KnownKeys,
+    ) -> Result<()> {
+        let rows = self.postgres.look_up(projection, &keys, known)?;
         for key in keys.into_iter().filter(|key| !rows.contains_key(key)) {
-            self.add_suspect(key).await?;
+            self.add_suspect(key, known).await?;
         }
         Ok(())
     }
 
-    async fn add_suspect(&mut self, key: Key) -> Result<()> {
+    async fn add_suspect(&mut self, key: Key, known: &KnownKeys) -> Result<()> {
+        let ids = [key.id1].into_iter().chain(key.id2);
+        self.known.extend(ids.filter_map(|id| Some((id, known.get(&id)?.clone()))));
         self.suspects.insert(key);
         if self.suspects.len() >= MAX_SUSPECTS {
             self.examine_suspects().await?;
@@ -133,6 +146,7 @@ impl Comparison<'_> {
             self.undecided += changed.count() as u64;
         }
         mismatches.into_iter().for_each(|mismatch| self.report(mismatch));
+        self.known.clear();
         Ok(())
     }
 
@@ -183,7 +197,11 @@ impl Comparison<'_> {
     fn read_rows(&mut self, keys: &[Key]) -> Result<HashMap<Key, Value>> {
         let mut rows = HashMap::new();
         for keys in keys.chunk_by(|a, b| a.projection == b.projection) {
-            rows.extend(self.postgres.look_up(&self.target.schema.projections[keys[0].projection], keys)?);
+            rows.extend(self.postgres.look_up(
+                &self.target.schema.projections[keys[0].projection],
+                keys,
+                &self.known,
+            )?);
         }
         Ok(rows)
     }

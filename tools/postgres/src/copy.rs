@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
+use liana_data::KeyRegistry;
 
 use crate::changes::StreamPosition;
 use crate::lag::REPORT_INTERVAL;
@@ -79,9 +80,18 @@ async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &m
     let mut reported_at = started_at;
     let mut rows = 0;
     let mut scan = postgres.scan(projection)?;
-    while let Some(items) = scan.next_page()? {
+    let (mut items, mut hashed, mut bytes, mut has_more) = (Vec::new(), Vec::new(), 0, true);
+    while has_more {
+        let page = scan.next_page(&mut hashed)?;
+        has_more = page.is_some();
+        items.extend(page.into_iter().flatten().inspect(|(_, value)| bytes += value.data.len()));
+        if has_more && !hashed.is_empty() && !KeyRegistry::is_full_round(items.len(), bytes) {
+            continue;
+        }
+        writer.claim(&std::mem::take(&mut hashed)).await?;
         rows += items.len() as u64;
-        for (key, value) in items {
+        bytes = 0;
+        for (key, value) in items.drain(..) {
             writer.send(key, Some(value)).await?;
         }
         if reported_at.elapsed() >= REPORT_INTERVAL {
@@ -100,8 +110,8 @@ async fn delete_items_without_rows(
     writer: &mut Writer<'_>,
 ) -> Result<()> {
     let mut deleted = 0;
-    let visit = async |projection: &Projection, keys: Vec<_>| {
-        let rows = postgres.look_up(projection, &keys)?;
+    let visit = async |projection: &Projection, keys: Vec<_>, known| {
+        let rows = postgres.look_up(projection, &keys, &known)?;
         for key in keys.into_iter().filter(|key| !rows.contains_key(key)) {
             writer.send(key, None).await?;
             deleted += 1;

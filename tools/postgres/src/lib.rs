@@ -36,7 +36,7 @@
 //! The stream does not show everything. `continuity` notices a log that has gone back, and `origin` notices the statements
 //! that change values or the publication without a message.
 //!
-//! Those two, `mapping`, `projection`, `changes` and `batch` have no I/O. `source` talks to PostgreSQL and `target` to Liana.
+//! Those two, `mapping`, `key_type`, `projection`, `changes` and `batch` have no I/O. `source` talks to PostgreSQL and `target` to Liana.
 //! `copy`, `replicate` and `compare` join the two sides, and `follow` decides which of them to run.
 
 #![warn(missing_docs)]
@@ -48,6 +48,7 @@ mod compare;
 mod continuity;
 mod copy;
 mod follow;
+mod key_type;
 mod lag;
 mod mapping;
 mod monitor;

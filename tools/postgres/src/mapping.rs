@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
+use liana_data::KeyRegistry;
 use liana_data::sql::IdSpace;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,7 @@ pub struct Rule {
     /// An object's id, or a link's id1 and id2.
     pub ids: Vec<IdColumn>,
     pub time: Option<String>,
-    /// The columns that go into the data. `None` stands for all but the id.
+    /// The columns that go into the data. `None` stands for all but an id that is not hashed.
     pub columns: Option<Vec<String>>,
 }
 
@@ -105,9 +106,13 @@ impl Rule {
         self.ids.len() == 2
     }
 
-    /// Whether the rule makes objects in the one id space that other tables can have too.
+    /// Whether the rule makes objects in an id space that other tables can have too.
     pub fn may_share_ids(&self) -> bool {
-        !self.is_link() && self.ids[0].space == IdSpace::default()
+        !self.is_link() && self.ids[0].space.may_be_shared()
+    }
+
+    pub fn has_hashed_keys(&self) -> bool {
+        self.ids.iter().any(|id| id.space.is_named())
     }
 
     /// Whether the link type is its own inverse, so that (a, b) and (b, a) are one link.
@@ -152,7 +157,7 @@ impl LinkEnd {
     fn into_column(self, spaces: &HashMap<String, IdSpace>) -> Result<IdColumn> {
         let space = match (&self.kind, self.id_space) {
             (Some(kind), None) => {
-                *spaces.get(kind).with_context(|| format!("no [[objects]] have the type '{kind}'"))?
+                spaces.get(kind).with_context(|| format!("no [[objects]] have the type '{kind}'"))?.clone()
             }
             (None, Some(space)) => space,
             _ => anyhow::bail!("the column '{}' needs either a type or an id_space", self.column),
@@ -161,19 +166,19 @@ impl LinkEnd {
     }
 }
 
-/// Returns the id space of each object type. Only space 0 may be shared, since it is for keys that are already unique.
+/// Returns the id space of each object type.
 fn id_spaces(objects: &[ObjectSection]) -> Result<HashMap<String, IdSpace>> {
     for (index, object) in objects.iter().enumerate() {
         for earlier in &objects[..index] {
             ensure!(
-                earlier.id_space != object.id_space || object.id_space == IdSpace::default(),
+                earlier.id_space != object.id_space || object.id_space.may_be_shared(),
                 "'{}' and '{}' have the same id_space, so their ids would collide",
                 earlier.kind,
                 object.kind
             );
         }
     }
-    Ok(objects.iter().map(|object| (object.kind.clone(), object.id_space)).collect())
+    Ok(objects.iter().map(|object| (object.kind.clone(), object.id_space.clone())).collect())
 }
 
 /// Each type must belong to one rule, or a row that one table deletes could remove what another table still has.
@@ -190,6 +195,7 @@ fn check_type_names(rules: &[Rule]) -> Result<()> {
                 (1..=64).contains(&kind.len()) && kind.bytes().all(is_allowed),
                 "the type '{kind}' must have 1 to 64 characters from a-z, 0-9, _ and -"
             );
+            ensure!(kind != KeyRegistry::LINK_TYPE, "the type '{kind}' is for Liana's own records of keys");
             ensure!(seen.insert((rule.is_link(), kind)), "the type '{kind}' is mapped twice");
         }
     }

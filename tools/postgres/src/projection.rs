@@ -4,11 +4,12 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow};
 use liana_client::Id;
-use liana_data::sql::{ColumnType, parse_link_time};
+use liana_data::sql::{ColumnType, HashedKey, parse_link_time};
 use serde::Serialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::key_type::KeyType;
 use crate::mapping::Rule;
 
 /// PostgreSQL's number for a table or a type.
@@ -41,7 +42,13 @@ pub struct Projection {
 pub struct Column {
     pub name: String,
     pub column_type: ColumnType,
+    /// `None` if its values cannot be keys.
+    #[serde(skip)]
+    pub key_type: Option<KeyType>,
 }
+
+/// The keys that some hashed ids stand for.
+pub type KnownKeys = HashMap<Id, HashedKey>;
 
 /// One value of a row.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -102,13 +109,18 @@ impl Schema {
 
 impl Projection {
     /// Returns `None` if an id is null. Such a row has no item, as when an optional foreign key is not set.
-    pub fn key_of(&self, row: &[Cell]) -> Result<Option<Key>> {
+    /// The keys that it hashes are added to `hashed`.
+    pub fn key_of(&self, row: &[Cell], hashed: &mut Vec<HashedKey>) -> Result<Option<Key>> {
+        if row[..self.rule.ids.len()].contains(&Cell::Null) {
+            return Ok(None);
+        }
         let mut ids = [None; 2];
         for (index, column) in self.rule.ids.iter().enumerate() {
-            let Cell::Text(text) = row[index] else { return Ok(None) };
-            let key = text.parse().map_err(|_| format!("{text} is negative, so it cannot be an id"));
-            ids[index] =
-                Some(key.and_then(|key| column.space.id(key)).map_err(|why| self.invalid(row, index, why))?);
+            let id = match row[index] {
+                Cell::Text(text) => column.space.id(text, hashed),
+                _ => Err("PostgreSQL left out the value".to_owned()),
+            };
+            ids[index] = Some(id.map_err(|why| self.invalid(row, index, why))?);
         }
         Ok(ids[0].map(|id1| self.key(id1, ids[1])))
     }
@@ -146,8 +158,8 @@ impl Projection {
     }
 
     /// Converts a row that a query returned, and that therefore has all of its values.
-    pub fn item_of(&self, row: &[Cell]) -> Result<Option<(Key, Value)>> {
-        let Some(key) = self.key_of(row)? else { return Ok(None) };
+    pub fn item_of(&self, row: &[Cell], hashed: &mut Vec<HashedKey>) -> Result<Option<(Key, Value)>> {
+        let Some(key) = self.key_of(row, hashed)? else { return Ok(None) };
         let value = self.complete(&self.partial_value_of(row, None)?, &HashMap::new())?;
         Ok(Some((key, value)))
     }
@@ -188,7 +200,7 @@ impl Projection {
         let mut ids = Vec::new();
         for (column, cell) in self.rule.ids.iter().zip(row) {
             if let Cell::Text(text) = cell {
-                ids.push(format!("{} = {text}", column.name));
+                ids.push(format!("{} = {text:.200}", column.name));
             }
         }
         anyhow!(

@@ -137,6 +137,7 @@ impl<'r> Replicator<'r> {
         clearer: &mut Writer<'_>,
         writer: &mut Writer<'_>,
     ) -> Result<()> {
+        writer.claim(&batch.hashed).await?;
         if !batch.truncated.is_empty() {
             self.truncate(&batch.truncated, clearer).await?;
         }
@@ -175,7 +176,7 @@ impl<'r> Replicator<'r> {
         for rule in projections.iter().map(|&index| &self.target.schema.projections[index].rule) {
             println!("The table {} was truncated; deleting every '{}'", rule.table, rule.kind);
         }
-        let visit = async |projection: &Projection, keys: Vec<Key>| {
+        let visit = async |projection: &Projection, keys: Vec<Key>, _| {
             if projections.contains(&projection.index) {
                 for key in keys {
                     writer.send(key, None).await?;

@@ -2,6 +2,7 @@
 
 mod changes;
 mod faults;
+mod keys;
 mod late_writes;
 mod production;
 mod refusals;

@@ -15,6 +15,7 @@ from .errors import (
     UnknownOutcome,
     WrongPassword,
 )
+from .keys import key_id
 from .values import (
     Added,
     Change,
@@ -59,5 +60,6 @@ __all__ = [
     "Unavailable",
     "UnknownOutcome",
     "WrongPassword",
+    "key_id",
     "query",
 ]

@@ -6,6 +6,7 @@
 //! 3. [`coordinator`] has the shards check and ingest those, or abandon them.
 
 mod coordinator;
+mod keys;
 mod runs;
 mod sorter;
 mod staging;
@@ -14,6 +15,7 @@ mod status;
 use std::path::PathBuf;
 
 pub use self::coordinator::{check_cluster, check_link_types, end_interrupted, load};
+pub use self::keys::KeySorter;
 pub use self::sorter::Sorter;
 pub use self::status::Statuses;
 

@@ -1,9 +1,11 @@
 //! Reads a cluster's shards, and writes rows to it in bulk.
 
 mod conditions;
+mod key_registry;
 mod loader;
 mod shards;
 
 pub use conditions::ConditionArgs;
+pub use key_registry::KeyRegistry;
 pub use loader::{InFlightArgs, Loader, Overwrite};
 pub use shards::{Cluster, LateWrite, Page, ReadView, Scan, ScannedList, Shard};

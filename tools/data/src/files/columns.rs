@@ -2,7 +2,6 @@
 
 use liana_client::Id;
 
-use crate::row::Row;
 use crate::sql::{ColumnType, IdSpace, parse_link_time};
 
 /// The error says why a row is invalid.
@@ -37,14 +36,15 @@ pub struct Columns {
     /// begins with a quote]
     #[arg(long, value_name = "BOOL")]
     pub quoted: Option<bool>,
-    /// Add N x 10^12 to each object's id. Give each table its own N, from 1 to 1000, so that their ids do not collide
-    #[arg(long, value_name = "N", conflicts_with = "links")]
-    id_space: Option<IdSpace>,
+    /// Add N x 10^12 to each object's id. Give each table its own N, from 1 to 1000, so that their ids do not collide.
+    /// With a name instead, the keys are hashed, and may be UUIDs, any text, or numbers of any size
+    #[arg(long, value_name = "N|NAME", conflicts_with = "links")]
+    pub(super) id_space: Option<IdSpace>,
     /// The id space of the objects that id1 refers to
-    #[arg(long, value_name = "N", conflicts_with = "objects")]
+    #[arg(long, value_name = "N|NAME", conflicts_with = "objects")]
     id1_space: Option<IdSpace>,
     /// The id space of the objects that id2 refers to
-    #[arg(long, value_name = "N", conflicts_with = "objects")]
+    #[arg(long, value_name = "N|NAME", conflicts_with = "objects")]
     id2_space: Option<IdSpace>,
 }
 
@@ -56,16 +56,14 @@ impl Columns {
         ids.into_iter().map(|(flag, name)| flag.as_deref().unwrap_or(name)).collect()
     }
 
-    /// Turns the keys that a row has in its file into ids.
-    pub fn move_to_id_spaces(&self, mut row: Row) -> Parsed<Row> {
-        match &mut row {
-            Row::Object { id, .. } => *id = self.id_space.unwrap_or_default().id(*id)?,
-            Row::Link { id1, id2, .. } => {
-                *id1 = self.id1_space.unwrap_or_default().id(*id1)?;
-                *id2 = self.id2_space.unwrap_or_default().id(*id2)?;
-            }
-        }
-        Ok(row)
+    /// The space of an object's id or of id1, and that of id2.
+    pub fn id_spaces(&self) -> [IdSpace; 2] {
+        [self.id_space.clone().or(self.id1_space.clone()), self.id2_space.clone()]
+            .map(Option::unwrap_or_default)
+    }
+
+    pub fn has_hashed_keys(&self) -> bool {
+        self.id_spaces().iter().any(IdSpace::is_named)
     }
 }
 

@@ -1,13 +1,14 @@
 //! Reads CSV. The parser gets one line at a time, so that an invalid row's line number is exact, and a stray quote
 //! cannot silently swallow the rows after it.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv_core::ReadFieldResult;
 use indexmap::IndexMap;
 use serde_json::value::RawValue;
 
 use super::columns::{Columns, Parsed, link_time, number, without_zero_fraction};
 use super::id_columns;
+use super::ids::IdParser;
 use super::layout::Layout;
 use super::lines::Lines;
 use crate::row::Row;
@@ -114,6 +115,8 @@ pub struct ColumnMap {
     names: Vec<String>,
     types: Vec<ColumnType>,
     id: usize,
+    /// Whether an object's JSON has the id's column too, as it does if the id is only a hash of that.
+    keeps_key: bool,
     /// `None` if the rows are objects.
     id2: Option<usize>,
     time: Option<usize>,
@@ -134,6 +137,14 @@ impl ColumnMap {
         let named = |name: &str| columns_called(name, &names).first().copied();
         let find =
             |column: &Option<String>| column.as_deref().map(|column| locate(column, &names)).transpose();
+        let has_hashed_keys = columns.has_hashed_keys();
+        if is_header && has_hashed_keys {
+            // Any text can be a key, so only a name shows that a line is the header, and that a column holds keys.
+            let flags = if is_links { "--id1 and --id2" } else { "--id" };
+            for name in columns.id_names(is_links) {
+                locate(name, &names).map_err(|error| anyhow!("{error}; give {flags}, or --no-header"))?;
+            }
+        }
         let (id, id2, time, data);
         if is_links {
             ensure!(names.len() >= 2, "there is only one column, '{}'; is --delimiter right?", names[0]);
@@ -168,22 +179,23 @@ impl ColumnMap {
         for (column, column_type) in &columns.types {
             types[locate(column, &names)?] = column_type.clone();
         }
-        Ok(ColumnMap { names, types, id, id2, time, data })
+        let keeps_key = has_hashed_keys && id2.or(data).is_none();
+        Ok(ColumnMap { names, types, id, keeps_key, id2, time, data })
     }
 
-    pub fn row(&self, mut record: Record) -> Parsed<Row> {
+    pub fn row(&self, mut record: Record, ids: &mut IdParser) -> Parsed<Row> {
         if record.len() != self.names.len() {
             return Err(format!("it should have {} columns, and has {}", self.names.len(), record.len()));
         }
         let Some(id2) = self.id2 else {
-            let id = number("the id", &record[self.id])?;
+            let id = ids.parse_untyped(0, "the id", &record[self.id])?;
             let data =
                 self.data.map_or_else(|| self.rest_as_json(&record), |index| Ok(record[index].clone()))?;
             return Ok(Row::Object { id, data, ttl: None });
         };
         Ok(Row::Link {
-            id1: number("id1", &record[self.id])?,
-            id2: number("id2", &record[id2])?,
+            id1: ids.parse_untyped(0, "id1", &record[self.id])?,
+            id2: ids.parse_untyped(1, "id2", &record[id2])?,
             time: self.time.map(|index| link_time(&record[index])).transpose()?,
             data: self.data.map_or(Vec::new(), |index| record.swap_remove(index)),
         })
@@ -196,7 +208,7 @@ impl ColumnMap {
         let used =
             parts.iter().filter_map(|&(part, index)| Some(format!("{part} is '{}'", self.names[index?])));
         let is_unused = |&(index, name): &(usize, &String)| {
-            !name.is_empty() && parts.iter().all(|part| part.1 != Some(index))
+            !name.is_empty() && (self.keeps_key || parts.iter().all(|part| part.1 != Some(index)))
         };
         let unused: Vec<_> =
             self.names.iter().enumerate().filter(is_unused).map(|(_, name)| format!("'{name}'")).collect();
@@ -211,7 +223,7 @@ impl ColumnMap {
     fn rest_as_json(&self, record: &Record) -> Parsed<Vec<u8>> {
         let mut fields = IndexMap::new();
         for (index, (name, value)) in
-            self.names.iter().zip(record).enumerate().filter(|(index, _)| *index != self.id)
+            self.names.iter().zip(record).enumerate().filter(|(index, _)| self.keeps_key || *index != self.id)
         {
             let text = str::from_utf8(value).map_err(|_| format!("'{name}' is not UTF-8"))?;
             // A delimiter at the end of each line makes such a column.

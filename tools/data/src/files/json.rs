@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 
 use super::columns::{Columns, Parsed, link_time, number};
+use super::ids::IdParser;
 use crate::row::Row;
 
 const TTL: &str = "ttl_ms";
@@ -49,7 +50,7 @@ pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
     let kind = String::from_utf8_lossy(&fields.require("type")?).into_owned();
     let is_link = fields.0.contains_key("id1");
     let time_left = fields.take(TTL).map(|text| number(TTL, &text?)).transpose()?;
-    let mut row = fields.row(is_link, &Columns::default())?;
+    let mut row = fields.row(is_link, &Columns::default(), &mut IdParser::default())?;
     if let Row::Object { ttl, .. } = &mut row {
         *ttl = time_left;
     }
@@ -63,20 +64,30 @@ impl<'l> Fields<'l> {
         serde_json::from_slice(line.trim_ascii_end()).map(Fields).map_err(problem)
     }
 
-    pub fn row(mut self, is_link: bool, columns: &Columns) -> Parsed<Row> {
-        let mut id = |column: &Option<String>, default| {
+    pub fn row(mut self, is_link: bool, columns: &Columns, ids: &mut IdParser) -> Parsed<Row> {
+        // A hashed id does not show its key, so the object's JSON keeps that field.
+        let with_key = (!is_link && ids.is_hashed(0)).then(|| self.0.clone());
+        let mut id = |end, column: &Option<String>, default| {
             let name = column.as_deref().unwrap_or(default);
-            number(name, &self.require(name)?)
+            let is_key =
+                |json: &str| json.starts_with('"') || json.bytes().all(|byte| b"-0123456789".contains(&byte));
+            if ids.is_hashed(end) && self.0.get(name).is_some_and(|value| !is_key(value.get())) {
+                return Err(format!("{name} must be a string or a whole number"));
+            }
+            ids.parse(end, name, &self.require(name)?)
         };
         if !is_link {
-            let id = id(&columns.id, "id")?;
+            let id = id(0, &columns.id, "id")?;
             let is_raw = columns.data.is_some() || self.0.keys().eq(["data"]) || self.0.keys().eq([BASE64]);
-            let data =
-                if is_raw { self.data(columns)? } else { serde_json::to_vec(&self.0).expect("it was JSON") };
+            let data = if is_raw {
+                self.data(columns)?
+            } else {
+                serde_json::to_vec(&with_key.unwrap_or(self.0)).expect("it was JSON")
+            };
             return Ok(Row::Object { id, data, ttl: None });
         }
-        let id1 = id(&columns.id1, "id1")?;
-        let id2 = id(&columns.id2, "id2")?;
+        let id1 = id(0, &columns.id1, "id1")?;
+        let id2 = id(1, &columns.id2, "id2")?;
         let time =
             columns.time.as_ref().map(|name| self.require(name)).or_else(|| self.take("time")).transpose()?;
         let time = time.map(|time| link_time(&time)).transpose()?;

@@ -1,6 +1,7 @@
 //! Finds a CSV file's delimiter and header, by parsing its first lines with each delimiter that it may have.
 //!
-//! Every row has an id, which is a whole number. So a line is skipped as a title only if it cannot be a row.
+//! A line is skipped as a title only if it cannot be a row, which has a whole number as its id. Where ids are hashed from any
+//! text, a title must have a single cell, so that it cannot be the true header either.
 
 use std::cmp::Reverse;
 
@@ -26,7 +27,12 @@ struct Table {
 }
 
 /// `delimiters` are in order of preference. `id_names` are the names of the id columns, or `None` if there is no header.
-pub fn find(sample: &[Vec<u8>], delimiters: &[u8], id_names: Option<&[&str]>) -> Layout {
+pub fn find(
+    sample: &[Vec<u8>],
+    delimiters: &[u8],
+    id_names: Option<&[&str]>,
+    has_hashed_keys: bool,
+) -> Layout {
     // The lines after an open quote are the text of a value, which may look like anything.
     let opens_quote = |line: &Vec<u8>| memchr::memchr_iter(b'"', line).count() % 2 == 1;
     let sample = sample.split_inclusive(opens_quote).next().expect("the sample has a line");
@@ -41,7 +47,10 @@ pub fn find(sample: &[Vec<u8>], delimiters: &[u8], id_names: Option<&[&str]>) ->
         tables.iter().any(|table| table.lines[index].len() > 1 && is_number(&table.lines[index][0]))
     };
     let is_above_rows = |&header: &usize| !(0..=header).any(starts_with_number);
+    let is_title = |index: usize| tables.iter().all(|table| filled_cells(&table.lines[index]) < 2);
+    let is_below_titles = |&header: &usize| header == 0 || (!is_title(header) && (0..header).all(is_title));
     let (table, titles) = match id_names {
+        _ if has_hashed_keys => first_with(&|table| table.line_naming(id_names?).filter(is_below_titles)),
         Some(names) => first_with(&|table| table.line_naming(names).filter(is_above_rows))
             .or_else(|| first_with(&Table::line_above_rows)),
         None => first_with(&|table| has_number(&table.lines[0]).then_some(0)),
@@ -76,18 +85,20 @@ impl Table {
     /// The fullest of the lines that stand above the first row and are as wide as it. A spreadsheet pads a title to that width.
     fn line_above_rows(&self) -> Option<usize> {
         let first_row = self.lines.iter().position(has_number)?;
-        let names =
-            |index: usize| self.lines[index].iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
         let width = self.lines[first_row].len();
         (0..first_row)
             .filter(|&index| width > 1 && self.lines[index].len() == width)
-            .min_by_key(|&index| Reverse(names(index)))
+            .min_by_key(|&index| Reverse(filled_cells(&self.lines[index])))
     }
 }
 
 fn split(line: &[u8], delimiter: u8) -> Record {
     let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(line);
     reader.byte_headers().expect("one record in memory is readable").iter().map(Vec::from).collect()
+}
+
+fn filled_cells(line: &Record) -> usize {
+    line.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
 }
 
 fn has_number(line: &Record) -> bool {

@@ -7,10 +7,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use super::columns::{Columns, Parsed};
 use super::csv::{ColumnMap, Quoting, Splitter};
 use super::format::{Dialect, Format};
+use super::ids::IdParser;
 use super::json::Fields;
 use super::layout::{self, SAMPLE_LINES};
 use super::lines::Lines;
 use crate::row::Row;
+use crate::sql::HashedKey;
 
 /// The line on which a row starts, and the row or the reason why it is invalid.
 pub type NumberedRow = (u64, Parsed<Row>);
@@ -19,6 +21,7 @@ pub struct Reader<'c> {
     lines: Lines,
     is_links: bool,
     columns: &'c Columns,
+    ids: IdParser,
     csv: Option<(Splitter, ColumnMap)>,
     /// The first row of a CSV file without a header, which was read to count its columns.
     first: Option<NumberedRow>,
@@ -31,7 +34,8 @@ impl<'c> Reader<'c> {
     pub fn new(lines: Lines, dialect: &Dialect, is_links: bool, columns: &'c Columns) -> Result<Self> {
         let name = lines.name.clone();
         let format = dialect.format(Path::new(&name));
-        let mut reader = Reader { lines, is_links, columns, csv: None, first: None, header_line: None };
+        let ids = IdParser::new(columns.id_spaces());
+        let mut reader = Reader { lines, is_links, columns, ids, csv: None, first: None, header_line: None };
         let Some(first_line) = reader.lines.peek(1)?.pop() else {
             ensure!(
                 format != Some(Format::Csv) || dialect.no_header,
@@ -61,7 +65,7 @@ impl<'c> Reader<'c> {
         ensure!(!sample.is_empty(), "{} has neither a header nor a row", lines.name);
         let delimiters = dialect.delimiters(Path::new(&lines.name), declared_delimiter);
         let id_names = (!dialect.no_header).then(|| columns.id_names(self.is_links));
-        let layout = layout::find(&sample, &delimiters, id_names.as_deref());
+        let layout = layout::find(&sample, &delimiters, id_names.as_deref(), columns.has_hashed_keys());
         for _ in 0..layout.titles {
             lines.next()?;
         }
@@ -72,7 +76,7 @@ impl<'c> Reader<'c> {
         let column_map =
             ColumnMap::new(&record, !dialect.no_header, self.is_links, columns).context(location)?;
         if dialect.no_header {
-            self.first = Some((line, column_map.row(record).and_then(|row| columns.move_to_id_spaces(row))));
+            self.first = Some((line, column_map.row(record, &mut self.ids)));
         }
         self.header_line = (layout.titles > 0).then_some(line);
         self.csv = Some((splitter, column_map));
@@ -88,27 +92,33 @@ impl<'c> Reader<'c> {
         self.csv.as_ref().map_or("JSON lines".into(), |(_, column_map)| titles + &column_map.describe())
     }
 
+    /// The keys that the last row's ids were hashed from.
+    pub fn hashed_keys(&self) -> &[HashedKey] {
+        &self.ids.hashed
+    }
+
     /// Returns the next row, valid or not. Fails only if the rest of the file cannot be read.
     pub fn next(&mut self) -> Result<Option<NumberedRow>> {
         if self.first.is_some() {
             return Ok(self.first.take());
         }
+        self.ids.hashed.clear();
         let (line, row) = loop {
             let Some(text) = self.lines.next()? else { return Ok(None) };
             let line = self.lines.number;
             let Some((splitter, column_map)) = &mut self.csv else {
                 break (
                     line,
-                    Fields::parse(&text).and_then(|fields| fields.row(self.is_links, self.columns)),
+                    Fields::parse(&text)
+                        .and_then(|fields| fields.row(self.is_links, self.columns, &mut self.ids)),
                 );
             };
             match splitter.split(text, &mut self.lines)? {
                 // A spreadsheet saves an empty row as its delimiters.
                 Ok(record) if record.iter().all(|field| field.trim_ascii().is_empty()) => {}
-                record => break (line, record.and_then(|record| column_map.row(record))),
+                record => break (line, record.and_then(|record| column_map.row(record, &mut self.ids))),
             }
         };
-        let row = row.and_then(|row| self.columns.move_to_id_spaces(row));
         let last = self.lines.number;
         let extent =
             |reason| if last > line { format!("{reason} (the row runs to line {last})") } else { reason };
@@ -239,6 +249,38 @@ mod tests {
             assert!(read(name, false, text).unwrap_err().to_string().contains(cause));
         }
         assert_eq!(read("a.jsonl", false, "").unwrap(), []);
+    }
+
+    /// The key of each row of objects in a named id space, or why the row is invalid.
+    fn keys(name: &str, text: &'static str) -> Result<Vec<Parsed<String>>> {
+        let mut columns = Columns::default();
+        columns.id_space = "u".parse().ok();
+        let mut reader =
+            Reader::new(Lines::new(name, text.as_bytes())?, &Dialect::default(), false, &columns)?;
+        let mut keys = Vec::new();
+        while let Some((_, row)) = reader.next()? {
+            keys.push(row.map(|_| reader.hashed_keys()[0].text.to_string()));
+        }
+        Ok(keys)
+    }
+
+    #[test]
+    fn a_row_with_a_text_key_is_never_taken_for_a_title_or_a_header() {
+        for text in ["id,lang\nann,en\nbudi,id\n", "People;\n\nLang;ID\nen;ann\nid;budi\n", "id\nann\nbudi"] {
+            assert_eq!(keys("a.csv", text).unwrap(), [Ok("u:ann".into()), Ok("u:budi".into())], "{text}");
+        }
+        for text in ["handle,lang\nann,en\nbudi,id\n", "handle\nann\nid\nbo\n", "ann,en\nbo,7\n"] {
+            assert!(format!("{:#}", keys("a.csv", text).unwrap_err()).contains("give --id"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_null_or_a_rounded_number_is_not_hashed() {
+        let csv = keys("a.csv", "id,a\n,1\n\\N,1\nNULL,1\n11.0,1\n1.13E+17,1\n12e45,1\n").unwrap();
+        assert_eq!(Vec::from_iter(csv.into_iter().flatten()), ["u:12e45"]);
+        let json =
+            keys("-", "{\"id\":null}\n{\"id\":1.0}\n{\"id\":[]}\n{\"id\":\"1.0\"}\n{\"id\":-7}").unwrap();
+        assert_eq!(Vec::from_iter(json.into_iter().flatten()), ["u:1.0", "u:-7"]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use liana_data::sql::ColumnType;
 use pg_walstream::quote_literal;
 
 use super::Postgres;
+use crate::key_type::KeyType;
 use crate::mapping::{Mapping, Rule};
 use crate::projection::{Column, Oid, Projection, Schema};
 
@@ -36,6 +37,7 @@ struct TableColumn {
     name: String,
     number: String,
     type_oid: Oid,
+    key_type: Option<KeyType>,
     /// Whether PostgreSQL logs the column's old value in updates and deletes.
     is_in_replica_identity: bool,
 }
@@ -98,14 +100,23 @@ impl Postgres {
         let sql = format!(
             "SELECT attname, attnum, atttypid, relreplident = 'f' OR EXISTS (
                  SELECT FROM pg_index WHERE indexrelid = pg_get_replica_identity_index({oid})
-                 AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))
+                 AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])),
+                 (SELECT typoutput FROM pg_type t WHERE t.oid = atttypid), atttypmod,
+                 attcollation NOT IN (SELECT c.oid FROM pg_collation c WHERE NOT collisdeterministic)
              FROM pg_attribute JOIN pg_class ON oid = attrelid
              WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
         );
         let mut columns = Vec::new();
-        for [name, number, type_oid, is_logged] in self.query(&sql)? {
+        for [name, number, type_oid, is_logged, output, modifier, is_exact] in self.query(&sql)? {
             let type_oid = type_oid.parse()?;
-            columns.push(TableColumn { name, number, type_oid, is_in_replica_identity: is_logged == "t" });
+            let key_type = KeyType::of(&output, modifier.parse()?).filter(|_| is_exact == "t");
+            columns.push(TableColumn {
+                name,
+                number,
+                type_oid,
+                key_type,
+                is_in_replica_identity: is_logged == "t",
+            });
         }
         let sql = format!(
             "SELECT array_to_string((indkey::int2[])[0:indnkeyatts - 1], ' ') FROM pg_index
@@ -123,14 +134,20 @@ impl Table {
     fn project(&self, rule: &Rule, types: &HashMap<Oid, ColumnType>) -> Result<Vec<Column>> {
         let column = |name: &str| -> Result<Column> {
             let column_type = types.get(&self.column(name)?.type_oid).cloned().unwrap_or(ColumnType::Text);
-            Ok(Column { name: name.to_owned(), column_type })
+            Ok(Column { name: name.to_owned(), column_type, key_type: self.column(name)?.key_type })
         };
         let mut columns = Vec::new();
         for id in &rule.ids {
-            let id = column(&id.name)?;
+            let (is_hashed, id) = (id.space.is_named(), column(&id.name)?);
             ensure!(
-                id.column_type == ColumnType::Integer,
-                "the column '{}' is not an integer, so it cannot be an id; add a unique bigint column",
+                id.key_type.is_some(),
+                "the column '{}' cannot be a key; it must be an integer, a numeric(n), a uuid, a bytea, or a text, \
+                 varchar or char whose collation is deterministic",
+                id.name
+            );
+            ensure!(
+                is_hashed || id.column_type == ColumnType::Integer,
+                "the column '{}' is not an integer, so its id_space must be a name, such as id_space = \"user\"",
                 id.name
             );
             columns.push(id);
@@ -145,7 +162,9 @@ impl Table {
             );
             columns.push(time);
         }
-        let all = self.columns.iter().map(|column| &column.name).filter(|&name| *name != rule.ids[0].name);
+        // A hashed id does not show its key, so the data keeps that column.
+        let is_data = |&name: &&String| *name != rule.ids[0].name || rule.has_hashed_keys();
+        let all = self.columns.iter().map(|column| &column.name).filter(is_data);
         let data: Vec<&String> =
             rule.columns.as_ref().map_or_else(|| all.collect(), |names| names.iter().collect());
         let mut seen = HashSet::new();

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
+use liana_data::sql::HashedKey;
 use pg_walstream::{PgResult, quote_ident};
 
 use super::Postgres;
-use crate::projection::{Cell, Key, Projection, Value};
+use crate::projection::{Cell, Key, KnownKeys, Projection, Value};
 
 /// A row may be as large as 1 MiB, so this is also the bound on a page's MiB.
 const ROWS_PER_PAGE: usize = 500;
@@ -40,41 +41,50 @@ impl Postgres {
     }
 
     /// Returns the items with these keys, for those that have a row. The table's unique index makes this fast.
-    pub fn look_up(&mut self, projection: &Projection, keys: &[Key]) -> Result<HashMap<Key, Value>> {
+    /// A hashed id that `known` lacks has no row.
+    pub fn look_up(
+        &mut self,
+        projection: &Projection,
+        keys: &[Key],
+        known: &KnownKeys,
+    ) -> Result<HashMap<Key, Value>> {
         let ids = &projection.rule.ids;
         let columns = ids.iter().map(|id| quote_ident(&id.name)).collect::<Result<Vec<_>, _>>()?.join(", ");
+        let literal = |end: usize, id| {
+            projection.columns[end].key_type?.literal(&ids[end].space.key(id, known.get(&id))?)
+        };
+        let row_of = |id1, id2| match id2 {
+            None => Some(format!("({})", literal(0, id1)?)),
+            Some(id2) => Some(format!("({}, {})", literal(0, id1)?, literal(1, id2)?)),
+        };
         let mut items = HashMap::new();
         for keys in keys.chunks(ROWS_PER_PAGE) {
             let mut wanted = Vec::new();
             for key in keys {
-                let outside = "an id is outside its id space";
-                let first = ids[0].space.key(key.id1).context(outside)?;
-                let Some(id2) = key.id2 else {
-                    wanted.push(format!("({first})"));
-                    continue;
-                };
-                let second = ids[1].space.key(id2).context(outside)?;
-                wanted.push(format!("({first}, {second})"));
+                wanted.extend(row_of(key.id1, key.id2));
                 if projection.rule.is_symmetric() {
-                    wanted.push(format!("({second}, {first})"));
+                    wanted.extend(key.id2.and_then(|id2| row_of(id2, Some(key.id1))));
                 }
             }
+            if wanted.is_empty() {
+                continue;
+            }
             let sql = format!("{} WHERE ({columns}) IN (VALUES {})", select(projection)?, wanted.join(", "));
-            items.extend(convert(projection, &self.execute(&sql)?)?);
+            items.extend(convert(projection, &self.execute(&sql)?, &mut Vec::new())?);
         }
         Ok(items)
     }
 }
 
 impl TableScan<'_> {
-    /// Returns `None` at the end of the table, and closes the cursor.
-    pub fn next_page(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
+    /// Returns `None` at the end of the table, and closes the cursor. The keys that it hashes are added to `hashed`.
+    pub fn next_page(&mut self, hashed: &mut Vec<HashedKey>) -> Result<Option<Vec<(Key, Value)>>> {
         let rows = self.postgres.execute(&format!("FETCH {ROWS_PER_PAGE} FROM table_scan"))?;
         if rows.ntuples() == 0 {
             self.postgres.execute("CLOSE table_scan")?;
             return Ok(None);
         }
-        convert(self.projection, &rows).map(Some)
+        convert(self.projection, &rows, hashed).map(Some)
     }
 }
 
@@ -87,7 +97,11 @@ fn select(projection: &Projection) -> Result<String> {
     ))
 }
 
-fn convert(projection: &Projection, rows: &PgResult) -> Result<Vec<(Key, Value)>> {
+fn convert(
+    projection: &Projection,
+    rows: &PgResult,
+    hashed: &mut Vec<HashedKey>,
+) -> Result<Vec<(Key, Value)>> {
     let mut items = Vec::new();
     for row in 0..rows.ntuples() {
         let cell = |column| match rows.get_bytes(row, column) {
@@ -97,7 +111,7 @@ fn convert(projection: &Projection, rows: &PgResult) -> Result<Vec<(Key, Value)>
             None => Ok(Cell::Null),
         };
         let cells = (0..rows.nfields()).map(cell).collect::<Result<Vec<_>>>()?;
-        items.extend(projection.item_of(&cells)?);
+        items.extend(projection.item_of(&cells, hashed)?);
     }
     Ok(items)
 }

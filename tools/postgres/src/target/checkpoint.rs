@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, bail};
 use liana_client::{Client, Error, Id, Version, item};
-use liana_data::sql::IdSpace;
+use liana_data::sql::IdRange;
 use liana_data::{Cluster, Fence};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -65,7 +65,7 @@ pub struct CheckpointStore {
 
 impl CheckpointStore {
     pub async fn open(client: &Client, name: &str) -> Result<(CheckpointStore, Option<Checkpoint>)> {
-        let id = IdSpace::TOOLS
+        let id = IdRange::TOOLS
             .id(u64::from(xxh3_64(name.as_bytes()) as u32))
             .expect("32 bits fit in an id space");
         let mut store = CheckpointStore { client: client.clone(), id, version: 0, fence_reach: None };

@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::{Batch, Client, item};
-use liana_data::{Cluster, Page};
+use liana_data::{Cluster, KeyRegistry, Page};
 
 pub use checkpoint::{Checkpoint, CheckpointStore, Progress, Step};
 pub use writer::Writer;
 
-use crate::projection::{Key, Projection, Schema, Value};
+use crate::projection::{Key, KnownKeys, Projection, Schema, Value};
 use crate::retry::Temporary;
 
 /// Items may be as large as 1 MiB, so a read asks for few enough to keep its reply within a follower's limits.
@@ -45,6 +45,9 @@ impl<'s> Target<'s> {
 
     pub async fn define_link_types(&self) -> Result<()> {
         for rule in self.schema.projections.iter().map(|projection| &projection.rule) {
+            if rule.has_hashed_keys() {
+                KeyRegistry::prepare(&self.cluster.client).await?;
+            }
             if rule.is_link() {
                 let defined = self.cluster.client.define(&rule.kind, rule.inverse.as_deref()).await;
                 defined.with_context(|| format!("cannot define the link type '{}'", rule.kind))?;
@@ -98,20 +101,39 @@ impl<'s> Target<'s> {
         read.await.context("Liana")
     }
 
-    /// Scans the whole cluster, and visits the keys of the mapped items, some of one projection at a time.
+    /// Scans the whole cluster, and visits the keys of the mapped items, some of one projection at a time, with
+    /// what their hashed ids stand for.
     pub async fn scan_keys(
         &self,
-        mut visit: impl AsyncFnMut(&Projection, Vec<Key>) -> Result<()>,
+        mut visit: impl AsyncFnMut(&Projection, Vec<Key>, KnownKeys) -> Result<()>,
     ) -> Result<()> {
         for shard in self.cluster.shards.clone() {
             let mut scan = self.cluster.start_scan(shard).await?;
             while let Some(page) = scan.next_page().await.map_err(lost_scan)? {
                 for projection in &self.schema.projections {
-                    visit(projection, keys_on_page(projection, &page)).await?;
+                    let (keys, known) = self.identify(projection, keys_on_page(projection, &page)).await?;
+                    visit(projection, keys, known).await?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Reads the records of the items' hashed ids, and leaves out the items that those show to be of another id space.
+    async fn identify(&self, projection: &Projection, mut keys: Vec<Key>) -> Result<(Vec<Key>, KnownKeys)> {
+        let hashed_ids = |&Key { id1, id2, .. }: &Key| {
+            let spaces = projection.rule.ids.iter().map(|column| &column.space);
+            spaces.zip([id1].into_iter().chain(id2)).filter(|(space, _)| space.is_named())
+        };
+        let mut ids = Vec::from_iter(keys.iter().flat_map(hashed_ids).map(|(_, id)| id));
+        ids.sort_unstable();
+        ids.dedup();
+        let known = KeyRegistry::look_up(&self.cluster.client, &ids).await?;
+        keys.retain(|key| {
+            hashed_ids(key)
+                .all(|(space, id)| !known.contains_key(&id) || space.key(id, known.get(&id)).is_some())
+        });
+        Ok((keys, known))
     }
 }
 
@@ -133,7 +155,7 @@ fn reads_of(keys: &[Key]) -> impl Iterator<Item = &[Key]> {
 /// An item belongs to a projection if it has the projection's type, and its ids are in the projection's id spaces.
 fn keys_on_page(projection: &Projection, page: &Page) -> Vec<Key> {
     let rule = &projection.rule;
-    let is_in_space = |end: usize, id| rule.ids[end].space.key(id).is_some();
+    let is_in_space = |end: usize, id| rule.ids[end].space.may_have(id);
     if !rule.is_link() {
         let objects =
             page.objects.iter().filter(|(id, object)| object.kind == rule.kind && is_in_space(0, *id));

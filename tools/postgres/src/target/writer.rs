@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, bail};
 use liana_client::{Client, Error};
-use liana_data::Fence;
+use liana_data::sql::HashedKey;
+use liana_data::{Fence, KeyRegistry};
 use tokio::task::JoinSet;
 
 use super::Target;
@@ -18,6 +19,7 @@ pub struct Writer<'t> {
     /// The `ONCE` key of every write. Different commands may share a key.
     once: String,
     fence: Option<(u64, u64)>,
+    registry: KeyRegistry,
     in_flight: JoinSet<Answer>,
     bytes_in_flight: usize,
 }
@@ -30,7 +32,18 @@ struct Answer {
 
 impl<'t> Writer<'t> {
     pub fn new(target: &'t Target<'t>, once: String, fence: Option<(u64, u64)>) -> Self {
-        Writer { target, once, fence, in_flight: JoinSet::new(), bytes_in_flight: 0 }
+        let registry = KeyRegistry::new(&target.cluster.client, target.max_in_flight);
+        Writer { target, once, fence, registry, in_flight: JoinSet::new(), bytes_in_flight: 0 }
+    }
+
+    /// Gives the keys their ids, which must precede every write to those. A claim needs no fence, since it replaces nothing.
+    pub async fn claim(&mut self, keys: impl IntoIterator<Item = &HashedKey>) -> Result<()> {
+        match self.registry.claim(keys).await?.values().next() {
+            Some(collision) => bail!(
+                "{collision}. Change or delete the second key, or rename its id_space, and run again with --copy-again"
+            ),
+            None => Ok(()),
+        }
     }
 
     /// Sends a write as soon as there is room for it. A value of `None` deletes the item.

@@ -1,0 +1,14 @@
+"""The ids of keys that are not ids themselves, such as UUIDs."""
+
+from hashlib import sha256
+from uuid import UUID
+
+
+def key_id(space: str, key: str | int | UUID) -> int:
+    """The id that `liana import` and `liana follow` give to a key in the id space with this name.
+
+    A string counts exactly as it is, so a UUID in one must be in lower case, with hyphens.
+    """
+    if isinstance(key, bool) or not isinstance(key, str | int | UUID):
+        raise TypeError(f"a key must be a str, an int or a UUID, not {type(key).__name__}")
+    return 1 << 62 | int.from_bytes(sha256(f"{space}:{key}".encode()).digest()[:8], "big") >> 2

@@ -1,0 +1,53 @@
+//! Turns the keys that a row has in its file into ids.
+
+use liana_client::Id;
+
+use super::columns::{Parsed, number};
+use crate::sql::{HashedKey, IdSpace};
+
+/// Reads an object's id, which is end 0, or a link's two ends.
+#[derive(Default)]
+pub struct IdParser {
+    spaces: [IdSpace; 2],
+    /// The keys that have been hashed since this was last emptied.
+    pub hashed: Vec<HashedKey>,
+}
+
+impl IdParser {
+    pub fn new(spaces: [IdSpace; 2]) -> IdParser {
+        IdParser { spaces, hashed: Vec::new() }
+    }
+
+    pub fn is_hashed(&self, end: usize) -> bool {
+        self.spaces[end].is_named()
+    }
+
+    /// Takes a key exactly as it is. `what` names it in the error.
+    pub fn parse(&mut self, end: usize, what: &str, text: &[u8]) -> Parsed<Id> {
+        match &self.spaces[end] {
+            IdSpace::Numbered(range) => range.id(number(what, text)?),
+            space => {
+                space.id(str::from_utf8(text).map_err(|_| format!("{what} is not UTF-8"))?, &mut self.hashed)
+            }
+        }
+    }
+
+    /// Takes a key whose type the file does not give. Any text can be hashed, so this refuses what is more likely a null or a
+    /// rounded number, which would give many rows one id.
+    pub fn parse_untyped(&mut self, end: usize, what: &str, text: &[u8]) -> Parsed<Id> {
+        if self.is_hashed(end) && (matches!(text.trim_ascii(), b"" | b"\\N" | b"NULL") || was_a_float(text)) {
+            return Err(format!(
+                "{what} is '{}', which looks like a null, or a number that may have been rounded; if that is the key, \
+                 give it as a string in JSON lines",
+                text.escape_ascii()
+            ));
+        }
+        self.parse(end, what, text)
+    }
+}
+
+/// Whether this is how a spreadsheet or a data frame saves a whole number, as in `11.0` and `1.13E+17`.
+fn was_a_float(text: &[u8]) -> bool {
+    (text.ends_with(b".0") || text.windows(2).any(|pair| pair.eq_ignore_ascii_case(b"e+")))
+        && str::from_utf8(text).is_ok_and(|text| text.replace(',', ".").parse::<f64>().is_ok())
+}

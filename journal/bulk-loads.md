@@ -43,6 +43,27 @@ tables, and one range deletion drops the chunks.
 **Time.** A shard's age stands still while it ingests. Otherwise the steps would give different deadlines to objects that had the
 same time to live, and the sweep could remove an object that a later step counts.
 
+## Followers that miss the close
+
+We had assumed that closing every shard empties every cache. A follower that reached only some leaders never heard of the other
+shards' close, and so showed the loaded lists of some shards beside the cached, empty ones of the others
+(`half_cut_follower_shows_part_of_load.py`). A replica that lags, a fallback, and a proxy with one follower cut off did the same.
+
+| Option | Result |
+|---|---|
+| The load waits until every follower has confirmed the close, or its lease has ended. | Not built. A region that is cut off would have to stop answering, against promise 7. |
+| A follower that hears of a close refuses every shard. | Not built. A load can still be abandoned then, and a follower that starts later never hears of the close. |
+| Compare the shards' versions or times. | Not built. It would rest on the clocks. |
+| **Each stream names the last load that its replica has opened.** A shard waits while it lacks one that another has. | Chosen. A hit costs one more comparison. |
+
+- The follower's number is the highest that its shards have *now*. Had it only risen, a region that falls back to before a load
+  would refuse everyone. Each connection keeps the highest that it has been shown, so only those connections are refused.
+- One `READ` can have a hit from before a load, and a miss that is answered after a heal. The session refuses the later answer.
+- A shard that a recovery has taken back to before a load never names it. A barrier shows that there is nothing to wait for. So a
+  follower must reach that shard's primary once before it serves the shard beside loaded ones.
+- The proxy demands one load for all parts of a read, with `CLIENT LOAD`. A number in each reply would have cost every read some
+  bytes, and a push would not work in RESP2. The follower only compares the client's number, so a client cannot raise the follower's.
+
 ## What we got wrong
 
 - **We expected ingested tables to go to the last level.** Most went to level 0, where they waited for compactions that rewrote all

@@ -12,7 +12,9 @@ use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
-use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReplyId};
+use crate::job::{
+    Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReadJob, ReplyBytes, ReplyId,
+};
 use crate::kept_items::KeptItems;
 use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
@@ -72,6 +74,8 @@ pub struct PartitionContext {
     pub lag_meters: Vec<LagMeter>,
     /// Indexed by shard. The latest from each stream. Other partitions need their times, for relayed writes and for the feed.
     pub watermarks: Vec<Watermark>,
+    /// Indexed by shard. The same as in the view: the last bulk load that the shard has passed.
+    pub bulk_loads: Vec<u64>,
     /// The time of the latest call into the partition.
     pub now: Now,
     /// The numbers of all the requests that this partition has made since the process started.
@@ -112,6 +116,7 @@ impl PartitionContext {
             activity: Activity::default(),
             lag_meters: vec![LagMeter::default(); topology.shards().len()],
             watermarks: vec![Watermark::default(); topology.shards().len()],
+            bulk_loads: vec![0; topology.shards().len()],
             now,
             requests: PartitionLayout::first_requests(partition, nonce),
             usage: Usage::default(),
@@ -170,7 +175,7 @@ impl PartitionContext {
         }
     }
 
-    fn catalog_shard(&self) -> ShardId {
+    pub fn catalog_shard(&self) -> ShardId {
         (self.sources.len() - 1) as ShardId
     }
 
@@ -297,7 +302,25 @@ impl PartitionContext {
         if let AnswerContent::Read(_, bytes) = &content {
             self.answer_bytes += bytes.len();
         }
-        self.answers.push(Answer { client, content, trace: Trace::default() });
+        self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load: None });
+    }
+
+    /// Queues the reply to one query of an item of the shard.
+    #[inline]
+    pub fn answer_query(&mut self, client: ClientId, shard: ShardId, reply_id: ReplyId, bytes: ReplyBytes) {
+        self.answer_bytes += bytes.len();
+        let (content, bulk_load) =
+            (AnswerContent::Read(reply_id, bytes), Some(self.bulk_loads[usize::from(shard)]));
+        self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load });
+    }
+
+    /// Whether the read must wait for a better stream, because its shard is too far behind, or lacks a bulk load.
+    #[inline]
+    pub fn holds(&self, read: &ReadJob, view: &PartitionView) -> bool {
+        let shard = view.shard(read.shard);
+        shard.reads_held.contains(&self.now.steady)
+            || (shard.bulk_load < self.shared.bulk_loads.needed_after(read.shown_load)
+                && read.key != Key::CATALOG)
     }
 
     /// Attaches a job's trace to the answer that was queued last, which must be that job's.

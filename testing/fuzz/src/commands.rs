@@ -65,6 +65,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "HELLO 3",
     "CLIENT TICKETS",
     "CLIENT ABSENCES",
+    "CLIENT LOAD 0",
     "CLIENT UNORDERED",
     "AUTH data",
     "AUTH name data",

@@ -19,6 +19,7 @@
 //! |---|---|
 //! | Replies in order, each within five seconds | [`connection`] |
 //! | No going back | [`upstream::floors`] |
+//! | No part of a bulk load | [`connection::bulk_loads`] |
 //! | Its own writes | [`connection::own_writes`] |
 //! | Writes in order, and at most once | [`connection::ordered`] |
 //! | Its own user's rights, and no other's | [`connection::login`] |

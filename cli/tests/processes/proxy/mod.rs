@@ -1,5 +1,6 @@
 //! `liana proxy`. The conformance suite and the check of the promises also run through it.
 
+mod bulk_loads;
 mod fallback;
 mod limits;
 mod reads;

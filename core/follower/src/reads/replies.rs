@@ -178,7 +178,7 @@ impl ReadJob {
                 return false;
             };
             size += bytes.len();
-            context.answer(self.client, AnswerContent::Read(*reply_id, bytes));
+            context.answer_query(self.client, self.shard, *reply_id, bytes);
         }
         if self.key == Key::CATALOG {
             self.report_catalog(Ok(state.bytes), context);

@@ -29,6 +29,7 @@ impl Session {
             | Control::Tickets
             | Control::Absences
             | Control::Unordered
+            | Control::PinLoad(_)
             | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Caching => _ = reply.error(&Code::Err.because(NO_CLIENT_CACHING)),
@@ -61,7 +62,7 @@ impl Session {
         }
     }
 
-    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED` and `QUIT`. A combination that is not allowed changes nothing.
+    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `LOAD` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
@@ -69,6 +70,7 @@ impl Session {
             Control::Hello(Some(wanted), ..) => protocol = wanted,
             Control::Tickets => tickets = true,
             Control::Absences => self.dates_absences = true,
+            Control::PinLoad(load) => self.bulk_loads.pinned = Some(load),
             Control::Unordered => self.orders_writes = false,
             Control::Quit | Control::Caching => self.ended = true,
             _ => {}

@@ -28,6 +28,7 @@ mod account;
 mod accounting;
 mod batch;
 mod block_order;
+mod bulk_loads;
 mod catalog;
 mod cluster;
 mod commands;

@@ -69,6 +69,8 @@ pub(crate) struct ShardFreshness {
     pub has_fallen_back: bool,
     /// See [`Source::reads_held`].
     pub reads_held: Range<Millis>,
+    /// The number of the last bulk load that the shard has passed, or 0.
+    pub bulk_load: u64,
     pub versions: KnownVersions,
 }
 
@@ -154,6 +156,10 @@ impl PartitionView {
         view.reads_held = source.reads_held();
     }
 
+    pub(crate) fn set_bulk_load(&mut self, shard: ShardId, load: u64) {
+        self.shards[usize::from(shard)].bulk_load = load;
+    }
+
     pub(crate) fn replace_gaps_after(&mut self, shard: ShardId, version: Version, gaps: VersionGaps) {
         let known = &mut self.shards[usize::from(shard)].versions;
         known.through = known.through.min(version);
@@ -229,6 +235,10 @@ impl PartitionView {
     /// them.
     pub(crate) fn invalidate_shard(&mut self, shard: ShardId) {
         self.fall_back(shard);
+        self.forget_states_before_fallback(shard);
+    }
+
+    pub(crate) fn forget_states_before_fallback(&mut self, shard: ShardId) {
         let versions = &mut self.before_fallback[usize::from(shard)];
         versions.after = versions.through;
     }

@@ -52,6 +52,8 @@ pub struct Stream {
     /// Followers wait here until the replica may answer reads, and has reached the watermark that they ask for.
     pending_subscribers: BTreeMap<NodeId, SubscribeRequest>,
     announced_primary: Option<Primary>,
+    /// See [`StreamEvent::Loaded`].
+    announced_load: u64,
     /// How many times each item has changed in this tick.
     change_counts: Map<Key, u64>,
     /// An item is hot if it changes more often than this in one tick.
@@ -74,6 +76,7 @@ impl Stream {
             subscribers: Subscribers::default(),
             pending_subscribers: BTreeMap::new(),
             announced_primary: None,
+            announced_load: replica.opened_load().number,
             change_counts: Map::default(),
             hot_threshold,
             hot_items: Vec::new(),
@@ -142,6 +145,9 @@ impl Stream {
             if let Some(gaps) = gaps_for(&from, replica) {
                 self.buffer.send(follower, gaps, context.connections);
             }
+            if self.announced_load > 0 {
+                self.buffer.send(follower, StreamEvent::Loaded(self.announced_load), context.connections);
+            }
             if may_answer {
                 self.buffer.send_seal(follower, context.connections);
             }
@@ -173,6 +179,10 @@ impl Stream {
         let previous_version = self.buffer.watermark.version;
         if let Some(gaps) = gaps_after(previous_version, replica) {
             self.broadcast(gaps, context.connections);
+        }
+        let load = replica.opened_load().number;
+        if std::mem::replace(&mut self.announced_load, load) != load {
+            self.broadcast(StreamEvent::Loaded(load), context.connections);
         }
         self.buffer.advance_to(replica, now);
         let mut previous_key = None;

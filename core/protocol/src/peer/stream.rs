@@ -86,6 +86,9 @@ pub enum StreamEvent {
     Sealed(SealedPosition),
     /// The reply to a `Fetch` or a `Query` while a bulk load has closed the shard. It is new in format 11.
     Loading,
+    /// The number of the last bulk load that the replica has finished. Unless there is none, it comes before `Opened`, and again
+    /// whenever it changes. It is new in format 11.
+    Loaded(u64),
 }
 
 /// How good a source a replica is, from worst to best.

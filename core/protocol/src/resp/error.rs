@@ -78,6 +78,24 @@ impl Code {
     }
 }
 
+/// The proxy reads the number that follows these words.
+const OTHER_LOAD: &str =
+    "this read would show a part of a bulk load, so try again; the shard's last load here is ";
+
+impl Error {
+    /// Refuses a read whose answers must come from another bulk load than the one that its shard has.
+    #[cold]
+    pub fn other_load(load: u64) -> Error {
+        Code::Unavailable.because(format!("{OTHER_LOAD}{load}"))
+    }
+
+    /// The load in an encoded reply, if that is an [`Error::other_load`].
+    pub fn load_named_by(reply: &[u8]) -> Option<u64> {
+        let message = str::from_utf8(reply.strip_prefix(b"-UNAVAILABLE ")?).ok()?;
+        message.strip_prefix(OTHER_LOAD)?.trim_end().parse().ok()
+    }
+}
+
 #[cold]
 pub(super) fn invalid(message: impl Into<Cow<'static, str>>) -> ParseError {
     ParseError::Invalid(Code::Err.because(message))

@@ -55,6 +55,8 @@ pub enum Control<'w> {
     Absences,
     /// `CLIENT UNORDERED`: from now on, writes that are unanswered together may take effect in any order.
     Unordered,
+    /// `CLIENT LOAD`: from now on, a read is answered only from a copy whose last bulk load has this number.
+    PinLoad(u64),
     /// The other subcommands of `CLIENT`.
     Client(ClientRequest<'w>),
     /// `SLOWLOG`: the follower's recent slow commands.
@@ -158,7 +160,8 @@ impl<'w> Request<'w> {
             Request::Read
             | Request::Feed(_)
             | Request::Control(
-                Tickets | Absences | Unordered | LinkTypes | Topology | Cluster(_) | Locate(_) | Info,
+                Tickets | Absences | Unordered | PinLoad(_) | LinkTypes | Topology | Cluster(_) | Locate(_)
+                | Info,
             ) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | MergeTokens(_) | Caching) => Access::Read,
@@ -244,6 +247,7 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         b"TICKETS" => Ok(Control::Tickets),
         b"ABSENCES" => Ok(Control::Absences),
         b"UNORDERED" => Ok(Control::Unordered),
+        b"LOAD" => arguments.number("the number of the load").map(Control::PinLoad),
         b"TRACKING" => tracking(std::mem::take(&mut arguments.words)),
         b"CACHING" => arguments.word("YES or NO").map(|_| Control::Caching),
         _ => diagnostics::client(word, arguments).map(Control::Client),

@@ -8,7 +8,7 @@ use liana_engine::{Result, Space, WriteBatch, keys};
 use liana_model::catalog::LinkType;
 use liana_model::command::{Command, Outcome};
 use liana_model::load::chunk::RecordKey;
-use liana_model::load::{Load, LoadCommand, LoadStatus, Phase};
+use liana_model::load::{Load, LoadCommand, LoadStatus, OpenedLoad, Phase};
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub(super) struct LoadState {
     cursor: LoadCursor,
     /// Why the check has failed, or why some chunks could not be ingested.
     problem: Option<String>,
+    /// This may be an earlier load.
+    opened: OpenedLoad,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,6 +47,10 @@ struct LoadCursor {
 impl StateMachine {
     pub fn load_status(&self) -> LoadStatus {
         self.load.status
+    }
+
+    pub fn opened_load(&self) -> OpenedLoad {
+        self.load.opened
     }
 
     /// Deletes the feed's rows. The chunks lie behind them, and a load that is under way keeps those that can be read.
@@ -107,8 +113,9 @@ impl Applier<'_> {
             (LoadCommand::Commit, Some(Phase::Checked)) => self.commit_load()?,
             (LoadCommand::Open, Some(Phase::Ingested)) => {
                 let phase = if self.load.problem.is_some() { Phase::Incomplete } else { Phase::Done };
-                self.replace_load(LoadStatus { phase, ..self.load.status });
                 self.trim_whole_feed();
+                self.load.opened = OpenedLoad { number, version: self.applied.watermark.version };
+                self.replace_load(LoadStatus { phase, ..self.load.status });
             }
             // The work of an `Advance` has been done ahead of its entry's commands.
             _ => {}
@@ -133,7 +140,7 @@ impl Applier<'_> {
         if self.load.status.phase.is_under_way() {
             self.rows.trim_feed(self.prefix.staged_chunks());
         }
-        *self.load = LoadState { status, ..LoadState::default() };
+        *self.load = LoadState { status, opened: self.load.opened, ..LoadState::default() };
         self.rows.save(self.prefix.load(), self.load);
     }
 

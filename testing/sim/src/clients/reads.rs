@@ -25,6 +25,8 @@ pub struct SentRead {
     /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when
     /// the read was sent.
     pub unproven: Vec<ShardId>,
+    /// The connection's [`ConnectionVersions::load`] when the read was sent.
+    min_load: u64,
 }
 
 /// The versions that one connection has been told of, below which its later reads must not go.
@@ -34,6 +36,8 @@ pub struct ConnectionVersions {
     pub written: MinVersions,
     /// From the replies to its reads without options (promise 8).
     pub seen: MinVersions,
+    /// The latest bulk load of which it has seen a list.
+    pub load: u64,
 }
 
 /// When a read is sent, and whether the cluster must have converged by then.
@@ -74,6 +78,7 @@ impl SentRead {
             knows_own_writes: false,
             sent_at: send_time.now,
             unproven: Vec::new(),
+            min_load: versions.load,
         }
     }
 
@@ -136,12 +141,30 @@ impl SentRead {
             );
             shown.push((*key, version));
         }
+        versions.load = versions.load.max(self.check_loads(&shown, model)?);
         if options.fresh {
             observations.fresh.raise(&shown);
         } else if *options == Options::default() {
             versions.seen.raise(&shown);
         }
         Ok(shown.len() == items.len())
+    }
+
+    /// Checks that no list lacks a bulk load that this reply or an earlier one has shown, and returns the latest of those.
+    fn check_loads(&self, shown: &[(Key, Version)], model: &Model) -> Checked<u64> {
+        let loads = |are_shown| {
+            shown.iter().filter_map(move |(key, version)| {
+                let &(load, loaded_at) = model.loaded_lists.get(key)?;
+                ((*version >= loaded_at) == are_shown).then_some(load)
+            })
+        };
+        let latest = loads(true).fold(self.min_load, u64::max);
+        check!(
+            loads(false).all(|load| load > latest),
+            Promise::OneOrder,
+            "{shown:?} lacks a part of load {latest}"
+        );
+        Ok(latest)
     }
 
     /// Whether each refusal is an `UNAVAILABLE` for an item that the connection had written or read at a

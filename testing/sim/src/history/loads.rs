@@ -172,6 +172,7 @@ impl Model {
             let is_new =
                 old.version < version && old.links().is_empty() && !matches!(old.value, Value::Object { .. });
             check!(is_new, Promise::Saved, "a load has replaced {key:?}, which was {old:?}");
+            self.loaded_lists.extend((!key.is_object()).then_some((key, (load.number, version))));
             self.items.set(key, version, value, self.now);
         }
         // The feed has none of these changes.

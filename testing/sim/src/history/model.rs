@@ -66,6 +66,8 @@ pub struct Model {
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) purges: Purges,
     pub(super) loads: Vec<ShardLoad>,
+    /// For each list that a bulk load has filled, the load's number and the version that it gave.
+    pub loaded_lists: BTreeMap<Key, (u64, Version)>,
     /// For each object that expires, the age of its shard after which it must.
     pub(super) deadlines: BTreeMap<Id, Millis>,
     /// For each shard that has been recovered, the `ONCE` keys of its recovered copy and of the block parts since.
@@ -97,6 +99,7 @@ impl Model {
             former: BTreeMap::new(),
             shards: vec![ShardCounters::default(); topology.shards().len()],
             feeds: vec![vec![Feed::default()]; topology.shards().len()],
+            loaded_lists: BTreeMap::new(),
             loads: vec![ShardLoad::default(); topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),

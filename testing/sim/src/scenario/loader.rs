@@ -13,9 +13,9 @@ use liana_model::command::{LinkEdit, Operation};
 use liana_model::load::chunk::{ChunkWriter, Record, RecordKey, append_object};
 use liana_model::load::{LoadStatus, Phase};
 use liana_model::purge::PurgeTarget;
-use liana_model::{Id, Key, ShardId};
+use liana_model::{Id, Key, NodeId, ShardId};
 
-use crate::clients::{CommandId, FRIEND, LIKED_BY, LIKES, Read, Reply, TAG};
+use crate::clients::{CommandId, FRIEND, LIKED_BY, LIKES, Read, ReadQuery, Reply, TAG};
 use crate::cluster::Cluster;
 use crate::random::Random;
 use crate::time::{MS, Micros};
@@ -30,10 +30,14 @@ const CLOSES: u8 = 4;
 pub struct Loader {
     /// The objects and lists that it loads.
     pub items: Vec<Key>,
+    /// Whether any of those objects has a time to live.
+    pub has_ttls: bool,
     /// The round that it is in.
     pub round: Round,
     /// Whether it sends reads and writes of its items beside the load's commands.
     pub uses_items: bool,
+    /// A follower that it sends nothing to.
+    pub avoided: Option<NodeId>,
     number: u64,
     random: Random,
     chunks: Vec<Vec<Vec<u8>>>,
@@ -42,6 +46,8 @@ pub struct Loader {
     /// The commands of this round that have yet to succeed.
     commands: Vec<Pending>,
     next_at: Micros,
+    /// A lasting connection to each follower.
+    watchers: BTreeMap<NodeId, ClientId>,
 }
 
 struct Pending {
@@ -91,14 +97,17 @@ impl Loader {
         items.dedup();
         let mut loader = Loader {
             items,
+            has_ttls: records.iter().any(|(&(_, kind, _), &(ttl, _))| kind == 0 && ttl > 0),
             round: Round::Begin,
             uses_items: false,
+            avoided: None,
             number,
             chunks: (0..topology.catalog_shard()).map(chunks_of).collect(),
             step_bytes: random.pick(&[300, 1500, 1 << 20]),
             abandons_before: None,
             commands: Vec::new(),
             next_at: 0,
+            watchers: BTreeMap::new(),
             random,
         };
         loader.begin(Round::Begin);
@@ -123,13 +132,17 @@ impl Loader {
             self.end_round(cluster);
         }
         let follower = self.random.pick(&cluster.world.tier(Role::Follower));
-        if cluster.world.now() < self.next_at || !cluster.world.is_running(follower) {
+        if cluster.world.now() < self.next_at
+            || !cluster.world.is_running(follower)
+            || self.avoided == Some(follower)
+        {
             return;
         }
         self.next_at = cluster.world.now() + 20 * MS + self.random.skewed(200 * MS);
         if self.uses_items {
             let client = cluster.connect(follower);
             self.use_item(client, cluster);
+            self.look_for_a_part(follower, cluster);
         }
         let client = cluster.connect(follower);
         for Pending { shard, words, attempt } in self.commands.iter_mut().filter(|it| it.attempt.is_none()) {
@@ -209,6 +222,15 @@ impl Loader {
             };
             self.commands.extend(commands.into_iter().map(|words| Pending { shard, words, attempt: None }));
         }
+    }
+
+    /// Counts the same few lists in one `READ`, so that a follower which is cut off has some of them in its cache.
+    fn look_for_a_part(&mut self, follower: NodeId, cluster: &mut Cluster) {
+        self.watchers.retain(|_, &mut client| cluster.clients.is_open(client, &cluster.world));
+        let client = *self.watchers.entry(follower).or_insert_with(|| cluster.connect(follower));
+        let lists = self.items.iter().filter(|key| !key.is_object()).step_by(2).take(8);
+        let items = lists.map(|&key| (key, ReadQuery::Count)).collect();
+        cluster.send_read(client, Read { items, options: Default::default() });
     }
 
     /// Reads an item, so that caches hold its absence. From the commit on it may also write to a list.

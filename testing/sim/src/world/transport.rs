@@ -356,7 +356,7 @@ fn first_format(message: &Message) -> Format {
         | Message::SurveyAnswer(_)
         | Message::FeedRows { .. }
         | Message::DeliveryWatch(_)
-        | Message::Stream { event: StreamEvent::Loading, .. }
+        | Message::Stream { event: StreamEvent::Loading | StreamEvent::Loaded(_), .. }
         | Message::Outcome {
             outcome: Outcome::Delivered(_) | Outcome::CheckFailed(_) | Outcome::Reported(_),
             ..

@@ -1,13 +1,18 @@
 //! A bulk load shows all of its items or none, and leaves every replica, cache and feed right.
 
+use liana_follower::ClientId;
+use liana_model::cluster::{ClusterSpec, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::load::Phase;
-use liana_model::{Id, Key};
+use liana_model::recovery::CopyState;
+use liana_model::{Id, Key, NodeId};
 use liana_protocol::peer::Message;
 use liana_protocol::peer::raft::GroupMessage;
-use liana_sim::clients::{Read, TAG};
+use liana_sim::clients::{Read, Reply, TAG};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, Loader, MS, Round, SECOND};
 
+use crate::damage_fixtures::{find_copy, restart_followers, voter_and_learner, wipe};
 use crate::fixtures::*;
 
 const FIRST_ID: Id = 100;
@@ -102,5 +107,133 @@ fn a_snapshot_from_any_phase_of_a_load_lets_its_receiver_finish_that_load() -> C
         assert_eq!(cluster.read(FAR.follower, Read::whole(loader.items[1]))?.code(), None);
         cluster.audit()?;
     }
+    Ok(())
+}
+
+/// Reads the load's six objects in one `READ`. Each is `+` if it is there, `-` if it is absent, and `?` if it is refused.
+fn look(cluster: &mut Cluster, client: ClientId) -> Checked<String> {
+    let command_id = cluster.send_read(client, loaded_objects());
+    cluster.reply(command_id).map(marks)
+}
+
+fn look_anew(cluster: &mut Cluster, follower: NodeId) -> Checked<String> {
+    cluster.read(follower, loaded_objects()).map(marks)
+}
+
+fn loaded_objects() -> Read {
+    Read { items: (FIRST_ID..FIRST_ID + 6).flat_map(|id| get(id).items).collect(), ..get(FIRST_ID) }
+}
+
+fn mark(item: &Reply) -> char {
+    match (item.code(), item.parts()) {
+        (Some(_), _) => '?',
+        (None, []) => '-',
+        (None, _) => '+',
+    }
+}
+
+fn marks(reply: Reply) -> String {
+    reply.parts().iter().map(mark).collect()
+}
+
+fn load_without(follower: NodeId, cluster: &mut Cluster) -> Checked {
+    // An object that has expired would look like one that is not loaded.
+    let mut loaders = (1..).map(|number| Loader::new(number, FIRST_ID, 5, cluster));
+    let mut loader = loaders.find(|loader| !loader.has_ttls).expect("the numbers do not run out");
+    loader.avoided = Some(follower);
+    run_until(Round::Done, &mut loader, cluster)?;
+    cluster.run_for(300 * MS)
+}
+
+#[test]
+fn a_follower_refuses_the_shards_that_lack_a_load_once_it_has_that_load_on_another() -> Checked {
+    for reaches_lagging_replica in [false, true] {
+        let spec = ClusterSpec { shards: 12, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+        let (mut cluster, _) = start_cluster(Setup { spec, ..three_regions() })?;
+        let (follower, [reached, other]) = (cluster.world.tier(Role::Follower)[0], [0, 1]);
+        assert_eq!(look_anew(&mut cluster, follower)?, "------");
+        let cut_off = if reaches_lagging_replica { vec![follower, other] } else { vec![follower] };
+        let rest = cluster.world.others(&[&cut_off[..], &[reached]].concat());
+        cluster.world.block_packets(&cut_off, &rest);
+        cluster.world.block_packets(&rest, &cut_off);
+        load_without(follower, &mut cluster)?;
+        // Each object is read on a new connection, which has seen nothing itself.
+        let mut seen = String::new();
+        for id in FIRST_ID..FIRST_ID + 6 {
+            seen.push(mark(&cluster.read(follower, get(id))?));
+        }
+        assert!(seen.contains('+') && seen.contains('?') && !seen.contains('-'), "{seen}");
+        cluster.world.heal()?;
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(look_anew(&mut cluster, follower)?, "++++++");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_region_that_is_cut_off_answers_from_before_a_load() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.world.isolate(&FAR.nodes());
+    load_without(FAR.follower, &mut cluster)?;
+    assert_eq!(look_anew(&mut cluster, FAR.follower)?, "------");
+    Ok(())
+}
+
+#[test]
+fn after_a_fallback_to_before_a_load_only_the_connections_that_were_shown_it_are_refused() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.world.block_packets(&[HOME.leader, NEAR.leader], &[FAR.leader]);
+    cluster.run_for(8 * SECOND)?;
+    load_without(FAR.follower, &mut cluster)?;
+    let witness = cluster.connect(FAR.follower);
+    let command_id = cluster.send_read(witness, get(FIRST_ID));
+    assert_eq!(mark(&cluster.reply(command_id)?), '+');
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(look_anew(&mut cluster, FAR.follower)?, "------");
+    assert_eq!(look(&mut cluster, witness)?, "??????");
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(look(&mut cluster, witness)?, "++++++");
+    Ok(())
+}
+
+#[test]
+fn a_read_that_has_a_hit_from_before_a_load_gets_no_miss_from_after_it() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.read(FAR.follower, get(FIRST_ID))?;
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.run_for(8 * SECOND)?;
+    load_without(FAR.follower, &mut cluster)?;
+    let client = cluster.connect(FAR.follower);
+    let command_id = cluster.send_read(client, loaded_objects());
+    cluster.keep_reply(command_id);
+    cluster.run_for(100 * MS)?;
+    cluster.world.heal()?;
+    assert_eq!(marks(cluster.reply(command_id)?), "-?????");
+    assert_eq!(look(&mut cluster, client)?, "++++++");
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_has_lost_a_load_in_a_recovery_is_served_beside_those_that_have_it() -> Checked {
+    let (mut cluster, id) = start_cluster(voter_and_learner())?;
+    save(&mut cluster, HOME.follower, put(id, "before"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &[NEAR.leader]);
+    load_without(HOME.follower, &mut cluster)?;
+    wipe(&mut cluster, &[HOME.leader])?;
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    let nodes = cluster.world.nodes();
+    for shard in cluster.lost_shards(&nodes) {
+        let copy = find_copy(&cluster, NEAR.leader, shard, CopyState::Live).expect("the learner has a copy");
+        cluster.recover(shard, (NEAR.leader, copy), &nodes)?;
+    }
+    restart_followers(&mut cluster)?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, get(id))?), "before");
+    let seen = look_anew(&mut cluster, HOME.follower)?;
+    assert!(seen.contains('+') && seen.contains('-') && !seen.contains('?'), "{seen}");
     Ok(())
 }

@@ -34,6 +34,8 @@ impl Connection {
                 self.dates_absences = true;
                 self.reply(upstream, ok);
             }
+            Control::PinLoad(_) => self
+                .refuse(&Code::Err.because("the proxy chooses the bulk load of its reads itself"), upstream),
             Control::Quit => {
                 self.reply(upstream, ok);
                 return Step::Ends;

@@ -66,7 +66,7 @@ impl Connection {
         login.tried.push(follower as u16);
         let link = upstream.open(follower, &login.account, Lane::Private(self.id), self.protocol);
         self.private_link = Some(link);
-        let waiter = Waiter { connection: self.id, number, part: None };
+        let waiter = Waiter { connection: self.id, number, part: None, round: 0 };
         CommandWriter::new(upstream.links[link].ask(waiter), 1).word("PING");
     }
 

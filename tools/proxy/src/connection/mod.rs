@@ -8,6 +8,7 @@
 //! - A command about the connection itself is [answered here](control).
 
 mod block;
+pub mod bulk_loads;
 mod control;
 mod input;
 pub mod login;
@@ -60,6 +61,8 @@ pub struct Connection {
     private_link_needed_at: Millis,
     protocol: Protocol,
     dates_absences: bool,
+    /// The number of the latest [bulk load](bulk_loads) that any answer has come from.
+    shown_load: u64,
     /// The replies to `CLIENT ID` and `CLIENT GETNAME`.
     client_id: u64,
     name: Vec<u8>,
@@ -87,6 +90,7 @@ impl Connection {
             private_link_needed_at: 0,
             protocol: Protocol::Resp2,
             dates_absences: false,
+            shown_load: 0,
             client_id: CLIENTS.fetch_add(1, Relaxed),
             name: Vec::new(),
             lease_ends_at: Millis::MAX,

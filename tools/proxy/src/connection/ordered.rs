@@ -261,7 +261,7 @@ impl Connection {
         let (command, link) = (ordered(&mut self.queue, number), &mut upstream.links[link]);
         command.tried.push(link.follower as u16);
         link.send_with_lease(
-            Waiter { connection: self.id, number, part: None },
+            Waiter { connection: self.id, number, part: None, round: 0 },
             &command.text,
             command.queued,
         );

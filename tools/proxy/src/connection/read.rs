@@ -38,6 +38,9 @@ pub struct Read {
     /// It names a link type that a follower may not know.
     pub is_private: bool,
     pub is_started: bool,
+    /// The [bulk load](super::bulk_loads) that all parts demand, and how often that has changed.
+    pub bulk_load: u64,
+    pub round: u8,
 }
 
 pub struct Part {
@@ -118,6 +121,17 @@ impl Read {
             has_priority: request.priority.is_some(),
             is_private,
             is_started: false,
+            bulk_load: 0,
+            round: 0,
+        }
+    }
+
+    /// Forgets every attempt and every answer.
+    pub fn begin_next_round(&mut self) {
+        self.round += 1;
+        self.unanswered_parts = self.parts.len();
+        for part in &mut self.parts {
+            (part.tried, part.attempts_in_flight, part.is_answered) = (Tried::new(), 0, false);
         }
     }
 

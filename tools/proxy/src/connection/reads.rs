@@ -7,7 +7,7 @@ use liana_protocol::resp::{Code, ReadRequest, Reply, ReplyReader};
 use super::input::{MAX_BYTES, Step};
 use super::queue::{DEADLINE, Queue, State};
 use super::read::Read;
-use super::{Connection, encoded, unreachable_follower};
+use super::{Connection, bulk_loads, encoded, unreachable_follower};
 use crate::upstream::{Answer, LinkId, Upstream, Waiter, code_of};
 
 /// A follower that gives a ticket and then no answer for this long may be cut off from its leaders.
@@ -44,11 +44,11 @@ impl ReadWindow {
 fn unanswered(queue: &mut Queue, waiter: Waiter) -> Option<(&mut Read, usize)> {
     let Some(State::Read(read)) = queue.get(waiter.number) else { return None };
     let at = usize::from(waiter.part.unwrap_or(0));
-    (!read.parts[at].is_answered).then_some((read, at))
+    (!read.parts[at].is_answered && waiter.round == read.round).then_some((read, at))
 }
 
 #[inline]
-fn read_of(queue: &mut Queue, number: u64) -> &mut Read {
+pub(super) fn read_of(queue: &mut Queue, number: u64) -> &mut Read {
     match queue.get(number) {
         Some(State::Read(read)) => read,
         _ => unreachable!("the caller has seen the read"),
@@ -83,6 +83,12 @@ impl Connection {
         read.is_started = true;
         upstream.readers += usize::from(!self.window.is_in_use());
         self.window.in_flight += 1;
+        self.send_parts(number, upstream);
+    }
+
+    pub(super) fn send_parts(&mut self, number: u64, upstream: &mut Upstream) {
+        let read = read_of(&mut self.queue, number);
+        read.bulk_load = upstream.bulk_load.max(self.shown_load);
         // A thread that is not busy cannot overload the owner of a hot id.
         let spreads = !upstream.gathering_period().is_zero();
         for at in 0..read.parts.len() {
@@ -103,8 +109,9 @@ impl Connection {
         } else {
             upstream.link_for_read(follower, self.account())
         };
-        let (read, link) = (read_of(&mut self.queue, number), &mut upstream.links[id]);
-        let part = &mut read.parts[at];
+        let read = read_of(&mut self.queue, number);
+        upstream.pin_load(id, read.bulk_load);
+        let (part, link) = (&mut read.parts[at], &mut upstream.links[id]);
         part.tried.push(link.follower as u16);
         part.attempts_in_flight += 1;
         part.last_sent_at = upstream.now;
@@ -112,7 +119,12 @@ impl Connection {
         if read.sees_own_writes {
             up_to = up_to.max(self.own_writes.floor(part.slot, upstream.followers.directory.shards));
         }
-        let waiter = Waiter { connection: self.id, number, part: read.as_array.then_some(at as u16) };
+        let waiter = Waiter {
+            connection: self.id,
+            number,
+            part: read.as_array.then_some(at as u16),
+            round: read.round,
+        };
         read.encode(at, up_to, link.ask(waiter));
     }
 
@@ -146,10 +158,14 @@ impl Connection {
         if !fails_whole_read && answer.values.len() != part.items() {
             return self.fail_part(number, at, &unreachable_follower("it left out an item"), upstream);
         }
-        if answer.values.iter().any(|value| value[0] == b'-')
-            && self.awaits_better_answer(answer, follower, upstream)
-        {
-            return;
+        let demanded = read.bulk_load;
+        if answer.values.iter().any(|value| value[0] == b'-') {
+            let other = bulk_loads::named_by(answer);
+            if (other < Some(demanded) && self.awaits_better_answer(answer, follower, upstream))
+                || other.is_some_and(|load| self.change_load(number, load, upstream))
+            {
+                return;
+            }
         }
         if fails_whole_read {
             return self.finish_read(number, Some(&answer.values[0]), upstream);
@@ -157,6 +173,9 @@ impl Connection {
         if held + answer.values.iter().map(|value| value.len()).sum::<usize>() > MAX_REPLY_BYTES {
             let reason = "this connection has too many replies unread; read them, or ask for less at a time";
             return self.fail_part(number, at, &encoded(&Code::Overloaded.because(reason)), upstream);
+        }
+        if answer.values.iter().any(|value| value[0] != b'-') {
+            self.shown_load = self.shown_load.max(demanded);
         }
         let (protocol, dates_absences) = (self.protocol, self.dates_absences);
         self.answer_part(number, at, upstream, |index, out, upstream| {
@@ -224,8 +243,9 @@ impl Connection {
 
     /// Fails the parts of a read that is out of time, or sends those that have waited long to a second follower too.
     pub(super) fn hurry_read(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {
+        let round = read_of(&mut self.queue, number).round;
         for at in 0..read_of(&mut self.queue, number).parts.len() {
-            let waiter = Waiter { connection: self.id, number, part: Some(at as u16) };
+            let waiter = Waiter { connection: self.id, number, part: Some(at as u16), round };
             let Some((read, _)) = unanswered(&mut self.queue, waiter) else { continue };
             let (part, followers) = (&read.parts[at], &upstream.followers);
             if age >= DEADLINE {

@@ -44,6 +44,8 @@ pub struct Waiter {
     pub number: u64,
     /// For a `READ`, which of its parts this is. Each of its items may get a ticket.
     pub part: Option<u16>,
+    /// For a read, how often it had been [started again](crate::connection::bulk_loads).
+    pub round: u8,
 }
 
 /// A whole reply, with no ticket left in it.
@@ -61,6 +63,8 @@ enum Expected {
     Info,
     Lease,
     Pong,
+    /// The reply to `CLIENT LOAD`. A follower that lacks the command knows no bulk loads either.
+    Pinned,
     /// The reply to `MULTI`, or to a command of its block.
     Queued,
     Answer(Waiter),
@@ -78,6 +82,7 @@ pub struct Link {
     pub(super) unused_for: Millis,
     expected: VecDeque<Expected>,
     tickets: Tickets,
+    pinned_load: Option<u64>,
     /// The commands behind the gate, if the link is gated.
     held: Option<Vec<u8>>,
     lease_asked: Stopwatch,
@@ -100,6 +105,7 @@ impl Link {
             unused_for: 0,
             expected: VecDeque::new(),
             tickets: Tickets::default(),
+            pinned_load: None,
             held: None,
             lease_asked: Stopwatch::start(),
             is_greeted: false,
@@ -141,6 +147,16 @@ impl Link {
 
     pub(super) fn ping(&mut self) {
         self.send(&[b"PING"], Expected::Pong);
+    }
+
+    /// Makes the following reads demand this bulk load. Returns whether that took a command.
+    #[inline]
+    pub(super) fn pin_load(&mut self, load: u64) -> bool {
+        let is_new = self.pinned_load.replace(load) != Some(load);
+        if is_new {
+            self.send(&[b"CLIENT", b"LOAD", load.to_string().as_bytes()], Expected::Pinned);
+        }
+        is_new
     }
 
     /// Returns the buffer to which the caller must append one command that changes nothing.
@@ -242,6 +258,7 @@ impl Link {
         match (expected, code_of(reply)) {
             (Expected::Queued, Some(_)) => _ = self.block_error.get_or_insert_with(|| reply.into()),
             (_, Some("WRONGPASS" | "NOAUTH")) => return Err(Failure::Refused(reply.into())),
+            (Expected::Pinned, Some("ERR")) => {}
             (_, Some(_)) => return Err(Failure::Broken(format!("it answered {}", text()[1..].trim_end()))),
             (Expected::Info, _) => {
                 check_region(&text(), region).map_err(|error| Failure::Broken(error.to_string()))?

@@ -64,6 +64,8 @@ pub struct Upstream {
     pub links: SlotMap<LinkId, Link>,
     pub followers: Followers,
     pub floors: Floors,
+    /// The [bulk load](crate::connection::bulk_loads) that the followers are thought to have.
+    pub bulk_load: u64,
     pub link_types: Arc<LinkTypes>,
     pub hedges: Budget,
     pub metrics: Metrics,
@@ -99,6 +101,7 @@ impl Upstream {
             links: SlotMap::default(),
             followers: Followers::new(directory),
             floors: Floors::default(),
+            bulk_load: 0,
             link_types: Arc::default(),
             hedges: Budget::default(),
             metrics,
@@ -171,6 +174,15 @@ impl Upstream {
             self.gathering.push(id);
         }
         id
+    }
+
+    /// Makes the link's following reads demand this bulk load.
+    #[inline]
+    pub fn pin_load(&mut self, id: LinkId, load: u64) {
+        let link = &mut self.links[id];
+        if link.pin_load(load) && link.lane == Lane::Reads {
+            self.followers.health[link.follower].progress.sent += 1;
+        }
     }
 
     pub fn end_gathering(&mut self) {

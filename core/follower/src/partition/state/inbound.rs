@@ -110,7 +110,7 @@ impl PartitionState {
 
     /// Any committed command, including a write, serves as a barrier for the reads that arrived before it was
     /// sent.
-    fn on_outcome(&mut self, shard: ShardId, request: u64, outcome: Outcome, view: &PartitionView) {
+    fn on_outcome(&mut self, shard: ShardId, request: u64, outcome: Outcome, view: &mut PartitionView) {
         if let Outcome::Done(receipt) = &outcome {
             self.freshness_queues[usize::from(shard)].committed(
                 request,
@@ -119,6 +119,7 @@ impl PartitionState {
             );
             self.shards_to_check.insert(shard);
             self.feed_reads.committed(request, receipt.watermark);
+            self.note_load_barrier(shard, request, receipt.watermark, view);
         }
         Source::note_writes(&mut self.context.sources, shard, &outcome);
         self.writes.on_outcome(shard, request, outcome, &mut self.context);

@@ -2,8 +2,9 @@
 //!
 //! The partition runs in iterations: any number of inputs and jobs, and then one [`PartitionState::flush`].
 //! [`inbound`] handles messages from leaders, [`stream`] the events of a shard's stream, and [`read_path`]
-//! the queues that a read passes through.
+//! the queues that a read passes through. [`bulk_loads`] keeps all shards on one side of a bulk load.
 
+mod bulk_loads;
 mod inbound;
 mod read_path;
 mod stream;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use liana_model::{Key, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
 
+use self::bulk_loads::LoadBarriers;
 use crate::admission::LargeHits;
 use crate::auditor::Auditor;
 use crate::context::PartitionContext;
@@ -45,6 +47,7 @@ pub struct PartitionState {
     witness_shards: BTreeSet<ShardId>,
     deep_pipelines: DeepPipelines,
     recent_floors: RecentFloors,
+    load_barriers: LoadBarriers,
     misses: Misses,
     large_hits: LargeHits,
     /// Queued reads that have passed their deadline, and have not been failed yet.
@@ -94,6 +97,7 @@ impl PartitionState {
             witness_shards: BTreeSet::new(),
             deep_pipelines: DeepPipelines::default(),
             recent_floors: RecentFloors::default(),
+            load_barriers: LoadBarriers::new(),
             misses: Misses::default(),
             large_hits: LargeHits::default(),
             overdue: VecDeque::new(),
@@ -204,6 +208,7 @@ impl PartitionState {
         }
         self.fetch_catalog(view);
         self.recent_floors.tick(view, &mut self.context, now);
+        self.review_loads();
         self.review_queued(view, now);
         let is_given_up = self.deep_pipelines.review_misses(&self.misses, &self.context);
         self.misses.tick(is_given_up, view, &mut self.context, now);

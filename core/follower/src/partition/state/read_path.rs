@@ -126,7 +126,7 @@ impl PartitionState {
             self.defer_large_hit(read);
             return None;
         }
-        let is_held = view.shard(read.shard).reads_held.contains(&context.now.steady);
+        let is_held = context.holds(&read, view);
         // A read that cannot be sent now is not counted against the window, where it would displace reads
         // that can.
         if read.admitted_to.is_some() || is_held {

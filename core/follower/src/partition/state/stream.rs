@@ -37,7 +37,11 @@ impl PartitionState {
             StreamEvent::Gaps { after, gaps } if source.is_subscribed_to(from) => {
                 view.replace_gaps_after(shard, after, gaps)
             }
-            StreamEvent::Gaps { .. } => {}
+            StreamEvent::Loaded(load) if source.is_subscribed_to(from) => {
+                source.announced_load = load;
+                self.follow_load(shard, view);
+            }
+            StreamEvent::Gaps { .. } | StreamEvent::Loaded(_) => {}
             StreamEvent::Sealed(sealed) => source.note_sealed(from, sealed),
             // Events from a stream that the follower has left are ignored.
             _ if source.node() != Some(from) => {}
@@ -151,6 +155,7 @@ impl PartitionState {
         }
         if !is_same_history {
             self.context.kept_items.forget_shard(shard);
+            self.load_barriers.remove(&shard);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {
             view.forget_catalog();
@@ -161,7 +166,12 @@ impl PartitionState {
         view.advance(shard, watermark, &missed, now);
         self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
-        if falls_back || !is_same_history || view.shard(shard).reads_held.contains(&now.steady) {
+        let has_other_load = self.update_load(shard, view);
+        if falls_back
+            || !is_same_history
+            || has_other_load
+            || view.shard(shard).reads_held.contains(&now.steady)
+        {
             self.recheck_misses(shard, view);
         } else {
             self.misses.resume(shard, &mut self.context);
@@ -202,6 +212,7 @@ impl PartitionState {
         self.context.kept_items.note_changes(changes);
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);
+        self.follow_load(shard, view);
         if self.context.source(shard).is_ideal(now)
             && !(self.needs_catalog && shard == view.topology.catalog_shard())
             && self.context.active_shards.deactivate_if_idle(shard, now)
@@ -224,7 +235,7 @@ impl PartitionState {
 
     /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, or before the
     /// follower knew that it is behind, so they start again.
-    fn recheck_misses(&mut self, shard: ShardId, view: &PartitionView) {
+    pub(super) fn recheck_misses(&mut self, shard: ShardId, view: &PartitionView) {
         fail::fail_point!("token-ignored-after-fallback", |_| {
             self.misses.take(shard).into_iter().for_each(|read| self.read(read, view))
         });

@@ -145,6 +145,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         required: RequiredFreshness::default(),
         token: Default::default(),
         seen: SeenVersion::default(),
+        shown_load: 0,
         dates_absences: false,
         sees_all_writes: false,
         is_hedged: false,

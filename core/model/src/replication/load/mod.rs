@@ -15,7 +15,8 @@
 //!   it never has to be undone.
 //! - **Ingestion** turns some chunks at a time into table files, which each replica builds for itself.
 //!
-//! Every shard is closed before any ingests, and all have ingested before any opens. So no client sees a part of a load.
+//! Every shard is closed before any ingests, and all have ingested before any opens. So the shards never serve from both sides of
+//! a load. Their replicas and caches may lag, though, so each stream names its [`OpenedLoad`], and followers compare those.
 //!
 //! As in two-phase commit, one record decides: the tool commits or abandons on shard 0 first, and opens that shard last. Any
 //! later tool can therefore end an interrupted load, without its input. Every command may be repeated, and one that does not
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::LinkType;
-use crate::{MAX_NUMBER, ShardId};
+use crate::{MAX_NUMBER, ShardId, Version};
 
 /// The most staged bytes that one [`LoadCommand::Advance`] may ask for, which bounds a replica's memory.
 pub const MAX_STEP_BYTES: u64 = 8 << 20;
@@ -117,6 +118,15 @@ impl Phase {
     pub fn is_under_way(self) -> bool {
         self == Phase::Staging || self.is_closed()
     }
+}
+
+/// The last load that a shard has finished. Both fields are 0 if there is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenedLoad {
+    /// See [`Load::number`].
+    pub number: u64,
+    /// The shard's version when it opened again.
+    pub version: Version,
 }
 
 /// What a shard says of its latest load.

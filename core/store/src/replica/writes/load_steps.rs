@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use liana_engine::{DiskError, Engine, Read, Result, WriteBatch};
 use liana_model::ShardId;
-use liana_model::load::LoadStatus;
+use liana_model::load::{LoadStatus, OpenedLoad};
 use liana_state::{BuiltStep, LoadStep};
 
 use crate::replica::Replica;
@@ -51,6 +51,12 @@ impl Replica {
     /// The shard's latest bulk load, as of the last entry applied.
     pub fn load_status(&self) -> LoadStatus {
         self.state.load_status()
+    }
+
+    /// The last bulk load whose items the replica may show.
+    #[inline]
+    pub fn opened_load(&self) -> OpenedLoad {
+        self.state.opened_load()
     }
 
     /// Whether a bulk load is at work on the replica's items, so that none may be read.

@@ -1,0 +1,23 @@
+"""One of a proxy's two followers has cached some empty lists, and is cut off while a bulk load fills them."""
+
+from cluster import admin, healthy, must, pipeline, start
+from harness import PORT, TMP, C, Err, ready, spawn, verdict
+
+start("--shards", 12)
+healthy()
+assert C()("LINK.DEFINE", "saw") in ("OK", b"OK")
+proxy = ready(spawn(["proxy", "--connect", f"127.0.0.1:{PORT + 1}", "--port", PORT + 100], "proxy.log"), 30)
+assert proxy.ok, proxy.log()
+client, ids = C(PORT + 100), range(1, 101)
+reads = [("LINK.COUNT", id, "saw") for id in ids]
+assert {reply[1] for reply in pipeline(client, reads)} == {0}
+with open(f"{TMP}/saw.csv", "w") as file:
+    file.write("id1,id2\n" + "".join(f"{id},1\n" for id in ids))
+must("isolate", "a-follower-1")
+status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
+assert status == 0, output
+counts = [None if isinstance(reply, Err) else reply[1] for reply in pipeline(client, reads)]
+verdict(
+    set(counts) != {1},
+    f"{counts.count(1)} lists have their link, {counts.count(0)} lack it, and {counts.count(None)} failed",
+)

@@ -279,7 +279,8 @@ fn draw_records(
     let position = |id| TYPES.iter().position(|it| it.1.id == id).expect("the type is listed") as u16 + 1;
     for id in first_id..first_id + 6 {
         let mut object = Vec::new();
-        append_object("user", &data[0], &mut object);
+        // The traffic may merge into it, and the model takes every object for JSON.
+        append_object("user", format!(r#"{{"loaded by load":"{number}"}}"#).as_bytes(), &mut object);
         records.insert((id, 0, 0), (if random.one_in(6) { random.in_range(1..2000) } else { 0 }, object));
         for (_, kind) in TYPES {
             let (length, kinds_of_data) =

@@ -48,7 +48,7 @@ fn clients_are_refused_from_the_close_of_a_load_until_all_of_it_shows() -> Check
     }
     run_until(Round::Done, &mut loader, &mut cluster)?;
     cluster.run_for(SECOND)?;
-    assert!(read_everywhere(&mut cluster, FIRST_ID)?.iter().all(|data| data.starts_with("1 ")));
+    assert_eq!(read_everywhere(&mut cluster, FIRST_ID)?, [r#"{"loaded by load":"1"}"#; 3]);
     assert_eq!(read_everywhere(&mut cluster, other)?, ["before"; 3]);
     cluster.audit()
 }

@@ -23,6 +23,11 @@ A read demands only what *other* links have shown, since a follower already keep
 In a run of the check of the promises with three such faults (`proxy --secure --seed 2`, with `pause_then_cut`, `cut_in_steps` and `restart_follower_in_cut`), that refused 32 of 11,363 reads in cut-off regions.
 In two other runs, 7 and at least 10 such reads instead ran into the proxy's deadline. We have not traced those.
 
+## Fresh reads at a cut-off follower
+
+A `FRESH` read, or one with a short `MAXAGE`, is slow at any follower, so at first the proxy never sent one to a second follower. But a follower without leaders refuses only after 4.6 s, which left 0.2 s for another
+(`proxy_fails_fresh_read_at_cut_off_follower.py`). Such a read is still not hedged, but after one second it goes to a second follower too, like any other. A needless copy costs a share of one barrier.
+
 ## Own writes
 
 Passing a connection's tokens on would be right, but a pooled connection soon has written to every shard. Each read would then carry up to 1 KiB, with floors that an idle shard meets only by a commit.

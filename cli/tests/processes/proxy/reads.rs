@@ -154,3 +154,19 @@ fn a_block_of_reads_is_routed_and_is_refused_whole_if_a_follower_finds_a_bad_com
         assert!(db.call::<Object>("OBJ.GET 1 FRESH").is_some());
     }
 }
+
+#[test]
+fn a_fresh_read_goes_to_another_follower_before_a_cut_off_one_has_refused_it() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let id = ids_of(&cluster, "a-follower-1").next().unwrap();
+    let mut client = proxy.client();
+    client.write_with_retries(&format!("OBJ.PUT {id} post x"));
+    cluster.fault("isolate a-follower-1");
+    // This read reaches the follower first, so it is refused no later than the proxy's.
+    let mut direct = std::net::TcpStream::connect(env.address()).unwrap();
+    std::io::Write::write_all(&mut direct, format!("OBJ.GET {id} FRESH\r\n").as_bytes()).unwrap();
+    assert_eq!(client.call::<(u64, String, String)>(&format!("OBJ.GET {id} FRESH")).2, "x");
+    direct.set_nonblocking(true).unwrap();
+    assert!(direct.peek(&mut [0]).is_err(), "the proxy has waited for the refusal");
+}

@@ -10,7 +10,8 @@ use super::read::Read;
 use super::{Connection, bulk_loads, encoded, unreachable_follower};
 use crate::upstream::{Answer, LinkId, Upstream, Waiter, code_of};
 
-/// A follower that gives a ticket and then no answer for this long may be cut off from its leaders.
+/// A follower that gives a ticket and then no answer for this long may be cut off from its leaders. Even a read that crosses
+/// regions seldom takes as long, and that follower's own refusal would come too late to ask another.
 pub const ASK_ANOTHER_AFTER: Millis = READ_TIMEOUT.as_millis() as Millis;
 /// A shared link cannot wait for one client to read. Beyond this much, that client's answers become errors, as at a follower.
 const MAX_REPLY_BYTES: usize = 3 * MAX_BYTES;
@@ -251,7 +252,7 @@ impl Connection {
             if age >= DEADLINE {
                 self.fail_part(number, at, &unreachable_follower("it has not answered in time"), upstream);
             } else if let (1, Some(&last)) = (part.attempts_in_flight, part.tried.last())
-                && !(read.may_cross_regions || read.is_private)
+                && !read.is_private
                 && upstream.now >= part.last_sent_at + ASK_ANOTHER_AFTER
                 && !followers.are_others_shedding(last.into(), upstream.now)
                 && let Some(next) = followers.choose_better(part.id, &part.tried)

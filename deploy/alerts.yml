@@ -122,6 +122,14 @@ groups:
           summary: "{{ $labels.instance }} has not checked its disk for damage in over a day."
           action: Damage in cold data may be piling up unseen. Read the node's log, and restart it.
 
+      - alert: LianaClosedForLoad
+        expr: sum(liana_shards_closed_for_load) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A bulk load or a restore has closed {{ $value }} shards to clients."
+          action: Unless that command is still running, run it again, or `liana import --end-bulk`.
+
       - alert: LianaDiskNearlyFull
         expr: liana_disk_nearly_full == 1
         for: 1m

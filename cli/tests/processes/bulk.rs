@@ -156,7 +156,16 @@ fn an_interrupted_import_shows_all_of_its_rows_or_none_and_can_be_ended_without_
     let (_, position, _) = db.write("OBJ.PUT 1 user before");
     spawn_until(&env, &env.address(), import, ("OPEN", "0")).0.stop(Signal::KILL);
     assert_eq!(counts(&mut db), [None, Some(1)].into());
+    let status = || {
+        let mut status = env.spawn(&format!("status --connect {}", env.address()));
+        (status.wait().success(), status.output())
+    };
+    eventually("the status names the shard that is still closed, and the cure", || {
+        let (is_healthy, text) = status();
+        !is_healthy && text.contains("shard 0: closed to clients") && text.contains("liana import --end-bulk")
+    });
     assert!(env.run(&end).contains("Finished"));
+    eventually("the status forgets the load", || !status().1.contains("closed to clients"));
     assert_eq!((counts(&mut db), count(&mut db, 1, "fans")), ([Some(1)].into(), 200));
     let (shard, _, _): (u16, String, Value) = db.call("LOCATE 1");
     assert_eq!(db.error_code(&format!("XREAD STREAMS changes:{shard} {position}")), "TRIMMED");

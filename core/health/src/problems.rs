@@ -129,6 +129,7 @@ pub fn of_cluster<'a>(
     unhealthy_nodes: impl Iterator<Item = (&'a str, &'a str)>,
 ) -> Vec<String> {
     let mut lines = of_lost_shards(shards);
+    lines.extend(of_closed_shards(shards));
     lines.extend(of_restarted_shards(shards));
     for (state, problem) in [
         (ShardState::NoPrimary, "no primary"),
@@ -167,6 +168,19 @@ pub fn of_lost_shards(shards: &[ShardStatus]) -> Vec<String> {
         Some(format!("{names}: lost, because {reason}; run `liana recover`"))
     };
     [Loss::Majority, Loss::Divergence].into_iter().filter_map(line).collect()
+}
+
+/// The command that runs a load keeps no lease, so the cluster cannot tell whether it is still at work.
+fn of_closed_shards(shards: &[ShardStatus]) -> Option<String> {
+    let closed =
+        Vec::from_iter(shards.iter().filter(|status| status.closed_for_load).map(|status| status.shard));
+    (!closed.is_empty()).then(|| {
+        format!(
+            "{}: closed to clients for a bulk load or a restore; unless that command is still running, run it again, \
+             or `liana import --end-bulk`",
+            name_shards(&closed)
+        )
+    })
 }
 
 /// The shards whose running replicas have all restarted, and cannot show that their disks are not old copies.

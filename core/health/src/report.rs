@@ -165,6 +165,9 @@ pub struct ReplicaReport {
     pub voters: Vec<Vec<String>>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
+    /// A bulk load or a restore has closed the shard to clients.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed_for_load: bool,
     /// The replica is none of those that the shard should have, and is kept only until they have its data.
     #[serde(default)]
     pub is_leaving: bool,

@@ -28,6 +28,8 @@ pub struct ShardStatus {
     /// Whether the shard has been recovered, and takes no writes until a majority of its voters are rebuilt.
     #[serde(skip)]
     pub awaits_voters: bool,
+    /// Whether the primary says that a bulk load or a restore has closed the shard to clients.
+    pub closed_for_load: bool,
     /// How many replicas may answer reads.
     pub answering: usize,
     /// The unfinished purges, if the primary has any.
@@ -82,6 +84,7 @@ pub fn from_reports(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             if is_latest_primary {
                 *term = replica.primary_term;
                 shard.awaits_voters = replica.awaits_voters;
+                shard.closed_for_load = replica.is_closed_for_load;
                 shard.purges = replica.purges.clone();
                 shard.primary = Some(member.name.clone());
                 shard.primary_region = Some(member.region.clone());

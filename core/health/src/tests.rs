@@ -21,6 +21,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             primary_term,
             voters: vec![["east", "west", "south"].map(|region| format!("{region}-leader")).into()],
             awaits_voters: false,
+            is_closed_for_load: false,
             is_leaving: false,
             lag_ms: 90,
         };

@@ -25,6 +25,8 @@ pub struct Stats {
     pub replicas_current: usize,
     /// How many replicas are their shard's primary.
     pub replicas_primary: usize,
+    /// How many of those a bulk load or a restore has closed to clients.
+    pub shards_closed_for_load: usize,
     /// How many replicas refuse to serve, because their shard is lost.
     pub replicas_lost: usize,
     /// How many replicas are being sent their shard again.
@@ -59,6 +61,7 @@ impl Stats {
         }
         if replica.is_primary() {
             self.replicas_primary += 1;
+            self.shards_closed_for_load += usize::from(replica.is_closed_for_load());
             if let Some(purges) = purges_of(replica) {
                 self.purges += purges.unfinished;
                 self.purge_links_left += purges.links_left;
@@ -85,6 +88,7 @@ impl std::iter::Sum for Stats {
             replicas: total.replicas + worker.replicas,
             replicas_current: total.replicas_current + worker.replicas_current,
             replicas_primary: total.replicas_primary + worker.replicas_primary,
+            shards_closed_for_load: total.shards_closed_for_load + worker.shards_closed_for_load,
             replicas_lost: total.replicas_lost + worker.replicas_lost,
             replicas_rebuilding: total.replicas_rebuilding + worker.replicas_rebuilding,
             copies_quarantined: total.copies_quarantined + worker.copies_quarantined,
@@ -125,6 +129,7 @@ pub fn of_replica(
         primary_term,
         voters: if replica.is_primary() { voters_of(replica, topology) } else { Vec::new() },
         awaits_voters: replica.members().awaits_voters,
+        is_closed_for_load: replica.is_closed_for_load(),
         is_leaving: !topology.group(shard).has(me),
         lag_ms: lag_meter.lag(&replica.watermark(), now),
         purges: if replica.is_primary() { purges_of(replica) } else { None },

@@ -137,6 +137,7 @@ mod tests {
             primary_term: None,
             voters: Vec::new(),
             awaits_voters: false,
+            is_closed_for_load: false,
             is_leaving: false,
             lag_ms: 0,
             purges: None,

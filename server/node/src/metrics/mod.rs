@@ -47,6 +47,7 @@ pub struct Metrics {
     pub replicas: IntGauge,
     pub replicas_current: IntGauge,
     pub replicas_primary: IntGauge,
+    pub shards_closed_for_load: IntGauge,
     pub disk_failed: IntGauge,
     pub snapshots_installed: IntCounter,
     pub snapshots_sending: IntGauge,
@@ -129,6 +130,10 @@ impl Metrics {
                 "Replicas that have recently confirmed that they lack no committed write",
             ),
             replicas_primary: gauge("liana_replicas_primary", "Replicas that are their shard's primary"),
+            shards_closed_for_load: gauge(
+                "liana_shards_closed_for_load",
+                "This leader's primaries that a bulk load or a restore has closed to clients",
+            ),
             disk_failed: gauge("liana_disk_failed", "1 while this leader cannot write to its disk"),
             snapshots_installed: counter(
                 "liana_snapshots_installed_total",

@@ -53,6 +53,12 @@ With no damage, a get pays for one lock and one look at the empty list of lost r
 - A RocksDB snapshot that is older than the repair still has the bad block. A scan of that snapshot can fail just outside the lost range, because a seek reads the next block of every table.
 - A bad block whose rows are all obsolete still makes its shard's replica rebuild, because the engine cannot tell which keys the block held.
 
+### A missing table beside its compaction's output
+
+If a missing table's rows may be in a table that the MANIFEST does not list, the whole store is [salvaged](synced-position.md#wrong-guesses). Two faults leave those files: a MANIFEST that has lost a compaction's edit, and a crash
+during a compaction followed by the loss of an input. Both are within the fault model, as a damaged disk, and the salvage keeps its promises: the replicas are rebuilt from their peers, or refuse until `liana recover`.
+After the second fault a repair would have spared the other shards. It would also give up rows that only the unlisted table still has, which may be their last copy. So the salvage stays, as a known issue.
+
 ## How the scrub finds damage early
 
 An ordinary scan of the store would skip blocks whose rows have been overwritten, and would be served from caches. So the scrub opens each table alone, as a read-only database with a MANIFEST

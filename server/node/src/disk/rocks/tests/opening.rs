@@ -282,6 +282,19 @@ fn the_output_of_another_spaces_compaction_does_not_add_to_the_cost_of_a_missing
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn the_output_of_its_own_interrupted_compaction_does_not_add_to_the_cost_of_a_missing_table() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, 3, 3);
+    rocks.flush();
+    drop(rocks);
+    let [.., missing, _, _] = &disk.files(".sst")[..] else { panic!("too few tables") };
+    fs::rename(missing, disk.path("store/009999.sst")).unwrap();
+    assert_eq!(reported_damage(&disk.open()), None, "the defect: one shard's table has cost every shard");
+}
+
+#[test]
 fn the_output_of_a_compaction_that_the_manifest_has_lost_is_salvaged() {
     for has_bad_block in [false, true] {
         let disk = TestDisk::with_two_versions();

@@ -1,6 +1,7 @@
 """Restores some of a run's backups into standalone servers, and records what each holds."""
 
 import asyncio
+import contextlib
 import shutil
 
 from faults import start_server, stop_server
@@ -17,21 +18,29 @@ async def read_restored(log, port, name, queries, token):
     connection.close()
 
 
+@contextlib.contextmanager
+def empty_server(cluster):
+    """Yields the port of a new standalone server."""
+    port, folder = cluster.port + 980, cluster.dev.parent
+    ports = ["--port", port, "--http-port", port + 1, "--cluster-port", port + 2, "--peer-port", port + 3]
+    command = [cluster.program, "serve", "--data", folder / "restored", "--memory", "128MiB", "--threads", 1]
+    server = start_server(command + ports, folder / "restored.log", {})
+    try:
+        yield port
+    finally:
+        stop_server(server)
+    shutil.rmtree(folder / "restored")
+
+
 def record(cluster, history, queries, most):
     events = load(history, "steady*")
     backups = [event for event in events if event["k"] == "backup" and not event["status"]]
     token = next(event["r"][0][2] for event in events if event["k"] == "write" and not code(event["r"]))
-    log, port, folder = Log(history / "restored.jsonl"), cluster.port + 980, history.parent
-    ports = ["--port", port, "--http-port", port + 1, "--cluster-port", port + 2, "--peer-port", port + 3]
-    command = [cluster.program, "serve", "--data", folder / "restored", "--memory", "128MiB", "--threads", 1]
+    log, folder = Log(history / "restored.jsonl"), history.parent
     for backup in backups[:: -(len(backups) // -most) or 1]:
         name = backup["name"]
         place, *moment = (PLACE, "--until", backup["until"]) if "until" in backup else (name,)
-        server = start_server(command + ports, folder / "restored.log", {})
-        try:
+        with empty_server(cluster) as port:
             cluster.must("restore", "--connect", f"127.0.0.1:{port}", folder / "backups" / place, *moment)
             asyncio.run(read_restored(log, port, name, queries, token))
-        finally:
-            stop_server(server)
-        shutil.rmtree(folder / "restored")
     log.file.close()

@@ -9,7 +9,8 @@ import itertools
 import multiprocessing
 import subprocess
 
-from clients import HOT, Workload
+from clients import HOT, Workload, items_of
+from editors import Editors
 from everyday import Everyday
 from load_readers import LoadReaders
 from moments import Archivist
@@ -24,10 +25,11 @@ def position(text):
     return int(version), int(count or 0)
 
 
-class Steady(Workload, Everyday, LoadReaders, Archivist):
+class Steady(Workload, Everyday, LoadReaders, Archivist, Editors):
     def __init__(self, folder, phase, plan, stop, cluster):
         super().__init__(folder, f"steady{phase}", plan["seed"], plan, stop)
         self.cluster, self.new_ids = cluster, itertools.count(FIRST_NEW_ID * (phase + 1))
+        self.phase, self.editors = phase, itertools.count()
 
     async def insist(self, node, connection, write, attempts):
         """Sends a write, and then repeats it through any follower of the region until it is decided."""
@@ -54,6 +56,17 @@ class Steady(Workload, Everyday, LoadReaders, Archivist):
                 if not code(reply) and self.rng.random() < 0.2:
                     self.spawn(self.look_back({"token": self.rng.choice(reply)[2], "writes": [write]}))
                 await asyncio.sleep(0.05)
+
+    async def bounded_reader(self, node):
+        """Writes, and at once asks every follower for that item `UPTO` the write's version."""
+        async for connection in self.connections(node, "resp", "writer"):
+            while self.is_running and connection.is_open:
+                w = self.any_write(HOT, False)
+                reply = await connection.write(self.make([w], once=False))
+                for other in [] if code(reply) else self.nodes:
+                    if reader := await self.shared(other):
+                        reader.read([self.query(items_of(w)[0])], ["UPTO", reply[0][1]])
+                await self.pause(0.1)
 
     async def purger(self, node):
         """Gives a new person 200 links, purges the person, and at once adds a few links again."""

@@ -8,7 +8,24 @@ from collections import namedtuple
 
 import judge
 
-from checks import backups, conditions, feed, follow, loads, loss, moments, purges, repairs, writes
+from checks import (
+    archives,
+    backups,
+    balancing,
+    conditions,
+    contests,
+    excuses,
+    feed,
+    fleets,
+    follow,
+    loads,
+    loss,
+    moments,
+    purges,
+    repairs,
+    sidecars,
+    writes,
+)
 
 Selection = namedtuple("Selection", "required optional")
 
@@ -65,6 +82,9 @@ SELECTIONS = {
     "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),
     "everyday": Selection([*checks_in(conditions), judge.nodes_and_tools_work], []),
     "cells": Selection(checks_in(repairs), GENERAL),
+    "balance": Selection([*checks_in(balancing), repairs.a_leader_that_stays_away_is_replaced], GENERAL),
+    "power": Selection([*checks_in(excuses), balancing.upto_shows_the_writes_up_to_its_version], GENERAL),
+    "archive": Selection([*checks_in(archives), judge.nodes_and_tools_work], []),
     "bulk": Selection(
         [
             *checks_in(loads),
@@ -74,6 +94,24 @@ SELECTIONS = {
         ],
         [],
     ),
+    "contests": Selection(
+        [
+            *checks_in(loads, contests),
+            loss.every_earlier_position_is_trimmed,
+            conditions.each_increment_counts_once_and_in_order,
+            judge.nodes_and_tools_work,
+        ],
+        [],
+    ),
+    "sidecar": Selection(
+        [
+            *checks_in(sidecars),
+            conditions.each_increment_counts_once_and_in_order,
+            judge.nodes_and_tools_work,
+        ],
+        [],
+    ),
+    "seats": Selection(checks_in(fleets), GENERAL),
     "moments": Selection(checks_in(backups, moments, purges), GENERAL),
     "retention": Selection(WITHOUT_THE_FINAL_FEED, []),
     "loss": Selection(checks_in(loss) + WITHOUT_THE_FINAL_FEED, []),

@@ -1,0 +1,166 @@
+"""Undos and restores, by the states that the clients of editors.py gave their items."""
+
+from falsify import lie
+from judge import check
+from wire import code
+
+
+def edits_of(h, editor):
+    return [event for event in h.of["edit"] if event["editor"] == editor]
+
+
+def effects(edit):
+    """The items that a write changed, with their new states."""
+    assert not code(edit["r"]), f"a write was never decided: {edit['r']}"
+    if edit["words"][0][0] == "OBJ.PURGE":
+        return dict.fromkeys(map(tuple, edit["items"]))
+    replies, made = edit["r"] if len(edit["words"]) > 1 else [edit["r"]], {}
+    for item, words, (result, *_) in zip(edit["items"], edit["words"], replies, strict=True):
+        states = {"OBJ.PUT": words[2:4], "LINK.ADD": words[5::2], "LINK.INCR": [result, ""]}
+        if result or words[0] in states:
+            made[tuple(item)] = states.get(words[0])
+    return made
+
+
+def state_after(edits):
+    return {item: state for edit in edits for item, state in effects(edit).items()}
+
+
+def cuts(edits, earliest, latest):
+    """How many of the writes can have taken effect at some time between these."""
+    return range(sum(e["t1"] < earliest for e in edits), sum(e["t0"] <= latest for e in edits) + 1)
+
+
+def held(event):
+    assert not code(event["r"]) and not any(map(code, event["r"])), f"a read was refused: {event['r']}"
+    return {
+        tuple(item): reply and reply[1:] if item[0] == "OBJ" else next((link[1:] for link in reply[2]), None)
+        for item, reply in zip(event["items"], event["r"], strict=True)
+    }
+
+
+def one_of(event, states):
+    """All of an editor's items must fit one of the states, so each block is whole."""
+    found = held(event)
+    differences = (
+        [(i, it, state.get(i)) for i, it in found.items() if it != state.get(i)] for state in states
+    )
+    wrong = min(differences, key=len)
+    text = f"item, found, expected: {wrong[:4]} {event.get('harm', '')} {event.get('output', '')}"
+    return (event, event.get("why", "state"), text) if wrong else None
+
+
+def is_of_type(item, type):
+    return {None: True, "draft": item[0] == "OBJ", "loved_by": "loves" in item}[type]
+
+
+def windows(edits, event):
+    """Each way to divide the writes into those before the window, in it, and after it."""
+    start, end = event["window"]
+    pairs = ((i, j) for i in cuts(edits, start, start) for j in cuts(edits, end, end) if i <= j)
+    return [(edits[:i], edits[i:j], edits[j:]) for i, j in pairs]
+
+
+@check("C6")
+def an_undo_takes_back_its_window_and_nothing_else(h):
+    for event in h.of["undone"]:
+        edits = edits_of(h, event["editor"])
+        others = {item: it for item, it in state_after(edits).items() if not is_of_type(item, event["type"])}
+        yield one_of(event, [state_after(early + late) | others for early, _, late in windows(edits, event)])
+
+
+@lie(an_undo_takes_back_its_window_and_nothing_else)
+def overwrite_the_later_writes(h):
+    for event in h.of["undone"]:
+        event["window"][1] = event["t0"]
+
+
+@check("C6")
+def an_undo_succeeds_and_lists_what_was_written_since(h):
+    """An item that has had its earlier state again need not be listed."""
+    for undo in h.of["undo"]:
+        yield (undo, "failed", undo["output"]) if undo["status"] else None
+        for event in (event for event in h.of["undone"] if event["phase"] == undo["phase"]):
+            due = []
+            for early, inside, late in windows(edits_of(h, event["editor"]), event):
+                before, since = state_after(early), state_after(e for e in late if e["t1"] < undo["t0"])
+                as_before = {item for e in late for item, it in effects(e).items() if it == before.get(item)}
+                due.append((state_after(inside).keys() & since.keys()) - as_before)
+            for item in (item for item in set.intersection(*due) if is_of_type(item, undo["type"])):
+                name = " ".join(map(str, ["object" if item[0] == "OBJ" else "link", *item[1:]]))
+                names = {name, f"link {item[-1]} loved_by {item[1]}"} if "loves" in item else {name}
+                yield None if names & set(undo["listed"]) else (undo, "unlisted", name)
+
+
+@lie(an_undo_succeeds_and_lists_what_was_written_since)
+def list_nothing(h):
+    for undo in h.of["undo"]:
+        undo["listed"] = []
+
+
+def restores(h, why):
+    return [event for event in h.of["restored edits"] if event["why"] == why]
+
+
+def has_its_moment(h, event):
+    edits = edits_of(h, event["editor"])
+    return one_of(event, [state_after(edits[:cut]) for cut in cuts(edits, *event["between"])])
+
+
+@check("C1 C3 C5")
+def a_covered_moment_is_restored_exactly(h):
+    """Those are ten seconds before a kill, either side of a gap, and the oldest time within `--keep`."""
+    yield from (has_its_moment(h, event) for event in restores(h, "covered"))
+
+
+@lie(a_covered_moment_is_restored_exactly)
+def restore_an_earlier_moment(h):
+    for event in restores(h, "covered"):
+        event["between"] = [event["between"][1] + 2] * 2
+
+
+@check("C4")
+def a_restore_refuses_what_it_lacks_and_changes_nothing(h):
+    for event in restores(h, "not covered"):
+        yield one_of(event, [{}]) if event["status"] else (event, "accepted", event["output"])
+    for event in restores(h, "damaged"):
+        yield one_of(event, [{}]) if event["status"] else has_its_moment(h, event)
+
+
+@lie(a_restore_refuses_what_it_lacks_and_changes_nothing)
+def accept_a_damaged_backup(h):
+    next(event for event in restores(h, "damaged") if event["status"])["status"] = 0
+
+
+@check("C4")
+def verify_finds_each_damaged_or_missing_file(h):
+    for harm, event in {event["harm"]: event for event in restores(h, "damaged")}.items():
+        yield None if event["verified"] else (event, "passed", harm)
+
+
+@lie(verify_finds_each_damaged_or_missing_file)
+def overlook_the_damage(h):
+    for event in restores(h, "damaged"):
+        event["verified"] = 0
+
+
+@check("C3")
+def a_gap_is_reported(h):
+    for event in h.of["gap"]:
+        yield None if " gap" in event["output"] else (event, "silent", event["output"])
+
+
+@lie(a_gap_is_reported)
+def keep_a_gap_quiet(h):
+    next(iter(h.of["gap"]))["output"] = ""
+
+
+@check("C5")
+def old_files_leave_the_place(h):
+    for event in h.of["pruned"]:
+        yield (event, "left", f"{event['left']}") if event["left"] else None
+
+
+@lie(old_files_leave_the_place)
+def keep_an_old_file(h):
+    next(iter(h.of["pruned"]))["left"] = ["a lie"]

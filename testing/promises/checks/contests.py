@@ -1,0 +1,38 @@
+"""What a bulk load must refuse, and what it must leave alone."""
+
+from contests import SIDE
+from falsify import lie
+from judge import REFUSALS, check
+from wire import code
+
+
+@check("L1 L3 P1")
+def a_load_keeps_other_writes_and_names_a_bad_row(h):
+    for event in h.of["contest"]:
+        if name := event["must name"]:
+            yield None if event["status"] and name in event["output"] else (event, "named", event["output"])
+        ids = [item[1] for item in event["items"]]
+        for (_, id, type, *_), reply in zip(event["items"], event["r"], strict=True):
+            loaded = set() if event["status"] else set(ids[SIDE:] if type == "likes" else ids[:SIDE])
+            rivals = [(e["words"][1], code(e["r"])) for e in h.of["rival"] if e["words"][3] == id]
+            least = loaded | {other for other, error in rivals if not error}
+            most = loaded | {other for other, error in rivals if error not in REFUSALS}
+            holds = not code(reply) and least <= {link[0] for link in reply[2]} <= most
+            text = f"{id} {type} has {str(reply)[:80]}, after {rivals} and {event['output']}"
+            yield None if holds and reply[1] == len(reply[2]) else (event, "list", text)
+
+
+@lie(a_load_keeps_other_writes_and_names_a_bad_row)
+def let_a_load_erase_a_link(h):
+    next(reply for event in h.of["contest"] for reply in event["r"] if reply[1] == 1)[1:] = 0, []
+
+
+@check("L3")
+def no_backup_holds_a_part_of_a_load(h):
+    for event in h.of["overlap"]:
+        yield None if event["rows"] in (0, SIDE * SIDE) else (event, "part", f"{event['rows']} rows")
+
+
+@lie(no_backup_holds_a_part_of_a_load)
+def back_up_one_loaded_row(h):
+    next(iter(h.of["overlap"]))["rows"] = 1

@@ -229,7 +229,7 @@ impl PartitionContext {
             let source = &mut self.sources[usize::from(shard)];
             if self.active_shards.contains(shard) {
                 source.poll(
-                    view.subscriptions(shard),
+                    view,
                     &mut self.heartbeat_requests,
                     &self.shared.scouts,
                     &mut self.connections,

@@ -20,7 +20,8 @@ impl Misses {
     /// Hedges the misses that are overdue or diverted. Call this at the end of each iteration.
     #[inline]
     pub fn hedge(&mut self, context: &mut PartitionContext) {
-        let is_due = context.has_second_copies && context.now.steady >= self.hedges.search_at;
+        let has_copies = context.has_second_copies || self.hedges.has_detours;
+        let is_due = has_copies && context.now.steady >= self.hedges.search_at;
         let waiting = self.len() + context.admission.queued();
         if !is_due || waiting == 0 {
             return;
@@ -32,6 +33,7 @@ impl Misses {
         };
         self.hedges.search_at = context.now.steady + interval;
         self.hedges.allowance = allowance;
+        self.hedges.has_detours = false;
         self.visit_waiting(|hedges, read, waiting_at, wait| hedges.consider(read, waiting_at, wait, context));
     }
 
@@ -39,11 +41,12 @@ impl Misses {
     /// used.
     pub fn hedge_answered(
         &mut self,
-        answer: HedgeAnswer,
+        mut answer: HedgeAnswer,
         view: &PartitionView,
         context: &mut PartitionContext,
     ) {
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
+        hedge.bring_up_to_date(&mut answer);
         let watermark = view.watermark(hedge.shard).version;
 
         let is_usable =
@@ -52,7 +55,7 @@ impl Misses {
             context.activity.hedges.unusable += 1;
             return self.send_diverted(hedge.key, hedge.waiting_at, context);
         };
-        let Some(read) = self.take_hedged(hedge.key, hedge.waiting_at) else { return };
+        let Some(read) = self.take_hedged(hedge.key, hedge.waiting_at, context) else { return };
         context.activity.hedges.won += 1;
         if let Some(source) = hedge.source {
             self.hedges.leaders.note_lost_race(source);
@@ -105,11 +108,15 @@ impl Misses {
     }
 
     /// Returns `None` if the source has answered first.
-    fn take_hedged(&mut self, key: Key, waiting_at: WaitingAt) -> Option<Box<ReadJob>> {
+    fn take_hedged(
+        &mut self,
+        key: Key,
+        waiting_at: WaitingAt,
+        context: &PartitionContext,
+    ) -> Option<Box<ReadJob>> {
         match waiting_at {
-            WaitingAt::Fetch { client, reply_id } => {
-                self.take_reader(key, |read| (read.client, first_reply_id(read)) == (client, reply_id))
-            }
+            WaitingAt::Fetch { client, reply_id } => self
+                .take_reader(key, context, |read| (read.client, first_reply_id(read)) == (client, reply_id)),
             WaitingAt::UncachedQuery { request } => {
                 self.uncached_queries.remove(&request).map(|query| query.read)
             }

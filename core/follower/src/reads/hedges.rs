@@ -20,16 +20,29 @@
 //! An absent object has no version and may have just been deleted, so it counts as the second copy's
 //! watermark. Any newer answer is dropped, because a later read from the stream could return an older
 //! version.
+//!
+//! # While the source is remote
+//!
+//! A follower that has left a lagging local replica hedges to that replica, at once and outside the budget. Such a hedge
+//! names the position at which the follower left. The follower applies the item's changes since then to the answer, so the
+//! same argument holds.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use liana_model::change::{Change, Effect};
+use liana_model::list::List;
+use liana_model::query::Query;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
 
 use super::leader_health::LeaderHealth;
+use super::patched_queries::{patched, widened};
 use super::request::RequestStatus;
 use crate::context::PartitionContext;
 use crate::job::{ClientId, ReadJob, ReplyId};
+use crate::source::HedgeTarget;
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY};
 
@@ -44,6 +57,8 @@ pub struct Hedges {
     pub(super) sent: BTreeMap<u64, SentHedge>,
     /// When the misses may next be searched for overdue ones.
     pub(super) search_at: Millis,
+    /// Some miss of a shard that is on a detour has yet to be considered.
+    pub(super) has_detours: bool,
     /// How many more hedges the present search may send.
     pub(super) allowance: usize,
 }
@@ -57,6 +72,8 @@ pub(super) struct SentHedge {
     pub(super) from: Version,
     dates_absences: bool,
     sent_at: Millis,
+    /// The read's queries, and the changes that the answer may lack.
+    patch: Option<(Vec<Query>, Arc<Vec<Change>>)>,
 }
 
 /// Where to find the hedged read among the misses.
@@ -67,6 +84,26 @@ pub(super) enum WaitingAt {
 }
 
 impl SentHedge {
+    /// Applies the changes that a lagging replica may lack. If that is impossible, the answer becomes a refusal.
+    pub(super) fn bring_up_to_date(&self, answer: &mut HedgeAnswer) {
+        let Some((queries, changes)) = &self.patch else { return };
+        let last = changes.last().expect("a patch has a change");
+        if self.key.is_object() {
+            answer.watermark = self.from;
+            answer.states =
+                if let Effect::State(state) = &last.effect { vec![state.clone()] } else { Vec::new() };
+            return;
+        }
+        let patch = |(query, state): (&Query, &Bytes)| {
+            let version = List::decode(state).version;
+            let lacking = &changes[changes.partition_point(|change| change.version <= version)..];
+            let state = patched(query, changes.len() as u64, state, lacking);
+            (List::decode(&state).version >= last.version).then_some(state)
+        };
+        answer.states =
+            queries.iter().zip(&answer.states).map(patch).collect::<Option<_>>().unwrap_or_default();
+    }
+
     /// The item's version. An absent object has none, so the second copy's watermark is used in its place.
     pub(super) fn version_of(&self, state: &[u8], answer: &HedgeAnswer) -> Version {
         SeenVersion::in_state(self.shard, self.key, state, answer.watermark).version
@@ -87,6 +124,14 @@ impl Hedges {
     /// is the number of misses.
     pub fn diverts(&mut self, read: &ReadJob, waiting: usize, context: &PartitionContext) -> bool {
         let source = context.source(read.shard);
+        if source.is_on_detour() {
+            self.has_detours = true;
+            if waiting < MAX_MISSES_FOR_HEDGING {
+                self.search_at = 0;
+            }
+            // The source is asked too, since only its fill can be cached.
+            return false;
+        }
         let Some(leader) = source.node().filter(|_| source.has_second_copy()) else { return false };
         self.leaders.note_miss(leader);
         let diverts = self.leaders.is_silent(leader)
@@ -128,6 +173,9 @@ impl Hedges {
         (status, asked_at): (RequestStatus, Millis),
         context: &mut PartitionContext,
     ) {
+        if context.source(read.shard).is_on_detour() {
+            return self.consider_on_detour(read, waiting_at, context);
+        }
         let is_due = match status {
             RequestStatus::Sent => context.now.since(asked_at) >= HEDGE_AFTER,
             RequestStatus::Diverted | RequestStatus::Unsent => true,
@@ -160,11 +208,40 @@ impl Hedges {
         if let Some(source) = source {
             self.leaders.note_race(source);
         }
+        self.send(read, waiting_at, source, HedgeTarget { node: copy, from, changes: None }, context);
+    }
+
+    fn consider_on_detour(
+        &mut self,
+        read: &mut ReadJob,
+        waiting_at: WaitingAt,
+        context: &mut PartitionContext,
+    ) {
+        if read.is_hedged || read.parts.is_empty() || self.allowance == 0 {
+            return;
+        }
+        read.is_hedged = true;
+        if let Some(copy) = context.source(read.shard).local_copy_of(read.key, context.now) {
+            self.allowance -= 1;
+            context.activity.hedges.sent += 1;
+            self.send(read, waiting_at, None, copy, context);
+        }
+    }
+
+    /// If the target wins the race, `source` is blamed.
+    fn send(
+        &mut self,
+        read: &ReadJob,
+        waiting_at: WaitingAt,
+        source: Option<NodeId>,
+        HedgeTarget { node, from, changes }: HedgeTarget,
+        context: &mut PartitionContext,
+    ) {
         let request = context.next_request();
         let key = read.key;
-        context
-            .connections
-            .send(copy, &Message::Hedge(Hedge { request, key, queries: read.queries(), from }));
+        let margin = changes.as_ref().map_or(0, |changes| changes.len() as u64);
+        let queries = read.parts.iter().map(|(_, query)| widened(query, margin)).collect();
+        context.connections.send(node, &Message::Hedge(Hedge { request, key, queries, from }));
         let sent_at = context.now.steady;
         self.sent.insert(
             request,
@@ -173,9 +250,10 @@ impl Hedges {
                 key,
                 waiting_at,
                 source,
-                from: from.version,
+                from: context.source(read.shard).position().version,
                 dates_absences: read.dates_absences,
                 sent_at,
+                patch: changes.map(|changes| (read.queries(), changes)),
             },
         );
     }

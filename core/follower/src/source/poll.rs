@@ -3,18 +3,17 @@
 use std::sync::Mutex;
 
 use liana_model::Now;
-use liana_model::subscriptions::Subscriptions;
 use liana_protocol::peer::Connections;
 
 use super::{HeartbeatRequests, Scouts, Source, Stream, rule};
+use crate::shared::PartitionView;
 
 impl Source {
     /// Requests the heartbeats that are due, and moves the stream if the rule says so. Call this on each
-    /// tick, and after any event that the rule depends on. `subscriptions` must cover every valid entry of
-    /// the shard in the cache.
+    /// tick, and after any event that the rule depends on.
     pub fn poll(
         &mut self,
-        subscriptions: &Subscriptions,
+        view: &PartitionView,
         requests: &mut HeartbeatRequests,
         scouts: &Mutex<Scouts>,
         connections: &mut Connections,
@@ -28,7 +27,10 @@ impl Source {
             (None, _) => {}
             (Some(choice), Stream::Open { from }) if choice.node == from => {}
             (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
-            (Some(choice), _) => self.subscribe(choice, subscriptions.clone(), connections),
+            (Some(choice), _) => {
+                let subscriptions = self.subscriptions_for(choice.node, view, now);
+                self.subscribe(choice, subscriptions, connections)
+            }
         }
     }
 }

@@ -18,13 +18,15 @@ impl Source {
         let local = self.replicas.iter().take_while(|replica| replica.is_local());
         let is_source_local =
             self.node().is_none_or(|peer| local.clone().any(|replica| replica.node == peer));
-        // A hedge is answered at the follower's watermark, so no connection may have seen beyond that
-        // watermark.
-        let is_caught_up = !self.awaits_first_stream && self.position.version >= self.furthest.version;
-        let may_ask = self.has_second_copy() && is_source_local && is_caught_up;
+        let may_ask = self.has_second_copy() && is_source_local && self.may_hedge();
         local
             .filter(move |replica| may_ask && Some(replica.node) != self.node() && replica.is_current(now))
             .map(|replica| replica.node)
+    }
+
+    /// A hedge is answered at the follower's watermark, so no connection may have seen beyond that watermark.
+    pub(super) fn may_hedge(&self) -> bool {
+        !self.awaits_first_stream && self.position.version >= self.furthest.version
     }
 
     /// If `leader` is the source, makes the rule prefer the region's other replicas for [`AVOID_FOR`].

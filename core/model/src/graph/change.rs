@@ -56,6 +56,11 @@ impl Change {
         self.effect = Effect::List { follows: Version::MAX, removed: None, added: None };
     }
 
+    /// Whether [`Change::make_invalidation`] has been called.
+    pub fn is_invalidation(&self) -> bool {
+        matches!(self.effect, Effect::List { follows: Version::MAX, .. })
+    }
+
     /// About how much memory the change takes.
     pub fn size(&self) -> usize {
         size_of::<Change>() + self.data_len()

@@ -5,6 +5,7 @@
 //! whole slot. That bounds the memory, however large the cache is.
 //!
 //! The follower and its source each keep this set, and change it at the same points of the stream, so the two agree.
+//! A source in another region may be given a wider set.
 
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +69,11 @@ impl Subscriptions {
             SlotEntry::Items(items) => *entry = SlotEntry::Whole { fills: items.len() as u64 + 1 },
         }
         self.slots.len() > before
+    }
+
+    /// Subscribes to all of a slot.
+    pub fn insert_slot(&mut self, slot: Slot) {
+        self.slots.insert(slot, SlotEntry::Whole { fills: 0 });
     }
 
     /// Ends a subscription. A single item cannot be removed from a whole slot, so it then stays subscribed.

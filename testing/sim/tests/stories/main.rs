@@ -14,6 +14,7 @@ mod controller;
 mod crowded_pipelines;
 mod damage;
 mod damage_fixtures;
+mod detours;
 mod disks;
 mod elections;
 mod everyday_writes;

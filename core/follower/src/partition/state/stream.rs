@@ -45,12 +45,13 @@ impl PartitionState {
             StreamEvent::Sealed(sealed) => source.note_sealed(from, sealed),
             // Events from a stream that the follower has left are ignored.
             _ if source.node() != Some(from) => {}
-            StreamEvent::Advance { follows, watermark, applied, changes, health }
+            StreamEvent::Advance { follows, watermark, applied, mut changes, health }
                 if follows == have.version
                     && watermark.version >= follows
                     && applied.version == watermark.version =>
             {
                 source.on_advanced(applied, health, now);
+                source.sift_changes(&mut changes, view.subscriptions(shard));
                 self.on_advanced(shard, watermark, &changes, view, now);
             }
             // An advance that does not continue from the follower's position leaves a gap, so the stream is
@@ -68,22 +69,17 @@ impl PartitionState {
             // A subscription to another shard's item would make every leader refuse this follower's `Subscribe`.
             StreamEvent::Fill { key, .. } if view.topology.shard_of(key.id) != shard => {}
             StreamEvent::Fill { key, depth, state } => {
-                // The fill for an audit does not show that any client wants the item.
-                if !self.auditor.check(shard, key, &state, view, &mut self.context) {
-                    view.subscribe(shard, key);
-                    self.context.active_shards.filled(shard);
-                }
-                view.fill(shard, key, &state);
-                self.context.kept_items.note_state(key, &state, have.version);
-                self.needs_catalog &= key != Key::CATALOG;
-                self.fills.push(Fill { from, key, depth, state, as_of: have.version });
+                self.on_fill(shard, Fill { from, key, depth, state, as_of: have.version }, view)
             }
             StreamEvent::Answer { request, states, is_truncated } => {
                 let asked_at =
                     self.misses.answered(request, &states, is_truncated, have.version, &mut self.context);
                 self.note_miss_wait(from, asked_at, view, now);
             }
-            StreamEvent::SubscriptionDropped(subscription) => view.drop_subscription(shard, subscription),
+            StreamEvent::SubscriptionDropped(subscription) => {
+                source.note_dropped(subscription);
+                view.drop_subscription(shard, subscription)
+            }
             StreamEvent::Loading => {
                 let error = closed_for_load(shard);
                 self.misses.take(shard).iter().for_each(|read| read.fail(&error, &mut self.context));
@@ -93,6 +89,20 @@ impl PartitionState {
                 self.misses.shed(key, request)
             }
         }
+    }
+
+    #[inline]
+    fn on_fill(&mut self, shard: ShardId, fill: Fill, view: &mut PartitionView) {
+        let Fill { key, ref state, as_of, .. } = fill;
+        // The fill for an audit does not show that any client wants the item.
+        if !self.auditor.check(shard, key, state, view, &mut self.context) {
+            view.subscribe(shard, key);
+            self.context.active_shards.filled(shard);
+        }
+        view.fill(shard, key, state);
+        self.context.kept_items.note_state(key, state, as_of);
+        self.needs_catalog &= key != Key::CATALOG;
+        self.fills.push(fill);
     }
 
     /// Answers the reads that waited for the fills of this iteration.
@@ -138,7 +148,12 @@ impl PartitionState {
     ) {
         let is_same_history = self.context.source(shard).position().history == had.history;
         let falls_back = watermark.version < had.version;
-        let missed = usable_replay(missed, is_same_history, falls_back);
+        let mut missed = usable_replay(missed, is_same_history, falls_back);
+        let source = &mut self.context.sources[usize::from(shard)];
+        match &mut missed {
+            Some(missed) if source.is_remote() => source.sift_changes(missed, view.subscriptions(shard)),
+            _ => source.end_detour(),
+        }
         let from = &view.topology.node(from).name;
         if falls_back {
             let behind_ms = view.watermark(shard).wall_us.saturating_sub(watermark.wall_us) / 1000;

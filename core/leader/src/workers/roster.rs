@@ -43,8 +43,11 @@ impl Roster {
         if self.members.insert(follower, self.ticks).is_none() {
             self.has_changed = true;
             for (&leader, (_, followers)) in &self.lists {
-                connections
-                    .send(follower, &Message::FollowersOf { leader, followers: Some(followers.clone()) });
+                tell(
+                    [follower],
+                    &Message::FollowersOf { leader, followers: Some(followers.clone()) },
+                    connections,
+                );
             }
         }
     }
@@ -107,7 +110,7 @@ impl Roster {
             self.members.remove(&follower);
             self.has_changed = true;
             for &leader in self.lists.keys().chain([&self.me]) {
-                connections.send(follower, &Message::FollowersOf { leader, followers: None });
+                tell([follower], &Message::FollowersOf { leader, followers: None }, connections);
             }
         }
         old_lists.into_iter().for_each(|leader| self.withdraw(leader, connections));
@@ -120,6 +123,17 @@ impl Roster {
     }
 
     fn pass_on(&self, leader: NodeId, followers: Option<Vec<NodeId>>, connections: &mut Connections) {
-        connections.broadcast(self.members.keys().copied(), &Message::FollowersOf { leader, followers });
+        self.relay(&Message::FollowersOf { leader, followers }, connections);
     }
+
+    /// Passes news of another leader on to the members.
+    pub fn relay(&self, message: &Message, connections: &mut Connections) {
+        tell(self.members(), message, connections);
+    }
+}
+
+/// A follower that was rolled back while the format was being finalised is a member too, but could not decode such news.
+fn tell(members: impl IntoIterator<Item = NodeId>, message: &Message, connections: &mut Connections) {
+    let members = Vec::from_iter(members.into_iter().filter(|&it| connections.knows(it, Format::FLEET)));
+    connections.broadcast(members.into_iter(), message);
 }

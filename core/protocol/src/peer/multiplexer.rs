@@ -151,6 +151,9 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     pub fn connection_changed(&mut self, peer: NodeId, format: Option<Format>) {
         let up = format.is_some();
         self.connections.set_connected(peer, up);
+        if let Some(format) = format {
+            self.connections.note_format(peer, format);
+        }
         self.congested.remove(&peer);
         self.send_keys(peer);
         self.clocks.connection_changed(peer, up);

@@ -37,6 +37,8 @@ fn seeds_that_once_failed_pass() -> Checked {
         3_131_148,
         3_238_447,
         170_002_629,
+        410_001_148,
+        410_002_343,
     ]
     .into_iter()
     .try_for_each(|seed| simulate(seed, false).map(drop))

@@ -86,6 +86,12 @@ impl WriteBatch {
         self.pending.find(&(Space::Graph, key.into())).is_some()
     }
 
+    /// Whether the batch deletes all that the engine has in this range of the graph space.
+    pub fn clears(&self, range: &Range<RawKey>) -> bool {
+        let covers = |cleared: &Range<RawKey>| cleared.start <= range.start && range.end <= cleared.end;
+        self.cleared().iter().any(|(space, cleared)| *space == Space::Graph && covers(cleared))
+    }
+
     /// The keys that the batch sets in a range of the graph space, in order. It looks at every key of the batch.
     pub fn pending_puts(&self, range: &Range<RawKey>) -> Vec<RawKey> {
         let puts =

@@ -108,6 +108,8 @@ impl Applier<'_> {
         // Every write to a link row rewrites the head too, so most lists need no look through the batch.
         let is_pending = batch.is_pending(&self.prefix.item(list));
         let pending = if is_pending { batch.pending_puts(&rows) } else { Vec::new() };
+        // A recovery clears a damaged copy in the batch that replays its log, and the engine could not read those rows.
+        let is_cleared = is_pending && batch.clears(&rows);
 
         let mut found = Vec::new();
         // `found` has every link from `end` on. Either `low` is the top, or the remaining wanted links lie at or after it.
@@ -116,12 +118,14 @@ impl Applier<'_> {
         while found.len() < wanted && end != Some(low) {
             let range = key_at(start)..end.map_or(rows.end.clone(), key_at);
             let mut page = Vec::new();
-            batch.engine().scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
-                if !(is_pending && batch.is_pending(key)) {
-                    page.push(keys::position_of_link_row(key));
-                }
-                page.len() < limit
-            })?;
+            if !is_cleared {
+                batch.engine().scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
+                    if !(is_pending && batch.is_pending(key)) {
+                        page.push(keys::position_of_link_row(key));
+                    }
+                    page.len() < limit
+                })?;
+            }
             let unwritten = pending[pending.partition_point(|key| *key < range.start)..].iter().take(limit);
             page.extend(
                 unwritten.take_while(|key| **key < range.end).map(|key| keys::position_of_link_row(key)),

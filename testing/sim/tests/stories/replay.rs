@@ -66,6 +66,7 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
         141_003_649,
         151_000_972,
         151_007_832,
+        410_004_186,
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))

@@ -29,6 +29,7 @@ mod graph;
 mod hits;
 mod net;
 mod op;
+mod prefetch;
 mod report;
 mod targets;
 #[cfg(test)]

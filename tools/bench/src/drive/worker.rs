@@ -16,6 +16,7 @@ use super::users::{Session, Users};
 use crate::check::{Checker, OwnWrite, Round};
 use crate::graph::{Id, Kind, mix};
 use crate::op::Write;
+use crate::prefetch::Prefetchable;
 use crate::report::Stats;
 use crate::targets::{Client, Failure, ReadReply, Replies, RequestId, WriteReply, WriteSession};
 use crate::workload::{Planner, READS_PER_RENDER, Render, Writer};
@@ -51,7 +52,7 @@ pub struct Worker<'a> {
     planner: Planner<'a>,
     writer: Writer<'a>,
     checker: Checker<'a>,
-    renders: Slab<PendingRender>,
+    renders: Slab<Prefetchable<PendingRender>>,
     writes: Slab<PendingWrite>,
     /// Renders with a round to send.
     ready: Vec<RequestId>,
@@ -127,7 +128,8 @@ impl<'a> Worker<'a> {
         let verifying_read = if reloads { session.own().map(|own| own.write.verifying_read()) } else { None };
         let render = self.planner.begin(session.viewer, verifying_read, self.shared_post(), unix_ms);
         let route = self.rng.random::<u32>() as usize;
-        let request_id = self.renders.insert(PendingRender { render, session, route, due, round_sent: now });
+        let pending = PendingRender { render, session, route, due, round_sent: now };
+        let request_id = self.renders.insert(Prefetchable::new(pending));
         if self.window.contains(&due) {
             self.stats.record_start(due - self.window.start, now - due);
         }
@@ -183,7 +185,7 @@ impl<'a> Worker<'a> {
     }
 
     fn check_and_advance(&mut self, request_id: RequestId, reply: ReadReply, now: Duration) {
-        let PendingRender { render, session, due, round_sent, .. } = &mut self.renders[request_id];
+        let PendingRender { render, session, due, round_sent, .. } = &mut *self.renders[request_id];
         let is_consistent = self.shared.consistent;
         let round = Round {
             reads: &render.reads,
@@ -214,6 +216,10 @@ impl<'a> Worker<'a> {
 }
 
 impl Replies for Worker<'_> {
+    fn prefetch(&self, request_id: RequestId) {
+        self.renders.get(request_id).into_iter().for_each(Prefetchable::prefetch);
+    }
+
     fn read(&mut self, request_id: RequestId, reply: Result<ReadReply, Failure>) {
         let now = self.shared.now();
         match reply {

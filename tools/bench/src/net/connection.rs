@@ -118,7 +118,7 @@ impl<T> Connection<T> {
     }
 
     /// The tags of the requests that have no reply yet, oldest first.
-    pub fn waiting(&self) -> impl Iterator<Item = &T> {
+    pub fn waiting(&self) -> impl Iterator<Item = &T> + Clone {
         self.waiting.iter()
     }
 

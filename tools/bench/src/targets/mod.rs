@@ -95,6 +95,8 @@ pub struct WriteSession<'a> {
 
 /// Receives the outcomes of a client's requests.
 pub trait Replies {
+    /// A hint that the read is about to be answered.
+    fn prefetch(&self, _request_id: RequestId) {}
     fn read(&mut self, request_id: RequestId, reply: Result<ReadReply, Failure>);
     fn written(&mut self, request_id: RequestId, reply: Result<WriteReply, Failure>);
 }

@@ -5,7 +5,11 @@ use arrayvec::ArrayVec;
 use liana_client::hedging::Known;
 
 use crate::op::{Answer, Answers, Link, MAX_READS, Read, Span};
+use crate::prefetch::{Prefetchable, prefetch_end};
 use crate::targets::{Failure, ReadReply, Replies, RequestId};
+
+/// The bytes of a short reply.
+pub const SHORT_REPLY: usize = 256;
 
 /// A set of indexes of a round's reads, as a bit mask.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -42,7 +46,7 @@ pub struct Part {
 /// The rounds in flight, indexed by [`RequestId`].
 #[derive(Default)]
 pub struct Rounds {
-    all: Vec<Round>,
+    all: Vec<Prefetchable<Round>>,
     last_command: u64,
     pub in_flight: usize,
 }
@@ -68,10 +72,10 @@ pub struct Round {
 impl Rounds {
     pub fn begin(&mut self, request_id: RequestId, route: usize, reads: &[Read], token: &[u8]) {
         if self.all.len() <= request_id {
-            self.all.resize_with(request_id + 1, Round::default);
+            self.all.resize_with(request_id + 1, Prefetchable::default);
         }
         self.in_flight += 1;
-        let round = &mut self.all[request_id];
+        let round = &mut *self.all[request_id];
         round.reads.clear();
         round.reads.try_extend_from_slice(reads).expect("a round has at most MOST_READS");
         token.clone_into(&mut round.token);
@@ -91,7 +95,7 @@ impl Rounds {
     /// Assigns these reads to a new command, which supersedes any earlier command for them.
     pub fn assign(&mut self, request_id: RequestId, indexes: ReadIndexes) -> Part {
         self.last_command += 1;
-        let round = &mut self.all[request_id];
+        let round = &mut *self.all[request_id];
         indexes.iter().for_each(|index| round.commands[index] = self.last_command);
         round.missing.0 |= indexes.0;
         Part { request_id, indexes, command: self.last_command, is_fresh: false }
@@ -104,6 +108,17 @@ impl Rounds {
         let mut indexes = ReadIndexes::default();
         (0..MAX_READS).filter(|&index| commands[index] == part.command).for_each(|index| indexes.add(index));
         indexes
+    }
+
+    /// Prefetches the parts' rounds, and then the buffers to which their replies will be added.
+    pub fn prefetch<'p>(&self, parts: impl Iterator<Item = &'p Part> + Clone) {
+        let rounds = parts.filter_map(|part| self.all.get(part.request_id));
+        rounds.clone().for_each(Prefetchable::prefetch);
+        for round in rounds {
+            prefetch_end(&round.answers.items[..0], MAX_READS);
+            prefetch_end(&round.answers.links, MAX_READS);
+            prefetch_end(&round.bytes, SHORT_REPLY);
+        }
     }
 
     /// The items that the part reads, if it is still awaited.
@@ -122,7 +137,7 @@ impl Rounds {
 
     /// Adds the reply to an awaited part. If that completes the round, it passes the round to `replies`.
     pub fn add(&mut self, part: Part, reply: Result<ReadReply, Failure>, replies: &mut impl Replies) {
-        let round = &mut self.all[part.request_id];
+        let round = &mut *self.all[part.request_id];
         round.missing.0 &= !part.indexes.0;
         let tickets = reply.as_ref().map_or(&[][..], |reply| &reply.answers.tickets);
         for index in tickets.iter().filter_map(|&(at, _)| part.indexes.iter().nth(at)) {

@@ -16,7 +16,7 @@ use liana_protocol::resp::{Parsed, Unreadable};
 use super::hedger::Hedger;
 use super::protocol;
 use super::reply_parser::{self, ReplyParser};
-use super::rounds::{Part, ReadIndexes, Rounds};
+use super::rounds::{Part, ReadIndexes, Rounds, SHORT_REPLY};
 use crate::graph::{Id, Payloads};
 use crate::net::{Connection, ConnectionPool};
 use crate::op::{MAX_READS, Read, Write};
@@ -29,8 +29,8 @@ const WRITE_CONNECTIONS: usize = 64;
 const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
 /// While reads are being gathered, replies are read and writes are sent at least this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(1);
-/// The bytes of a short reply, used to estimate how many replies have arrived.
-const SHORT_REPLY: usize = 256;
+/// How many replies are prepared for at a time. The state of many more would not stay in the CPU's caches.
+const PREFETCHED_REPLIES: usize = 16;
 
 #[derive(Clone, Copy)]
 pub struct ClientOptions {
@@ -234,11 +234,12 @@ impl Client for LianaClient<'_> {
         for (index, connection) in readers.iter_mut().enumerate() {
             let connection_id = u64::from(connection.openings) << 32 | index as u64;
             let follower = index % self.followers;
-            if let Some(hedger) = &self.read_state.hedger {
-                let answered = connection.waiting().take(connection.unread().len() / SHORT_REPLY);
-                hedger.versions.prefetch(answered.flat_map(|part| self.read_state.rounds.keys(part)));
-            }
+            let mut prefetched_until = 0;
             take_all(connection, |connection| {
+                if connection.replied() >= prefetched_until {
+                    prefetched_until = connection.replied() + PREFETCHED_REPLIES as u64;
+                    self.read_state.prefetch(connection, replies);
+                }
                 let deliver = |part, reply: Result<ReadReply, Failure>| {
                     self.read_state.take(part, reply, follower, replies)
                 };
@@ -266,6 +267,19 @@ impl Client for LianaClient<'_> {
 
     fn hedges(&self) -> Hedges {
         self.read_state.hedger.as_ref().map(|hedger| hedger.counts).unwrap_or_default()
+    }
+}
+
+impl ReadState {
+    /// Prefetches what the next of the connection's unread replies will need.
+    fn prefetch(&self, connection: &Connection<Part>, replies: &impl Replies) {
+        let parts =
+            connection.waiting().take(PREFETCHED_REPLIES.min(connection.unread().len() / SHORT_REPLY));
+        parts.clone().for_each(|part| replies.prefetch(part.request_id));
+        self.rounds.prefetch(parts.clone());
+        if let Some(hedger) = &self.hedger {
+            hedger.versions.prefetch(parts.flat_map(|part| self.rounds.keys(part)));
+        }
     }
 }
 

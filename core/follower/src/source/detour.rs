@@ -104,7 +104,9 @@ impl Source {
         if self.replicas.iter().any(|replica| replica.node == node && replica.is_local()) {
             return subscriptions;
         }
-        if self.detour.is_none() && !self.is_catalog && self.answering_locally(now).next().is_some() {
+        // The changes of a shard that nobody reads here are not worth sending between regions.
+        let is_read = !self.is_catalog && subscriptions.slots().next().is_some();
+        if self.detour.is_none() && is_read && self.answering_locally(now).next().is_some() {
             let owners = view.topology.slot_owners(view.topology.region_of(view.me));
             let owned = view.topology.slots_of(self.shard).filter(|&slot| owners.of(slot) == Some(view.me));
             self.detour = Some(Box::new(Detour {

@@ -76,7 +76,8 @@ impl ConnectArgs {
 
     /// Returns `None` if no shard is lost, or if the nodes' HTTP addresses cannot be reached.
     async fn describe_lost_shards(&self) -> Option<String> {
-        let losses = self.discover_nodes().await.ok()?.status().await.losses();
+        let nodes = self.discover_nodes().await.ok()?;
+        let losses = crate::status::settled(async || nodes.status().await).await.losses();
         if losses.is_empty() { None } else { Some(losses.join("; ")) }
     }
 

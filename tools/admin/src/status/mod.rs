@@ -75,12 +75,17 @@ async fn fetch(args: &Args) -> Result<Status> {
     let credentials = Credentials::from_environment()?;
     let members = survey::discover(&args.connect, credentials).await?;
     let nodes = NodeClient::new(credentials.clone());
-    let status = survey::status(members.clone(), &nodes).await;
+    Ok(settled(async || survey::status(members.clone(), &nodes).await).await)
+}
+
+/// Surveys a cluster, and does so again if it has just started and seems to have problems.
+pub(crate) async fn settled(survey: impl AsyncFn() -> Status) -> Status {
+    let status = survey().await;
     let is_starting = status.nodes.iter().all(|it| it.uptime_seconds.is_some_and(|up| up < STARTING_SECONDS));
     if status.problems.is_empty() || !is_starting {
-        return Ok(status);
+        return status;
     }
     // Reports lag by a tick, so a server that has just taken its first write would otherwise be called unhealthy.
     tokio::time::sleep(SECOND_LOOK_AFTER).await;
-    Ok(survey::status(members, &nodes).await)
+    survey().await
 }

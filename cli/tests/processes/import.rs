@@ -125,9 +125,9 @@ fn sql_tables_keep_their_types_and_get_ids_that_do_not_collide() {
 
     let mut db = Client::connect(&env.address());
     let first =
-        r#"{"name":"30","age":30,"verified":true,"settings":{"a": 1},"joined":"2024-03-01T10:00:00+00:00"}"#;
+        r#"{"age":30,"joined":"2024-03-01T10:00:00+00:00","name":"30","settings":{"a": 1},"verified":true}"#;
     assert_eq!(db.data("1000000000001").unwrap(), first);
-    let second = r#"{"name":"","age":null,"verified":false,"settings":null,"joined":null}"#;
+    let second = r#"{"age":null,"joined":null,"name":"","settings":null,"verified":false}"#;
     assert_eq!(db.data("1000000000002").unwrap(), second);
     let (_, _, posted): List = db.call("LINK.RANGE 1000000000001 posted 0 10");
     assert_eq!(posted, [(2_000_000_000_001, 1_709_287_200_250, String::new())]);

@@ -1,9 +1,10 @@
 //! Reads CSV. The parser gets one line at a time, so that an invalid row's line number is exact, and a stray quote
 //! cannot silently swallow the rows after it.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv_core::ReadFieldResult;
-use indexmap::IndexMap;
 use serde_json::value::RawValue;
 
 use super::columns::{Columns, Parsed, link_time, number, without_zero_fraction};
@@ -21,6 +22,7 @@ pub struct Splitter {
     parser: csv_core::Reader,
     delimiter: u8,
     is_padded: bool,
+    is_aligned: bool,
     quoting: Quoting,
 }
 
@@ -36,10 +38,10 @@ pub enum Quoting {
 }
 
 impl Splitter {
-    pub fn new(Layout { delimiter, is_padded, .. }: Layout, quoting: Quoting) -> Splitter {
+    pub fn new(Layout { delimiter, is_padded, is_aligned, .. }: Layout, quoting: Quoting) -> Splitter {
         let parser =
             csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(quoting == Quoting::Quoted).build();
-        Splitter { parser, delimiter, is_padded, quoting }
+        Splitter { parser, delimiter, is_padded, is_aligned, quoting }
     }
 
     /// Splits the record that starts with the line `text`, and takes more lines while a quote is open.
@@ -66,6 +68,9 @@ impl Splitter {
                 return Ok(Err("a quote is never closed".into()));
             };
             quotes = quotes.and(self.check_quotes(&field[..field_used], &text[field_start..text_used - 1]));
+            if self.is_aligned && text[field_start] != b'"' {
+                field_used = field[..field_used].trim_ascii_end().len();
+            }
             record.push(field[..field_used].to_vec());
             if record_end {
                 break;
@@ -76,7 +81,8 @@ impl Splitter {
             (field_start, field_used) = (text_used, 0);
         }
         Ok(match &text[text_used..] {
-            b"" | b"\n" => quotes.map(|()| record),
+            // Python on Windows ends lines with CR CR LF, unless it is told not to.
+            b"" | b"\n" | b"\r\n" => quotes.map(|()| record),
             _ => Err("there is a line break outside quotes, of another kind than the file's first".into()),
         })
     }
@@ -127,16 +133,19 @@ impl ColumnMap {
     pub fn new(first: &Record, is_header: bool, is_links: bool, columns: &Columns) -> Result<ColumnMap> {
         let name = |(index, name): (usize, &Vec<u8>)| {
             if is_header {
-                str::from_utf8(name).map(|name| name.trim().to_owned())
+                str::from_utf8(name).map(|name| without_comment_sign(name.trim()).to_owned())
             } else {
                 Ok((index + 1).to_string())
             }
         };
         let names = first.iter().enumerate().map(name).collect::<Result<Vec<_>, _>>();
-        let names = names.context("the header is not UTF-8; save the file in that encoding")?;
-        let named = |name: &str| columns_called(name, &names).first().copied();
+        let mut names = names.context("the header is not UTF-8; save the file in that encoding")?;
         let find =
             |column: &Option<String>| column.as_deref().map(|column| locate(column, &names)).transpose();
+        let find_or = |column: &Option<String>, default: &str| match column {
+            None if !columns_called(default, &names).is_empty() => locate(default, &names).map(Some),
+            _ => find(column),
+        };
         let has_hashed_keys = columns.has_hashed_keys();
         if is_header && has_hashed_keys {
             // Any text can be a key, so only a name shows that a line is the header, and that a column holds keys.
@@ -148,8 +157,8 @@ impl ColumnMap {
         let (id, id2, time, data);
         if is_links {
             ensure!(names.len() >= 2, "there is only one column, '{}'; is --delimiter right?", names[0]);
-            time = find(&columns.time)?.or(named("time"));
-            data = find(&columns.data)?.or(named("data"));
+            time = find_or(&columns.time, "time")?;
+            data = find_or(&columns.data, "data")?;
             let flagged = [("id1", find(&columns.id1)?), ("id2", find(&columns.id2)?)];
             let ids = id_columns::choose(&names, flagged, &[time, data])?;
             (id, id2) = (ids[0], Some(ids[1]));
@@ -157,8 +166,8 @@ impl ColumnMap {
         } else {
             id2 = None;
             time = None;
-            data = find(&columns.data)?
-                .or(named("data").filter(|_| names.len() == 2 && columns.types.is_empty()));
+            let may_be_raw = names.len() == 2 && columns.types.is_empty();
+            data = if may_be_raw { find_or(&columns.data, "data")? } else { find(&columns.data)? };
             [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data])?;
             let repeated = names
                 .iter()
@@ -177,7 +186,12 @@ impl ColumnMap {
         );
         let mut types = vec![ColumnType::Text; names.len()];
         for (column, column_type) in &columns.types {
-            types[locate(column, &names)?] = column_type.clone();
+            let index = locate(column, &names)?;
+            types[index] = column_type.clone();
+            // The flag's spelling gives the same JSON for files whose headers differ in case.
+            if names[index].to_lowercase() == column.to_lowercase() {
+                names[index].clone_from(column);
+            }
         }
         let keeps_key = has_hashed_keys && id2.or(data).is_none();
         Ok(ColumnMap { names, types, id, keeps_key, id2, time, data })
@@ -185,10 +199,18 @@ impl ColumnMap {
 
     pub fn row(&self, mut record: Record, ids: &mut IdParser) -> Parsed<Row> {
         if record.len() != self.names.len() {
-            return Err(format!("it should have {} columns, and has {}", self.names.len(), record.len()));
+            let (wanted, found) = (self.names.len(), record.len());
+            let hint = if self.names[wanted - 1].is_empty() == record[found - 1].is_empty() {
+                ""
+            } else {
+                "; only one of it and the header ends with a delimiter"
+            };
+            return Err(format!("it should have {wanted} columns, and has {found}{hint}"));
         }
         let Some(id2) = self.id2 else {
-            let id = ids.parse_untyped(0, "the id", &record[self.id])?;
+            let hint =
+                if record.len() == 1 { "; there is only one column, so is --delimiter right?" } else { "" };
+            let id = ids.parse_untyped(0, "the id", &record[self.id]).map_err(|reason| reason + hint)?;
             let data =
                 self.data.map_or_else(|| self.rest_as_json(&record), |index| Ok(record[index].clone()))?;
             return Ok(Row::Object { id, data, ttl: None });
@@ -221,7 +243,8 @@ impl ColumnMap {
     }
 
     fn rest_as_json(&self, record: &Record) -> Parsed<Vec<u8>> {
-        let mut fields = IndexMap::new();
+        // The fields are in order of their names, so that the order of the columns does not matter.
+        let mut fields = BTreeMap::new();
         for (index, (name, value)) in
             self.names.iter().zip(record).enumerate().filter(|(index, _)| self.keeps_key || *index != self.id)
         {
@@ -247,6 +270,13 @@ impl ColumnMap {
         }
         serde_json::to_vec(&fields).map_err(|error| error.to_string())
     }
+}
+
+/// NumPy and others write the header as a comment, as in `# time,id1,id2`.
+fn without_comment_sign(name: &str) -> &str {
+    let is_usual =
+        |rest: &&str| ["id", "id1", "id2", "time", "data"].iter().any(|it| rest.eq_ignore_ascii_case(it));
+    name.strip_prefix('#').map(str::trim).filter(is_usual).unwrap_or(name)
 }
 
 /// Letter case counts only if it tells columns apart.

@@ -71,7 +71,7 @@ impl<'l> Fields<'l> {
             let name = column.as_deref().unwrap_or(default);
             let is_key =
                 |json: &str| json.starts_with('"') || json.bytes().all(|byte| b"-0123456789".contains(&byte));
-            if ids.is_hashed(end) && self.0.get(name).is_some_and(|value| !is_key(value.get())) {
+            if ids.is_hashed(end) && self.find(name)?.is_some_and(|index| !is_key(self.0[index].get())) {
                 return Err(format!("{name} must be a string or a whole number"));
             }
             ids.parse(end, name, &self.require(name)?)
@@ -82,7 +82,9 @@ impl<'l> Fields<'l> {
             let data = if is_raw {
                 self.data(columns)?
             } else {
-                serde_json::to_vec(&with_key.unwrap_or(self.0)).expect("it was JSON")
+                let mut fields = with_key.unwrap_or(self.0);
+                fields.sort_keys();
+                serde_json::to_vec(&fields).expect("it was JSON")
             };
             return Ok(Row::Object { id, data, ttl: None });
         }
@@ -108,9 +110,24 @@ impl<'l> Fields<'l> {
         self.take(name).unwrap_or_else(|| Err(format!("it has no field '{name}'")))
     }
 
+    /// Letter case counts only if it tells fields apart.
+    fn find(&self, name: &str) -> Parsed<Option<usize>> {
+        if let Some(index) = self.0.get_index_of(name) {
+            return Ok(Some(index));
+        }
+        let mut alike = self.0.keys().enumerate().filter(|(_, other)| other.eq_ignore_ascii_case(name));
+        let first = alike.next().map(|(index, _)| index);
+        alike.next().map_or(Ok(first), |_| Err(format!("two fields are called '{name}'")))
+    }
+
     /// Removes a field, and returns a string's contents, or any other value's JSON. A null counts as absent.
     fn take(&mut self, name: &str) -> Option<Parsed<Vec<u8>>> {
-        let text = self.0.shift_remove(name).map(RawValue::get).filter(|&text| text != "null")?;
+        let index = match self.find(name) {
+            Ok(index) => index?,
+            Err(reason) => return Some(Err(reason)),
+        };
+        let text =
+            self.0.shift_remove_index(index).map(|(_, value)| value.get()).filter(|&text| text != "null")?;
         if !text.starts_with('"') {
             return Some(Ok(text.into()));
         }

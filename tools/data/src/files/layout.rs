@@ -18,6 +18,8 @@ pub struct Layout {
     pub titles: usize,
     /// Whether a space follows each of the header's delimiters, and so is no part of any value.
     pub is_padded: bool,
+    /// Whether the same goes for a space before each of them.
+    pub is_aligned: bool,
 }
 
 /// The first lines, as one delimiter splits them.
@@ -34,7 +36,11 @@ pub fn find(
     has_hashed_keys: bool,
 ) -> Layout {
     // The lines after an open quote are the text of a value, which may look like anything.
-    let opens_quote = |line: &Vec<u8>| memchr::memchr_iter(b'"', line).count() % 2 == 1;
+    let opens_quote = |line: &Vec<u8>| {
+        let quotes = || memchr::memchr_iter(b'"', line);
+        // That of `5" nail` opens nothing.
+        quotes().count() % 2 == 1 && quotes().any(|at| at == 0 || !line[at - 1].is_ascii_alphanumeric())
+    };
     let sample = sample.split_inclusive(opens_quote).next().expect("the sample has a line");
     let table =
         |&delimiter| Table { delimiter, lines: sample.iter().map(|line| split(line, delimiter)).collect() };
@@ -61,7 +67,8 @@ pub fn find(
     let is_padded = id_names.is_some()
         && !later_names.is_empty()
         && later_names.iter().all(|name| name.starts_with(b" "));
-    Layout { delimiter: table.delimiter, titles, is_padded }
+    let is_aligned = is_padded && table.lines[titles].iter().rev().skip(1).all(|name| name.ends_with(b" "));
+    Layout { delimiter: table.delimiter, titles, is_padded, is_aligned }
 }
 
 impl Table {

@@ -63,8 +63,24 @@ impl Lines {
             }
         }
         self.number = number;
-        self.input = Box::new(Cursor::new(text).chain(std::mem::replace(&mut self.input, Box::new(empty()))));
+        self.put_back(text);
         Ok(lines)
+    }
+
+    /// Skips lines for as long as they consist of such bytes.
+    pub fn skip_lines_of(&mut self, is_filler: impl Fn(&u8) -> bool) -> Result<()> {
+        while let Some(line) = self.next()? {
+            if !line.iter().all(&is_filler) {
+                self.number -= 1;
+                self.put_back(line);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn put_back(&mut self, text: Vec<u8>) {
+        self.input = Box::new(Cursor::new(text).chain(std::mem::replace(&mut self.input, Box::new(empty()))));
     }
 
     /// The next line that is not blank.

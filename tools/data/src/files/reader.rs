@@ -61,9 +61,10 @@ impl<'c> Reader<'c> {
 
     fn read_header(&mut self, dialect: &Dialect, declared_delimiter: Option<u8>) -> Result<()> {
         let Reader { lines, columns, .. } = self;
+        let delimiters = dialect.delimiters(Path::new(&lines.name), declared_delimiter);
+        lines.skip_lines_of(|byte| delimiters.contains(byte) || byte.is_ascii_whitespace())?;
         let sample = lines.peek(SAMPLE_LINES)?;
         ensure!(!sample.is_empty(), "{} has neither a header nor a row", lines.name);
-        let delimiters = dialect.delimiters(Path::new(&lines.name), declared_delimiter);
         let id_names = (!dialect.no_header).then(|| columns.id_names(self.is_links));
         let layout = layout::find(&sample, &delimiters, id_names.as_deref(), columns.has_hashed_keys());
         for _ in 0..layout.titles {
@@ -210,6 +211,11 @@ mod tests {
             ",,,\nid1,id2,time,data\n  \n1,2,5,\"a, b\"\n,,,\n3,4,6,é\n, ,\n",
             "id1,id2,time,data,\n1.0,2.00,5.0,\"a, b\",\n3,4,6,é,\n",
             "Likes\n# Saved on March 1, 2024\n\nid1,id2,time,data\n1,2,5,\"a, b\"\n3,4,6,é\n",
+            "id1,id2,time,data\r\r\n1,2,5,\"a, b\"\r\r\n3,4,6,é\r\r\n",
+            "# time,id1,id2,data\n5,1,2,\"a, b\"\n6,3,4,é\n",
+            "id1 | data | id2 | time\n1   | a, b | 2   | 5\n3   | é    | 4   | 6\n",
+            "The 5\" list\nid1,id2,time,data\n1,2,5,\"a, b\"\n3,4,6,é\n",
+            (",,,\n".repeat(40) + "id1,id2,time,data\n1,2,5,\"a, b\"\n3,4,6,é\n").leak(),
             "Likes, by day;;;\n;;;\nwho;what;time;data\n1;2;5;a, b\n3;4;6;é\n",
         ] {
             assert_eq!(rows(true, text), [link(1, 2, 5, "a, b"), link(3, 4, 6, "é")], "{text}");
@@ -249,6 +255,26 @@ mod tests {
             assert!(read(name, false, text).unwrap_err().to_string().contains(cause));
         }
         assert_eq!(read("a.jsonl", false, "").unwrap(), []);
+    }
+
+    #[test]
+    fn the_order_of_columns_or_fields_does_not_change_an_object() {
+        for text in ["id,a,b\n7,x,y", "b,id,a\ny,7,x", r#"{"b":"y","ID":7,"a":"x"}"#] {
+            assert_eq!(read("-", false, text).unwrap()[0].1, object(7, r#"{"a":"x","b":"y"}"#), "{text}");
+        }
+        let mut columns = Columns::default();
+        columns.types.push(("userName".into(), crate::sql::ColumnType::Text));
+        let lines = Lines::new("a.csv", &b"ID,USERNAME\n7,x"[..]).unwrap();
+        let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
+        assert_eq!(reader.next().unwrap(), Some((2, object(7, r#"{"userName":"x"}"#))));
+    }
+
+    #[test]
+    fn a_links_time_and_data_are_found_in_any_letter_case_unless_two_match() {
+        let rows = read("-", true, r#"{"id1":1,"id2":2,"Time":5,"DATA":"a"}"#).unwrap();
+        assert_eq!(rows[0].1, Ok(Row::Link { id1: 1, id2: 2, time: Some(5), data: "a".into() }));
+        assert!(read("-", true, r#"{"id1":1,"id2":2,"Time":5,"TIME":6}"#).unwrap()[0].1.is_err());
+        assert!(read("-", true, "id1,id2,Time,TIME\n1,2,5,6").is_err());
     }
 
     /// The key of each row of objects in a named id space, or why the row is invalid.
@@ -291,9 +317,9 @@ mod tests {
     #[test]
     fn an_objects_data_is_its_other_columns() {
         let rows = read("a.csv", false, "\u{feff}id,name,city\n7,Ada,\"London, UK\"\n").unwrap();
-        assert_eq!(rows, [(2, object(7, r#"{"name":"Ada","city":"London, UK"}"#))]);
+        assert_eq!(rows, [(2, object(7, r#"{"city":"London, UK","name":"Ada"}"#))]);
         let rows =
             read("-", false, "{\"z\":1.10,\"id\":\"7\",\"a\":[]}\n{\"id\":8,\"data\":\"raw\"}").unwrap();
-        assert_eq!(rows, [(1, object(7, r#"{"z":1.10,"a":[]}"#)), (2, object(8, "raw"))]);
+        assert_eq!(rows, [(1, object(7, r#"{"a":[],"z":1.10}"#)), (2, object(8, "raw"))]);
     }
 }

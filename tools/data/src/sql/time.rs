@@ -9,7 +9,7 @@ pub fn parse_link_time(text: &str) -> Result<u64, String> {
     let time = if text.bytes().all(|byte| byte.is_ascii_digit()) {
         text.parse::<i64>().ok()
     } else {
-        parse_millis(text)
+        parse_millis(&standard_form(text))
     };
     time.and_then(|time| u64::try_from(time).ok()).ok_or_else(|| {
         format!(
@@ -31,7 +31,8 @@ pub(super) fn advice(text: &str) -> &'static str {
 
 /// Rewrites a timestamp in ISO 8601, as PostgreSQL's `to_json` does. Returns `None` if the text is not a timestamp.
 pub(super) fn to_iso_8601(text: &str) -> Option<String> {
-    parse_millis(text)?;
+    let text = standard_form(text);
+    parse_millis(&text)?;
     let mut iso = text.replacen(' ', "T", 1);
     let offset_lacks_minutes = text.contains(':') && matches!(text.as_bytes(), [.., b'+' | b'-', _, _]);
     if offset_lacks_minutes {
@@ -40,11 +41,24 @@ pub(super) fn to_iso_8601(text: &str) -> Option<String> {
     Some(iso)
 }
 
+/// Rewrites the forms that other programs save, and that have only one meaning: `2024/03/01 10:00 UTC` has three of them.
+fn standard_form(text: &str) -> String {
+    let mut text = text.to_ascii_uppercase().replacen('/', "-", 2).replacen(" UTC", "Z", 1);
+    if let Some(end_of_minutes) = text.find(':').map(|colon| colon + 3)
+        && text.get(end_of_minutes..).is_some_and(|rest| !rest.starts_with([':', '.']))
+        && text.as_bytes()[end_of_minutes - 1].is_ascii_digit()
+    {
+        text.insert_str(end_of_minutes, ":00");
+    }
+    text
+}
+
 /// PostgreSQL's years go further than `chrono`'s, so this parses the same day of a nearer cycle of the calendar.
 fn parse_millis(text: &str) -> Option<i64> {
     const CYCLE_YEARS: u32 = 400;
     const CYCLE_MILLIS: i64 = 146_097 * 86_400_000;
-    let (year, rest) = text.split_once('-')?;
+    // `01-02-03` could be in any order.
+    let (year, rest) = text.split_once('-').filter(|(year, _)| year.len() >= 4)?;
     let year: u32 = year.parse().ok()?;
     let instant = parse_instant(&format!("{:04}-{rest}", year % CYCLE_YEARS))?;
     Some(instant.timestamp_millis() + i64::from(year / CYCLE_YEARS) * CYCLE_MILLIS)
@@ -75,10 +89,14 @@ mod tests {
             "2024-03-01 15:30:00.25+05:30",
             "2024-03-01T02:00:00.25-08:00",
             "2024-03-01T10:00:00.250Z",
+            "2024/03/01 10:00:00.25 UTC",
         ] {
             assert_eq!(parse_link_time(text), Ok(1_709_287_200_250), "{text}");
         }
         assert_eq!(parse_link_time("1970-01-02"), Ok(86_400_000));
+        assert_eq!(parse_link_time("1970-01-01 00:01"), Ok(60_000));
+        assert_eq!(to_iso_8601("2024/03/01 11:00+01:00").as_deref(), Some("2024-03-01T11:00:00+01:00"));
+        assert_eq!(["01-02-03", "1/2/24", "2024-03-01 10:00 PM"].map(to_iso_8601), [None, None, None]);
     }
 
     #[test]

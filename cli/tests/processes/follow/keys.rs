@@ -11,6 +11,7 @@ use crate::harness::{Client, TestEnv};
 use crate::import_keys::COLLIDING_USERS;
 
 const TABLES: &str = "
+    ALTER DATABASE postgres SET quote_all_identifiers = on;
     CREATE TABLE people (id uuid PRIMARY KEY, name text);
     CREATE TABLE notes (id bigint PRIMARY KEY);
     CREATE TABLE tags (id text PRIMARY KEY, uses int);

@@ -101,7 +101,7 @@ impl Postgres {
             "SELECT attname, attnum, atttypid, relreplident = 'f' OR EXISTS (
                  SELECT FROM pg_index WHERE indexrelid = pg_get_replica_identity_index({oid})
                  AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])),
-                 (SELECT typoutput FROM pg_type t WHERE t.oid = atttypid), atttypmod,
+                 (SELECT proname FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid = atttypid), atttypmod,
                  attcollation NOT IN (SELECT c.oid FROM pg_collation c WHERE NOT collisdeterministic)
              FROM pg_attribute JOIN pg_class ON oid = attrelid
              WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"

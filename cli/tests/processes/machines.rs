@@ -61,6 +61,23 @@ fn a_cluster_forms_across_machines_however_they_resolve_a_name() {
 }
 
 #[test]
+fn the_commands_work_across_machines_with_a_dead_address_and_a_final_dot() {
+    run_on_machines(
+        r#"
+        ip neighbour add fd00::99 lladdr 02:00:00:00:00:99 dev lan nud permanent
+        printf 'fd00::99 cache.test.\n10.9.0.3 cache.test.\n' | tee hosts-1 >hosts-3
+        "$LIANA" init --survive nothing --shards 2 --leader a=10.9.0.2 --follower a=cache.test. >users
+        serve() { on "$1" "$LIANA" serve --cluster cluster.toml --node "$2" --data "$2" --threads 1 --memory 32MiB --keys cluster.keys; }
+        serve 2 a-leader-1 &
+        serve 3 a-follower-1 &
+        "$LIANA" bootstrap --cluster cluster.toml
+        export LIANA_CA=cluster.keys/ca.pem LIANA_PASSWORD=$(awk '$1 == "admin" { print $2 }' users)
+        "$LIANA" check --connect cache.test.:7379
+        "#,
+    );
+}
+
+#[test]
 fn a_node_without_keys_is_not_opened_across_machines_because_its_own_address_is_missing() {
     run_on_machines(
         r#"
@@ -113,6 +130,11 @@ fn a_server_whose_log_is_not_read_serves_and_ends_as_usual() {
     write();
     eventually("HTTP answers", || env.spawn(&format!("status --connect {}", env.address())).wait().success());
     assert_eq!(start().wait().code(), Some(1), "a second server fails, since the port is taken");
+    let (connect, port) = (env.address(), env.port + 1);
+    let mut proxy = spawn_after("exec >log 2>&1", &env, &format!("proxy --connect {connect} --port {port}"));
+    eventually("the proxy listens", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+    Client::connect(&format!("127.0.0.1:{port}")).write("OBJ.PUT 2 post hello");
+    assert!(proxy.stop(Signal::TERM).success());
     assert!(server.stop(Signal::TERM).success());
 
     let _server = start();
@@ -166,7 +188,7 @@ fn the_default_memory_fits_the_limits_of_the_process() {
 fn the_probes_answer_the_default_check_of_haproxy() {
     let env = TestEnv::new();
     let _server = env.serve(&format!("--http-port {}", env.port + 1));
-    for probe in ["health", "serving", "ready"] {
+    for probe in ["", "health", "serving", "ready"] {
         eventually(probe, || {
             let mut socket = TcpStream::connect(("127.0.0.1", env.port + 1)).unwrap();
             socket.write_all(format!("OPTIONS /{probe} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();

@@ -73,7 +73,7 @@ export function split(address: string): { host: string; port: number } {
 
 export class Connection {
   isClosed = false;
-  readonly #socket: Socket;
+  #socket: Socket;
   /** The same socket, or the one below TLS. */
   readonly #tcp: Socket;
   readonly #opened = new Stopwatch();
@@ -114,11 +114,21 @@ export class Connection {
     // Answers refer to the bytes that they were parsed from, so those need memory of their own.
     const callback = (length: number) => take(Buffer.from(READ_BUFFER.subarray(0, length)));
     this.#tcp = connect({ host, port, onread: tls ? undefined : { buffer: READ_BUFFER, callback } });
-    this.#socket = tls
-      ? connectTls({ host, servername, ...withSeparateLists(tls), socket: this.#tcp }).on("data", take)
-      : this.#tcp;
-    this.#socket.setNoDelay().setTimeout(connectTimeout).write(handshake.map(encode).join(""));
-    this.#listen();
+    this.#socket = this.#tcp.setNoDelay();
+    this.#listen(connectTimeout);
+    // Node cannot go on to a name's second address once TLS has wrapped the socket.
+    this.#tcp.once("connect", () => {
+      try {
+        if (tls) {
+          const socket = this.#tcp.setTimeout(0);
+          this.#socket = connectTls({ host, servername, ...withSeparateLists(tls), socket }).on("data", take);
+          this.#listen(connectTimeout);
+        }
+        this.#socket.write(handshake.map(encode).join(""));
+      } catch (error) {
+        this.close(error as Error, error as Error);
+      }
+    });
   }
 
   send(call: Call): void {
@@ -171,7 +181,8 @@ export class Connection {
     };
   }
 
-  #listen(): void {
+  #listen(connectTimeout: number): void {
+    this.#socket.setTimeout(connectTimeout);
     this.#socket.on("timeout", () => this.close(new Error("it took too long to connect")));
     this.#socket.on("error", (error) => this.close(error));
     this.#socket.on("close", () => this.close(new Error("it closed the connection")));

@@ -2,6 +2,7 @@
 
 import { equal, ok, rejects } from "node:assert/strict";
 import { execFileSync, spawn, spawnSync } from "node:child_process";
+import dns from "node:dns";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -42,6 +43,15 @@ test("passwords, roles and certificates are all checked", async () => {
   await rejects(session({ username: "write", password: "guess" }).deleteObject(1), WrongPassword);
   const distrustful = session({ tls: {}, password: passwordOf("read"), retryForMs: 0 });
   await rejects(distrustful.get(query.obj(1)), { code: "UNAVAILABLE", message: /certificate/ });
+});
+
+test("TLS goes on to a name's second address", async (context) => {
+  const addresses = ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 }));
+  context.mock.method(dns, "lookup", (_name: string, _options: object, done: Function) =>
+    setImmediate(() => done(null, addresses)),
+  );
+  const client = connect({ tls, password: passwordOf("write") }, `localhost:${port}`);
+  ok((await client.session().putObject(3, "post", "second")).created);
 });
 
 /** Takes one step, and waits until both nodes have loaded its files. */

@@ -136,7 +136,9 @@ async fn middleware(
 }
 
 fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Result<(), Error> {
-    if PUBLIC_PATHS.contains(&request.uri().path()) {
+    let path = request.uri().path();
+    // `OPTIONS /` is the same probe as `/serving`.
+    if PUBLIC_PATHS.contains(&path) || (path == "/" && request.method() == "OPTIONS") {
         return Ok(());
     }
     let access = users.map_or(Ok(Access::Admin), |users| access(users, caller, request))?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, options};
 use axum::{Json, Router};
 use liana_http::{Endpoint, FollowerConnector, REPORT_PATH};
 use liana_model::Millis;
@@ -55,8 +55,9 @@ pub async fn serve(
     // The probes and the metrics reveal no item, so they need no protection from other web pages.
     let lifecycle = context.lifecycle.clone();
     let serving = move |node| serving(node, lifecycle.is_leaving());
-    // HAProxy's checks use OPTIONS, unless they are told otherwise.
+    // HAProxy's checks send `OPTIONS /`, unless they are told otherwise.
     let probes = Router::new()
+        .route("/", options(serving.clone()))
         .route("/metrics", get(metrics))
         .route("/health", get(health).options(health))
         .route("/serving", get(serving.clone()).options(serving))

@@ -9,7 +9,8 @@ use liana_protocol::resp::CommandBuilder;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
@@ -93,7 +94,7 @@ impl Credentials {
 
     /// Connects to any port of a node, without logging in.
     pub async fn dial(&self, address: &str) -> io::Result<AsyncStream> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = connect_to_any(address).await?;
         socket.set_nodelay(true)?;
         let Some(config) = self.tls.clone() else { return Ok(Either::Left(socket)) };
         Ok(Either::Right(TlsConnector::from(config).connect(any_node(), socket).await?))
@@ -134,6 +135,18 @@ impl Credentials {
     pub fn bearer(&self) -> Option<String> {
         self.password.as_ref().map(|password| format!("Bearer {password}"))
     }
+}
+
+/// Dials all of a name's addresses at once, since one of them may drop packets.
+async fn connect_to_any(address: &str) -> io::Result<TcpStream> {
+    let mut dials = JoinSet::from_iter(lookup_host(address).await?.map(TcpStream::connect));
+    let mut outcome = Err(io::Error::other("the name has no address"));
+    while outcome.is_err()
+        && let Some(dial) = dials.join_next().await
+    {
+        outcome = dial?;
+    }
+    outcome
 }
 
 fn any_node() -> ServerName<'static> {

@@ -58,7 +58,10 @@ pub async fn serve(args: &Args, config: Config, credentials: Credentials) -> Res
         inboxes.push(inbox);
         threads.push(worker::spawn(number, settings.clone(), sockets)?);
     }
-    println!("ready: a proxy for {} on {}", settings.discovery.directory().region, listener.local_addr()?);
+    let ready =
+        format!("ready: a proxy for {} on {}", settings.discovery.directory().region, listener.local_addr()?);
+    // Standard output may be stalled or closed.
+    std::thread::spawn(move || writeln!(std::io::stdout(), "{ready}"));
     tokio::select! {
         () = deal(listener, inboxes, args.max_clients, &metrics) => {}
         _ = terminate.recv() => {}

@@ -3,13 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
+use futures_util::future::select_ok;
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, ConnectionAddr, ConnectionInfo, RedisResult};
 use rustls::client::WebPkiServerVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
@@ -53,7 +54,12 @@ impl Connector {
             unreachable!("an authority turns TLS on")
         };
         let name = ServerName::try_from(host.clone()).map_err(io::Error::other)?;
-        let socket = TcpStream::connect((host.as_str(), *port)).await?;
+        // One of a name's addresses may drop packets, so this dials them all at once, as the `redis` crate does.
+        let addresses = Vec::from_iter(lookup_host((host.as_str(), *port)).await?);
+        if addresses.is_empty() {
+            return Err(io::Error::other("the name has no address").into());
+        }
+        let (socket, _) = select_ok(addresses.into_iter().map(TcpStream::connect).map(Box::pin)).await?;
         socket.set_nodelay(true)?;
         let stream = self.0.connect(name, socket).await?;
         let (connection, drive) =

@@ -62,6 +62,10 @@ impl KeyFolder {
         let mut hosts = vec!["localhost".into(), "127.0.0.1".into()];
         hosts.extend(addresses.map(|address| host_of(address).to_owned()));
         hosts.dedup();
+        // Most TLS libraries drop a name's final dot before they compare it.
+        hosts.extend(Vec::from_iter(
+            hosts.iter().filter_map(|host: &String| Some(host.strip_suffix('.')?.to_owned())),
+        ));
         // The config may have come from a follower, which must not gain a role or a name by calling it its host.
         let is_reserved = |host: &&String| host.to_lowercase().trim_end_matches('.').ends_with(".invalid");
         if let Some(host) = hosts.iter().find(is_reserved) {

@@ -53,10 +53,13 @@ class Runner:
 
     async def _connect(self, protocol: "_Protocol", host: str, port: int) -> None:
         loop = asyncio.get_running_loop()
+        options: dict[str, Any] = {"ssl": self._settings.tls_context}
+        # One of a name's addresses may drop packets. uvloop lacks this option.
+        if isinstance(loop, asyncio.BaseEventLoop):
+            options["happy_eyeballs_delay"] = 0.25
         try:
             async with asyncio.timeout(self._settings.socket_connect_timeout):
-                tls = self._settings.tls_context
-                transport, _ = await loop.create_connection(lambda: protocol, host, port, ssl=tls)
+                transport, _ = await loop.create_connection(lambda: protocol, host, port, **options)
             if not transport.is_closing():
                 transport.get_extra_info("socket").setsockopt(*NO_LINGER)
         except OSError as error:

@@ -56,6 +56,7 @@ A restore loads the expiring objects last. Otherwise one could expire before its
 
 A sliding window would not fit the Python client, whose calls are generators that wait for a whole step. All three clients now send 4,000 writes, and then as many as the
 last round's pace saves in 2.5 s, up to 16,000. A fan-out to 20,000 fell from 8.5 s to between 1.6 and 2.5 s.
+Later, with data in memory and no limit of four cores, it took 1.79, 1.16 and 1.12 s, at a load average of 90 to 124 on 32 cores.
 
 ## What missed its target
 

@@ -148,11 +148,12 @@ fn a_slot_whose_changes_are_no_longer_sent_is_not_taken_for_unchanged() -> Check
     Ok(())
 }
 
-/// For ten seconds, delays what one leader sends the other while an object keeps changing. The delay grows
+/// For ten seconds, delays what the home and far leaders send each other, while an object keeps changing. The delay grows
 /// gradually, so no connection falls silent.
-fn delay(cluster: &mut Cluster, from: NodeId, to: NodeId, most_ms: u64, id: Id) -> Checked {
+fn delay(cluster: &mut Cluster, to_far_ms: u64, from_far_ms: u64, id: Id) -> Checked {
     for step in 0..200 {
-        cluster.world.delay_next_packet(from, to, most_ms.min(50 * step) * MS);
+        cluster.world.delay_next_packet(HOME.leader, FAR.leader, to_far_ms.min(50 * step) * MS);
+        cluster.world.delay_next_packet(FAR.leader, HOME.leader, from_far_ms.min(50 * step) * MS);
         if step % 2 == 0 {
             let write = cluster.model.registry.register(put(id, step), false).expect("the write is new");
             let client = cluster.connect(HOME.follower);
@@ -166,7 +167,7 @@ fn delay(cluster: &mut Cluster, from: NodeId, to: NodeId, most_ms: u64, id: Id) 
 #[test]
 fn a_follower_stays_with_a_replica_that_keeps_pace_although_its_responses_are_late() -> Checked {
     let (mut cluster, ids) = one_slot(three_regions())?;
-    delay(&mut cluster, FAR.leader, HOME.leader, 2200, ids[0])?;
+    delay(&mut cluster, 600, 2200, ids[0])?;
     assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Behind));
     assert!(new_sources(&mut cluster).is_empty());
     assert!(read_far(&mut cluster, ids[0])?.1);
@@ -176,7 +177,7 @@ fn a_follower_stays_with_a_replica_that_keeps_pace_although_its_responses_are_la
 #[test]
 fn a_follower_leaves_a_replica_that_advances_but_stays_far_behind() -> Checked {
     let (mut cluster, ids) = one_slot(three_regions())?;
-    delay(&mut cluster, HOME.leader, FAR.leader, 4000, ids[0])?;
+    delay(&mut cluster, 4000, 0, ids[0])?;
     assert!(new_sources(&mut cluster).last().is_some_and(|&source| source != FAR.leader));
     Ok(())
 }

@@ -118,6 +118,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Pacing a follower's packets by its leader's replies](packet-pacing.md): why a small leader was just as busy under less load. Superseded.
 - [Batching by load, and not by sleeping](batching-by-load.md): what replaced the two entries above, and the two delays that are still worth their cost.
 - [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.
+- [The cost of a render far below the peak](low-rates.md): batching a load once it has proved to be an open loop, and a target that we missed.
 - [Scaling a follower across cores](follower-partitions.md): cache partitions whose readers never wait, and a missed target.
 - [Scaling a leader across cores](leader-workers.md): workers that share only the storage engine, and what happens when it stalls.
 

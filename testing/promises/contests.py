@@ -14,12 +14,14 @@ import loads
 from wire import code, connect, now
 
 CONTESTS = ["load_invalid_row", "load_existing_list", "load_against_writers", "load_beside_readers"]
+CUTS = ["load_and_half_cut", "load_and_fallback", "load_without_a_node"]
+AFTERWARDS = ["lose_follower", "cut_region", "restart_follower_in_cut"]
 FIRST_ID, SIDE = 2 * 10**14, 40
 
 
 def episodes(rng: random.Random) -> list[str]:
-    names = [*CONTESTS, *["load_against_writers"] * 5, *["load_and_half_cut"] * 4]
-    return [*rng.sample(names, len(names)), "read_loads"]
+    names = [*CONTESTS, *["load_against_writers"] * 4, *CUTS * 2]
+    return [*rng.sample(names, len(names)), *AFTERWARDS, "read_loads"]
 
 
 class Contests(loads.Loads):
@@ -39,6 +41,24 @@ class Contests(loads.Loads):
         self.load(cut)
         self.hold(seconds=5)
         self.do("heal")
+
+    def load_and_fallback(self) -> None:
+        """A region's followers get the load through the others. The region is then cut off."""
+        region = self.rng.choice(self.cluster.regions[1:])
+        leaders = self.cluster.names(region, "leader")
+        for leader in self.rng.choice([leaders, leaders[:1]]):
+            for other in sorted(set(self.cluster.regions) - {region}):
+                self.do("cut", other, leader)
+        time.sleep(5)
+        self.load()
+        self.nap(0, 2)
+        self.lose("isolate", region)
+
+    def load_without_a_node(self) -> None:
+        node = self.rng.choice(self.cluster.names(self.rng.choice(self.cluster.regions[1:])))
+        self.do(action := self.rng.choice(["pause", "isolate"]), node)
+        self.load()
+        self.do(*(["heal"] if action == "isolate" else ["resume", node]))
 
     def write_rows(self, *more: str) -> None:
         first = next(self.firsts)

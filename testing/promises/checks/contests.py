@@ -1,7 +1,7 @@
 """What a bulk load must refuse, and what it must leave alone."""
 
 from contests import SIDE
-from falsify import lie
+from falsify import REFUSAL, lie
 from judge import REFUSALS, check
 from wire import code
 
@@ -36,3 +36,28 @@ def no_backup_holds_a_part_of_a_load(h):
 @lie(no_backup_holds_a_part_of_a_load)
 def back_up_one_loaded_row(h):
     next(iter(h.of["overlap"]))["rows"] = 1
+
+
+def reads_that_must_succeed(h):
+    cuts = [cut for e in h.episodes if not e["name"].startswith("load") for cut in e["cut"]]
+    losses = [e for e in h.episodes if e["name"] == "lose_follower"]
+    for event in h.of["load read"]:
+        node, t0, t1 = event["f"], event["t0"], event["t1"]
+        is_cut_off = not event["opts"] and any(
+            node in cut[0] and cut[1] <= t0 and t1 <= cut[2] for cut in cuts
+        )
+        has_others = node.endswith("-proxy") and any(e["start"] <= t0 <= e["healed"] for e in losses)
+        if (h.is_calm(t0, t1) or is_cut_off or has_others) and not h.is_away(event):
+            yield event
+
+
+@check("P4c P7a X2")
+def a_finished_load_fails_no_read(h):
+    for event in reads_that_must_succeed(h):
+        error = event["r"] if code(event["r"]) else next(filter(code, event["r"]), None)
+        yield (event, code(error), f"{event['opts']} got {error}") if error else None
+
+
+@lie(a_finished_load_fails_no_read)
+def refuse_after_a_load(h):
+    next(reads_that_must_succeed(h))["r"] = REFUSAL

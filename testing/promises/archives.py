@@ -26,10 +26,13 @@ ARCHIVES = [
     "restore_around_a_gap",
     "damage_the_backup",
     "outlive_keep",
+    "restore_a_story",
 ]
 FAULTS = ["kill_leader", "pause_leader", "cut_region", "kill_leaders_in_turn", "kill_all", "move_and_loss"]
 # In seconds. Purged data may stay this much longer than the flags and a full backup take.
 PRUNING = 600
+# In seconds.
+TTL = 30
 
 
 def episodes(rng: random.Random) -> list[str]:
@@ -154,6 +157,22 @@ class Archives(Drills):
         self.log.note({"k": "gap", "t0": inside, "output": log.read_text()})
         for why, moment in [("covered", before), ("not covered", inside), ("covered", after)]:
             self.restore(why, moment)
+
+    def restore_a_story(self) -> None:
+        """At the moment that is restored, a third of its time has passed. The restore comes later."""
+        id = first_id(self.phase, 0)
+        with self.backing_up():
+            self.ask("story", [["OBJ.PUT", id, "story", "", "TTL", TTL * 1000]], self.plan["followers"][:1])
+            time.sleep(TTL / 3)
+            moment = now()
+            time.sleep(LONGEST_LAG)
+        with empty_server(self.cluster) as port:
+            began, until = now(), self.time_of(moment)
+            self.cluster.must("restore", self.place, "--connect", f"127.0.0.1:{port}", "--until", until)
+            self.log.note({"k": "story's restore", "t0": began, "t1": (ended := now()), "moment": moment})
+            while now() < ended + TTL:
+                self.ask("restored story", [["OBJ.GET", id, "FRESH"]], [{"name": "restored", "client": port}])
+                time.sleep(0.2)
 
     def files(self, folder: str) -> list[Path]:
         return [path for path in sorted((self.place / folder).rglob("*")) if path.is_file()]

@@ -1,7 +1,8 @@
 """Undos and restores, by the states that the clients of editors.py gave their items."""
 
+from archives import TTL
 from falsify import lie
-from judge import check
+from judge import LIMIT, check
 from wire import code
 
 
@@ -164,3 +165,17 @@ def old_files_leave_the_place(h):
 @lie(old_files_leave_the_place)
 def keep_an_old_file(h):
     next(iter(h.of["pruned"]))["left"] = ["a lie"]
+
+
+@check("C7")
+def a_restored_object_has_the_time_that_it_had_left(h):
+    for put, restore in zip(h.of["story"], h.of["story's restore"], strict=True):
+        earliest, latest = (restore[t] + TTL - (restore["moment"] - put[t]) for t in ("t0", "t1"))
+        for read in (read for read in h.of["restored story"] if read["words"][1] == put["words"][1]):
+            holds = read["t0"] <= latest + LIMIT if read["r"] else read["t1"] >= earliest
+            yield None if holds else (read, "expiry", f"{read['r']} at {read['t0'] - earliest:+.1f} s")
+
+
+@lie(a_restored_object_has_the_time_that_it_had_left)
+def expire_a_restored_object_at_once(h):
+    next(iter(h.of["restored story"]))["r"] = None

@@ -63,6 +63,8 @@ shards' close, and so showed the loaded lists of some shards beside the cached, 
   follower must reach that shard's primary once before it serves the shard beside loaded ones.
 - The proxy demands one load for all parts of a read, with `CLIENT LOAD`. A number in each reply would have cost every read some
   bytes, and a push would not work in RESP2. The follower only compares the client's number, so a client cannot raise the follower's.
+- Our own clients join followers' answers too. Their connections are shared by concurrent batches, so they name the load in each
+  `READ`, as its `LOAD` option. The proxy sends a command for every id, so it sets that option once for the connection.
 
 ## What we got wrong
 

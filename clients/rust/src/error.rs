@@ -63,6 +63,12 @@ impl Error {
         }
     }
 
+    /// The bulk load that a follower has, if it has refused a read that demanded another.
+    pub(crate) fn named_load(&self) -> Option<u64> {
+        let Error::Unavailable(message) = self else { return None };
+        message.rsplit_once("last load here is ")?.1.parse().ok()
+    }
+
     /// Whether the same command may succeed later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Error::Unavailable(_) | Error::Overloaded(_) | Error::Unknown { .. })

@@ -17,6 +17,8 @@ export type Options = { kind: ConnectionKind; words: Word[]; fresh?: boolean; fa
 type Batch = {
   readonly queries: readonly Query<unknown>[];
   readonly options: Options;
+  /** All answers must come from this bulk load, or they could show a part of one. */
+  readonly load?: bigint;
   /** These are filled in as they come. */
   readonly answers: unknown[];
 };
@@ -39,13 +41,15 @@ export class Reads {
   async read(queries: readonly Query<unknown>[], options: Options, attempts: Attempts): Promise<unknown[]> {
     if (!this.region.isKnown) await this.region.discover(attempts);
     this.#budget.noteReads(queries.length);
-    const batch = { queries, options, answers: new Array(queries.length) };
-    await this.#scatter(
-      batch,
-      queries.map((_, place) => place),
-      attempts,
-      0,
-    );
+    const batch = { queries, options, load: this.region.load, answers: new Array(queries.length) };
+    try {
+      await this.#scatter(batch, [...queries.keys()], attempts, 0);
+    } catch (error) {
+      // An earlier load is named only when the retries have found no follower that has ours.
+      this.region.load = loadNamedBy(error) ?? this.region.load;
+      if (namesLaterLoad(error, batch)) return this.read(queries, options, attempts);
+      throw error;
+    }
     this.region.succeeded(attempts);
     return batch.answers;
   }
@@ -58,10 +62,16 @@ export class Reads {
   ): Promise<unknown[]> {
     const undecoded = queries.map((query) => ({ ...query, decode: (reply: Reply) => reply }));
     const replies: Reply[] = new Array(queries.length);
+    let load: bigint | undefined;
     for (let places = queries.map((_, place) => place); ;) {
       const waiting = places.map((place) => undecoded[place]!);
       const answers = await this.read(waiting, options, attempts);
       places.forEach((place, at) => (replies[place] = answers[at]));
+      if (waiting.length < queries.length && load !== this.region.load) {
+        places = [...queries.keys()];
+        continue;
+      }
+      load = this.region.load;
       places = tornPlaces(waiting, answers).map((at) => places[at]!);
       if (places.length === 0) return queries.map((query, place) => query.decode(replies[place]));
       await attempts.afterRefusal(
@@ -100,12 +110,14 @@ export class Reads {
     for (const query of queries) words.push(...query.words);
     words.push(...batch.options.words);
     if (fresh) words.push("FRESH");
+    if (batch.load !== undefined) words.push("LOAD", batch.load);
     const kind = fresh ? "write" : batch.options.kind;
     const before = fresh ? queries.map((query) => this.#versions.known(query.item)) : undefined;
     const chooseSecond = kind === "read" ? (late: string) => this.#chooseSecond(queries, late) : undefined;
 
     const { error, reply, origin } = await this.region.send(address, kind, words, chooseSecond);
     if (error) {
+      if (namesLaterLoad(error, batch)) throw error;
       // Another follower would miss, and add to the load.
       if (batch.options.failsIfShed && error instanceof Overloaded) throw error;
       const own = attempts.fork();
@@ -141,4 +153,14 @@ export class Reads {
     }
     return undefined;
   }
+}
+
+/** The bulk load that a follower has, if it has refused a read that demanded another. */
+function loadNamedBy(error: unknown): bigint | undefined {
+  const number = error instanceof Unavailable && /last load here is (\d+)$/.exec(error.message)?.[1];
+  return number ? BigInt(number) : undefined;
+}
+
+function namesLaterLoad(error: unknown, { load = 0n }: Batch): boolean {
+  return (loadNamedBy(error) ?? 0n) > load;
 }

@@ -11,6 +11,8 @@ import { type Reply, type Word, decodeNodes, infoField } from "./wire.js";
 const REDISCOVER_MS = 60_000;
 
 export class Region {
+  /** The number of the last bulk load. It is undefined if some follower may not know the LOAD option. */
+  load?: bigint;
   readonly #health = new Health();
   /** A seed address is known to work from here, perhaps through a tunnel, so it overrides TOPOLOGY's. */
   readonly #reachedAt = new Map<string, string>();
@@ -109,6 +111,7 @@ export class Region {
     if (followers.length === 0)
       throw new InvalidCommand(`the cluster has no follower in a region called '${this.name}'`);
     this.#rediscoverAt = performance.now() + REDISCOVER_MS;
+    if (field("bulk_load")) this.load ??= BigInt(field("bulk_load"));
     this.connections.monitor.watch(followers.map((follower) => follower.address));
     return new Router(
       followers,

@@ -3,14 +3,14 @@
 from cluster import admin, healthy, must, pipeline, start
 from harness import PORT, TMP, C, Err, ready, spawn, verdict
 
-start("--shards", 12)
+start("--followers", 2, "--shards", 12)
 healthy()
 assert C()("LINK.DEFINE", "saw") in ("OK", b"OK")
 proxy = ready(spawn(["proxy", "--connect", f"127.0.0.1:{PORT + 1}", "--port", PORT + 100], "proxy.log"), 30)
 assert proxy.ok, proxy.log()
 client, ids = C(PORT + 100), range(1, 101)
 reads = [("LINK.COUNT", id, "saw") for id in ids]
-assert {reply[1] for reply in pipeline(client, reads)} == {0}
+assert {reply[1] for reply in pipeline(C(), reads) + pipeline(client, reads)} == {0}
 with open(f"{TMP}/saw.csv", "w") as file:
     file.write("id1,id2\n" + "".join(f"{id},1\n" for id in ids))
 must("isolate", "a-follower-1")

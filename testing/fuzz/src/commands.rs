@@ -130,6 +130,7 @@ const READ_OPTIONS: &[&str] = &[
     "SESSION token",
     "MAXAGE n",
     "UPTO n",
+    "LOAD n",
     "PRIORITY n",
     "FRESH",
     "FRESH MAXAGE n SESSION token",

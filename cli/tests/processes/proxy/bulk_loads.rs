@@ -1,7 +1,17 @@
 //! One follower has a bulk load, and the other is cut off with a cache from before it.
 
+use liana_client::{Client, item};
+
 use super::{ids_of, start};
-use crate::harness::TestEnv;
+use crate::harness::{self, DevCluster, TestEnv};
+
+fn load_without_second_follower(env: &TestEnv, cluster: &DevCluster, (id1, id2): (u64, u64)) {
+    let second = cluster.node("a-follower-2").client.as_ref().unwrap();
+    harness::Client::connect(second).call::<(u64, u64)>(&format!("LINK.COUNT {id1} likes"));
+    cluster.fault("isolate a-follower-2");
+    std::fs::write(env.path("likes.csv"), format!("id1,id2\n{id1},{id2}\n")).unwrap();
+    env.run(&format!("import --bulk --links likes --inverse liked_by likes.csv --connect {}", env.address()));
+}
 
 #[test]
 fn a_read_shows_all_of_a_load_that_one_follower_has_missed() {
@@ -16,8 +26,27 @@ fn a_read_shows_all_of_a_load_that_one_follower_has_missed() {
         Vec::from_iter(lists.into_iter().map(|(_, count)| count))
     };
     assert_eq!(counts(), [0, 0]);
-    cluster.fault("isolate a-follower-2");
-    std::fs::write(env.path("likes.csv"), format!("id1,id2\n{cut_off},{reached}\n")).unwrap();
-    env.run(&format!("import --bulk --links likes --inverse liked_by likes.csv --connect {}", env.address()));
+    load_without_second_follower(&env, &cluster, (cut_off, reached));
     assert_eq!(counts(), [1, 1]);
+}
+
+#[tokio::test]
+async fn a_batch_of_the_rust_client_shows_all_of_a_load_whether_or_not_its_seed_is_a_proxy()
+-> liana_client::Result<()> {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let [reached, cut_off] =
+        ["a-follower-1", "a-follower-2"].map(|name| ids_of(&cluster, name).next().unwrap());
+    let clients = [Client::connect(&env.address()).await?, Client::connect(&proxy.address).await?];
+    let expect = async |count| {
+        for client in &clients {
+            let (likes, fans) =
+                client.read((item::count(cut_off, "likes"), item::count(reached, "liked_by"))).await?;
+            assert_eq!([likes.count, fans.count], [count; 2]);
+        }
+        Ok(())
+    };
+    expect(0).await?;
+    load_without_second_follower(&env, &cluster, (cut_off, reached));
+    expect(1).await
 }

@@ -19,6 +19,8 @@ pub struct Directory {
     pub region: String,
     /// The cluster's number of data shards.
     pub shards: u16,
+    /// Whether every follower knows the `LOAD` option.
+    pub(super) knows_loads: bool,
     /// The region's followers, of which there is at least one.
     pub followers: Vec<Listed>,
     pub(super) slots: Vec<(String, RangeInclusive<u16>)>,
@@ -87,8 +89,14 @@ pub async fn discover(asked: &Follower, known: Option<&Region>) -> Result<Arc<Re
     let listed = followers.iter().map(|it| Listed { name: it.name.clone(), address: it.dialer.address() });
     let shards =
         info_field(&info, "shards")?.parse().map_err(|_| Error::Protocol("INFO has bad shards".into()))?;
-    let directory =
-        Arc::new(Directory { region: region.into(), shards, followers: listed.collect(), slots, cells });
+    let directory = Arc::new(Directory {
+        region: region.into(),
+        shards,
+        knows_loads: info_field(&info, "bulk_load").is_ok(),
+        followers: listed.collect(),
+        slots,
+        cells,
+    });
     Ok(Arc::new(Region { routes: directory.routes(), directory, followers }))
 }
 

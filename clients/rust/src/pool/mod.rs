@@ -57,11 +57,13 @@ pub struct Target {
     pub priority: Priority,
     /// How many items the command reads. A command that reads none is never hedged.
     pub items: usize,
+    /// A read's `LOAD` option. No retry can succeed once a follower has named a later load.
+    pub load: Option<u64>,
 }
 
 impl From<Id> for Target {
     fn from(id: Id) -> Target {
-        Target { id, first: None, priority: Priority::None, items: 0 }
+        Target { id, first: None, priority: Priority::None, items: 0, load: None }
     }
 }
 
@@ -88,6 +90,8 @@ pub struct Reads {
     pub budget: Budget,
     pub versions: Versions,
     pub counts: Counts,
+    /// The number of the last bulk load, as far as the client knows.
+    pub load: u64,
 }
 
 impl Drop for Pool {
@@ -178,6 +182,11 @@ impl Pool {
         self.reads.lock().expect("nothing panics while holding it")
     }
 
+    /// The `LOAD` option for a batch of reads, if the cluster can have bulk loads.
+    pub fn load(&self) -> Option<u64> {
+        self.region().directory.knows_loads.then(|| self.reads().load)
+    }
+
     pub fn is_hot(&self, id: Id) -> bool {
         self.region().routes.is_hot(id)
     }
@@ -224,7 +233,9 @@ impl Pool {
             let others_have_room = || has_alternative && !region.has_others_shedding(chosen);
             let accepts_refusal =
                 matches!(error, Error::Overloaded(_)) && !target.priority.allows_retry(others_have_room);
-            if accepts_refusal || !error.is_transient() || Instant::now() >= deadline {
+            let is_final =
+                !error.is_transient() || (target.load.is_some() && error.named_load() > target.load);
+            if accepts_refusal || is_final || Instant::now() >= deadline {
                 return Err(Failure { error, has_unknown_attempt });
             }
             if !has_alternative {

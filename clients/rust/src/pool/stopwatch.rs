@@ -46,9 +46,15 @@ pub mod tests {
     async fn a_write_is_not_retried_after_a_suspend_that_outlasts_its_key() {
         let seeds = Dialer::for_seeds(&Config::new("127.0.0.1:1")).unwrap();
         let followers = vec![Arc::new(Follower::new("down".into(), seeds[0].clone()))];
-        let directory =
-            Directory { region: "a".into(), shards: 1, followers: vec![], slots: vec![], cells: vec![] }
-                .into();
+        let directory = Directory {
+            region: "a".into(),
+            shards: 1,
+            knows_loads: false,
+            followers: vec![],
+            slots: vec![],
+            cells: vec![],
+        }
+        .into();
         let region = Region { directory, followers, routes: Routes::new(&["down"], &[]) };
         let pool = Pool {
             region: Arc::new(region).into(),

@@ -138,17 +138,27 @@ impl Reader<'_> {
             .collect();
         routed.sort_by_key(|routed| (routed.follower, routed.query.id));
         let mut replies = vec![Value::Nil; routed.len()];
-        if routed.len() <= MAX_ITEMS {
-            self.read_into(&mut replies, &routed).await?;
-        } else {
-            // Boxing keeps the future of an ordinary read small.
-            Box::pin(self.read_large(&mut replies, routed)).await?;
+        // Every follower must answer from the same bulk load, or the batch could show a part of one.
+        let mut load = self.pool.load();
+        loop {
+            let outcome = if routed.len() <= MAX_ITEMS {
+                self.read_into(&mut replies, &routed, load).await
+            } else {
+                // Boxing keeps the future of an ordinary read small.
+                Box::pin(self.read_large(&mut replies, routed.clone(), load)).await
+            };
+            let Err(error) = outcome else { return batch.answer(&mut replies.into_iter()) };
+            let Some(named) = error.named_load() else { return Err(error) };
+            // An earlier load is named only when the retries have found no follower that has ours.
+            self.pool.reads().load = named;
+            if load.replace(named) >= Some(named) {
+                return Err(error);
+            }
         }
-        batch.answer(&mut replies.into_iter())
     }
 
-    async fn read_into(self, replies: &mut [Value], routed: &[Routed<'_>]) -> Result<()> {
-        let answers = try_join_all(commands(routed).into_iter().map(|part| self.send(part))).await?;
+    async fn read_into(self, replies: &mut [Value], routed: &[Routed<'_>], load: Option<u64>) -> Result<()> {
+        let answers = try_join_all(commands(routed).into_iter().map(|part| self.send(part, load))).await?;
         for (routed, reply) in routed.iter().zip(answers.into_iter().flatten()) {
             replies[routed.batch_index] = reply;
         }
@@ -156,10 +166,15 @@ impl Reader<'_> {
     }
 
     /// One list may have more queries than fit in a `READ`. They are read again until they share a version.
-    async fn read_large(self, replies: &mut [Value], mut routed: Vec<Routed<'_>>) -> Result<()> {
+    async fn read_large(
+        self,
+        replies: &mut [Value],
+        mut routed: Vec<Routed<'_>>,
+        load: Option<u64>,
+    ) -> Result<()> {
         routed.sort_by_key(|routed| (routed.follower, routed.query.subject()));
         for _ in 0..TORN_READ_ATTEMPTS {
-            self.read_into(replies, &routed).await?;
+            self.read_into(replies, &routed, load).await?;
             routed = torn(&routed, replies);
             if routed.is_empty() {
                 return Ok(());
@@ -170,7 +185,7 @@ impl Reader<'_> {
     }
 
     /// Repeats a `READ` until none of its answers is older than an answer that the client has already returned.
-    async fn send(self, part: &[Routed<'_>]) -> Result<Vec<Value>> {
+    async fn send(self, part: &[Routed<'_>], load: Option<u64>) -> Result<Vec<Value>> {
         {
             let mut reads = self.pool.reads();
             reads.budget.note_reads(part.len());
@@ -183,7 +198,7 @@ impl Reader<'_> {
             let known = |routed: &Routed| self.pool.reads().versions.known(routed.query.item());
             let before_fresh: Option<Vec<Known>> =
                 if fresh { Some(part.iter().map(known).collect()) } else { None };
-            let (replies, follower) = Reader { fresh, ..self }.send_once(part, first).await?;
+            let (replies, follower) = Reader { fresh, ..self }.send_once(part, first, load).await?;
             let Err(older) = self.admit(part, &replies, follower, before_fresh) else { return Ok(replies) };
             self.pool.reads().counts.discarded += part.len() as u64;
             first = self.pool.index_of(older.follower).unwrap_or(first);
@@ -223,7 +238,12 @@ impl Reader<'_> {
     }
 
     /// Sends one `READ`. Returns the replies, and the number of the follower that gave them.
-    async fn send_once(self, part: &[Routed<'_>], first: usize) -> Result<(Vec<Value>, u16)> {
+    async fn send_once(
+        self,
+        part: &[Routed<'_>],
+        first: usize,
+        load: Option<u64>,
+    ) -> Result<(Vec<Value>, u16)> {
         let mut command = redis::cmd("READ");
         part.iter().for_each(|routed| routed.query.append_to(&mut command));
         if let Some(session) = self.session
@@ -237,11 +257,12 @@ impl Reader<'_> {
         if self.fresh {
             command.arg("FRESH");
         }
+        command.arg(load.map(|load| ("LOAD", load)));
         let priority = self.priority();
         command.arg(priority.number().map(|number| ("PRIORITY", number)));
         let may_cross_regions = self.fresh || self.max_age.is_some_and(|age| age < SHORT_MAX_AGE);
         let connection_kind = if may_cross_regions { ConnectionKind::Writes } else { ConnectionKind::Reads };
-        let target = Target { id: part[0].query.id, first: Some(first), priority, items: part.len() };
+        let target = Target { id: part[0].query.id, first: Some(first), priority, items: part.len(), load };
         let Answer { reply, follower } = self.pool.send_idempotent(connection_kind, target, &command).await?;
         let replies: Vec<Value> = parse(reply)?;
         if replies.len() != part.len() {

@@ -3,7 +3,7 @@
 //! The partitions hold the reads of a shard that lacks a load. But a load may also arrive between two answers to one `READ`.
 //! The first may have been sent by then, so the later one is refused.
 
-use liana_protocol::resp::Error;
+use liana_protocol::resp::{Error, ReadRequest};
 
 use super::state::Session;
 use crate::job::{ReplyBytes, ReplyId, error_reply};
@@ -12,33 +12,40 @@ use crate::shared::NodeView;
 /// The numbers of the bulk loads that concern one connection.
 #[derive(Default)]
 pub(super) struct ConnectionLoads {
-    /// The latest that any answer has come from.
-    shown: u64,
-    /// The client has asked with `CLIENT LOAD` that every answer come from this one.
+    /// The latest that an answer has come from. A read that demands a load does not count, since its client is in charge.
+    pub shown: u64,
+    /// The one that `CLIENT LOAD` has demanded for every read.
     pub pinned: Option<u64>,
-    /// The one that the present batch's hits must come from. With `None`, there can be no hits.
-    pub of_hits: Option<u64>,
+    /// The one that the present batch's hits must come from.
+    of_hits: u64,
 }
 
 impl ConnectionLoads {
-    /// The load that a shard must have passed. A client that pins one takes charge of that itself.
-    #[inline]
-    pub fn floor(&self) -> u64 {
-        if self.pinned.is_some() { 0 } else { self.shown }
-    }
-
     #[inline]
     pub fn begin_batch(&mut self, view: &NodeView) {
-        let needed = view.shared.bulk_loads.needed_after(self.floor());
-        self.of_hits = self.pinned.is_none_or(|pinned| pinned == needed).then_some(needed);
+        self.of_hits = view.shared.bulk_loads.needed_after(self.shown);
     }
 
-    /// Returns the load that a command's other answers must come from, if that is settled.
     #[inline]
-    pub fn note_command(&mut self, has_hits: bool) -> Option<u64> {
-        let Some(load) = self.of_hits.filter(|_| has_hits) else { return self.pinned };
-        self.shown = load;
-        Some(load)
+    fn demanded_by(&self, read: &ReadRequest) -> Option<u64> {
+        read.freshness.load.or(self.pinned)
+    }
+
+    /// Whether a shard that has this load may answer from its cache.
+    #[inline]
+    pub fn allows_hit(&self, read: &ReadRequest, load: u64) -> bool {
+        load == self.of_hits && self.demanded_by(read).is_none_or(|demanded| demanded == load)
+    }
+
+    /// Returns the load that the read's other answers must come from, if that is settled.
+    #[inline]
+    pub fn note_read(&mut self, read: &ReadRequest, has_hits: bool) -> Option<u64> {
+        let demanded = self.demanded_by(read);
+        if demanded.is_some() || !has_hits {
+            return demanded;
+        }
+        self.shown = self.of_hits;
+        Some(self.of_hits)
     }
 }
 
@@ -47,10 +54,10 @@ impl Session {
     #[inline]
     pub(super) fn check_load(&mut self, reply_id: ReplyId, load: u64, reply: ReplyBytes) -> ReplyBytes {
         fail::fail_point!("read-spans-load", |_| reply.clone());
-        if *self.account.unanswered.command_of(reply_id).bulk_load.get_or_insert(load) != load {
-            return error_reply(&Error::other_load(load)).into();
-        }
-        self.bulk_loads.shown = self.bulk_loads.shown.max(load);
-        reply
+        let settled = self.account.unanswered.command_of(reply_id).bulk_load.get_or_insert_with(|| {
+            self.bulk_loads.shown = self.bulk_loads.shown.max(load);
+            load
+        });
+        if *settled == load { reply } else { error_reply(&Error::other_load(load)).into() }
     }
 }

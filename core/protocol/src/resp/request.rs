@@ -55,7 +55,7 @@ pub enum Control<'w> {
     Absences,
     /// `CLIENT UNORDERED`: from now on, writes that are unanswered together may take effect in any order.
     Unordered,
-    /// `CLIENT LOAD`: from now on, a read is answered only from a copy whose last bulk load has this number.
+    /// `CLIENT LOAD`: from now on, this is the `LOAD` option of each read that has none.
     PinLoad(u64),
     /// The other subcommands of `CLIENT`.
     Client(ClientRequest<'w>),

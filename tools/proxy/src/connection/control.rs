@@ -35,7 +35,7 @@ impl Connection {
                 self.reply(upstream, ok);
             }
             Control::PinLoad(_) => self
-                .refuse(&Code::Err.because("the proxy chooses the bulk load of its reads itself"), upstream),
+                .refuse(&Code::Err.because("through a proxy, give LOAD as an option of each read"), upstream),
             Control::Quit => {
                 self.reply(upstream, ok);
                 return Step::Ends;

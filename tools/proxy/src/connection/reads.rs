@@ -159,10 +159,10 @@ impl Connection {
         if !fails_whole_read && answer.values.len() != part.items() {
             return self.fail_part(number, at, &unreachable_follower("it left out an item"), upstream);
         }
-        let demanded = read.bulk_load;
+        let demanded = (!read.names_load).then_some(read.bulk_load);
         if answer.values.iter().any(|value| value[0] == b'-') {
-            let other = bulk_loads::named_by(answer);
-            if (other < Some(demanded) && self.awaits_better_answer(answer, follower, upstream))
+            let other = demanded.and(bulk_loads::named_by(answer));
+            if (other <= demanded && self.awaits_better_answer(answer, follower, upstream))
                 || other.is_some_and(|load| self.change_load(number, load, upstream))
             {
                 return;
@@ -176,7 +176,7 @@ impl Connection {
             return self.fail_part(number, at, &encoded(&Code::Overloaded.because(reason)), upstream);
         }
         if answer.values.iter().any(|value| value[0] != b'-') {
-            self.shown_load = self.shown_load.max(demanded);
+            self.shown_load = self.shown_load.max(demanded.unwrap_or(0));
         }
         let (protocol, dates_absences) = (self.protocol, self.dates_absences);
         self.answer_part(number, at, upstream, |index, out, upstream| {

@@ -38,14 +38,19 @@ class Reads:
         waiting = queries
         positions: Sequence[int] = range(len(queries))
         discards, ahead = 0, None
+        load = self._region.load
         while waiting:
             if discards > RETRIES_BEFORE_FRESH and FRESH not in options:
                 kind, options = "write", (*options, FRESH)
             if self._region.needs_discovery():
                 yield from self._region.discover(attempts)
+            # All answers must come from the same bulk load, or they could show a part of one.
+            if load != self._region.load:
+                load, waiting, positions = self._region.load, queries, range(len(queries))
+            words = options if load is None else (*options, b"LOAD", load)
             by_follower = self._region.divide([query.id for query in waiting], attempts, ahead)
             shares = by_follower.items() if len(waiting) <= MAX_ITEMS else split(waiting, by_follower)
-            requests = [self._request(to, waiting, share, kind, options) for to, share in shares]
+            requests = [self._request(to, waiting, share, kind, words) for to, share in shares]
             before = [self._versions.known(query.item) for query in waiting] if FRESH in options else None
             outcomes = yield from self._region.send(requests)
 
@@ -53,8 +58,12 @@ class Reads:
             failure = ahead = None
             for (_, share), request, outcome in zip(shares, requests, outcomes, strict=True):
                 if error := error_in(outcome):
-                    attempts.failed_at(request.origin.address, error)
-                    failure, again = error, again + share
+                    again += share
+                    if (named := _load_named_by(error)) and named > (load or 0):
+                        self._region.load = named
+                    else:
+                        attempts.failed_at(request.origin.address, error)
+                        failure = error
                 elif newer := self._admit(waiting, share, outcome, request.origin, before):
                     ahead, again = newer, again + share
                 else:
@@ -66,7 +75,13 @@ class Reads:
             if ahead:
                 discards += 1
             if failure:
-                yield _pause_after(failure, fails_if_shed, attempts)
+                try:
+                    yield _pause_after(failure, fails_if_shed, attempts)
+                except Unavailable:
+                    # No follower has been found that has our load, so later reads make do with this one.
+                    if (named := _load_named_by(failure)) is not None:
+                        self._region.load = named
+                    raise
         self._region.succeeded(attempts)
         return tuple(answers)
 
@@ -82,11 +97,16 @@ class Reads:
         undecoded = [Query(query.id, query.words, _as_it_is) for query in queries]
         replies: list[Any] = [None] * len(queries)
         positions = list(range(len(queries)))
+        load = None
         while True:
             waiting = [undecoded[at] for at in positions]
             answers = yield from self.read(waiting, kind, options, fails_if_shed, attempts)
             for at, answer in zip(positions, answers, strict=True):
                 replies[at] = answer
+            if len(waiting) < len(queries) and load != self._region.load:
+                positions = list(range(len(queries)))
+                continue
+            load = self._region.load
             positions = [positions[at] for at in torn_positions(waiting, answers)]
             if not positions:
                 return tuple([query.decode(reply) for query, reply in zip(queries, replies, strict=True)])
@@ -134,6 +154,12 @@ class Reads:
             if newer:
                 return newer
         return None
+
+
+def _load_named_by(error: LianaError) -> int | None:
+    """The bulk load that a follower has, if it has refused a read that demanded another."""
+    _, is_named, number = str(error).rpartition("last load here is ")
+    return int(number) if is_named and isinstance(error, Unavailable) else None
 
 
 def _as_it_is(reply: Any) -> Any:

@@ -19,6 +19,8 @@ REDISCOVER_SECONDS = 60
 class Region:
     def __init__(self, seeds: Sequence[str], name: str | None) -> None:
         self.name = name
+        # The number of the last bulk load, or None if some follower may not know the LOAD option.
+        self.load: int | None = None
         self._seeds = seeds
         self.monitor = Monitor()
         self._health = Health()
@@ -125,6 +127,8 @@ class Region:
         if not addresses:
             raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
+        if self.load is None and "bulk_load" in info:
+            self.load = int(info["bulk_load"])
         self._router = Router(addresses, owners, cells)
         self.monitor.watch(addresses)
 

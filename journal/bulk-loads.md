@@ -59,6 +59,7 @@ shards' close, and so showed the loaded lists of some shards beside the cached, 
 - The follower's number is the highest that its shards have *now*. Had it only risen, a region that falls back to before a load
   would refuse everyone. Each connection keeps the highest that it has been shown, so only those connections are refused.
 - One `READ` can have a hit from before a load, and a miss that is answered after a heal. The session refuses the later answer.
+  Pipelined reads are answered in any order too, so a reply that would follow one from a later load is refused.
 - A shard that a recovery has taken back to before a load never names it. A barrier shows that there is nothing to wait for. So a
   follower must reach that shard's primary once before it serves the shard beside loaded ones.
 - The proxy demands one load for all parts of a read, with `CLIENT LOAD`. A number in each reply would have cost every read some

@@ -16,8 +16,7 @@ with open(f"{TMP}/saw.csv", "w") as file:
 must("isolate", "a-follower-1")
 status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
 assert status == 0, output
-counts = [None if isinstance(reply, Err) else reply[1] for reply in pipeline(client, reads)]
-verdict(
-    set(counts) != {1},
-    f"{counts.count(1)} lists have their link, {counts.count(0)} lack it, and {counts.count(None)} failed",
-)
+# The proxy learns of the load during this pipeline, so the load may appear in its course, but only once.
+first = [reply[1] for reply in pipeline(client, reads) if not isinstance(reply, Err)]
+second = {reply if isinstance(reply, Err) else reply[1] for reply in pipeline(client, reads)}
+verdict(first != sorted(first) or second != {1}, f"the counts were {first}, and then {second}")

@@ -198,13 +198,19 @@ fn after_a_fallback_to_before_a_load_only_the_connections_that_were_shown_it_are
     Ok(())
 }
 
-#[test]
-fn a_read_that_has_a_hit_from_before_a_load_gets_no_miss_from_after_it() -> Checked {
+/// The far follower is still cut off, and has cached the absence of the first object.
+fn with_follower_that_missed_a_load() -> Checked<Cluster> {
     let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.read(FAR.follower, get(FIRST_ID))?;
     cluster.world.isolate(&[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
     load_without(FAR.follower, &mut cluster)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_read_that_has_a_hit_from_before_a_load_gets_no_miss_from_after_it() -> Checked {
+    let mut cluster = with_follower_that_missed_a_load()?;
     let client = cluster.connect(FAR.follower);
     let command_id = cluster.send_read(client, loaded_objects());
     cluster.keep_reply(command_id);
@@ -235,5 +241,17 @@ fn a_shard_that_has_lost_a_load_in_a_recovery_is_served_beside_those_that_have_i
     assert_eq!(data_or_error(cluster.read(NEAR.follower, get(id))?), "before");
     let seen = look_anew(&mut cluster, HOME.follower)?;
     assert!(seen.contains('+') && seen.contains('-') && !seen.contains('?'), "{seen}");
+    Ok(())
+}
+
+#[test]
+fn a_miss_gets_no_answer_from_after_a_load_if_a_hit_behind_it_is_from_before() -> Checked {
+    let mut cluster = with_follower_that_missed_a_load()?;
+    let client = cluster.connect(FAR.follower);
+    let pipeline = [FIRST_ID + 1, FIRST_ID].map(|id| cluster.send_read(client, get(id)));
+    let [miss, hit] = pipeline.map(|command_id| cluster.keep_reply(command_id));
+    cluster.run_for(100 * MS)?;
+    cluster.world.heal()?;
+    assert_eq!([mark(&cluster.reply(miss)?), mark(&cluster.reply(hit)?)], ['?', '-']);
     Ok(())
 }

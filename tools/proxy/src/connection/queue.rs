@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use liana_model::Millis;
-use liana_protocol::resp::InvalidBlock;
+use liana_protocol::resp::{Error, InvalidBlock};
 
 use super::encoded;
 use super::login::PendingLogin;
@@ -33,6 +33,15 @@ struct Entry {
     arrived_at: Millis,
     /// The memory that the state points to.
     bytes: usize,
+    /// The [bulk load](super::bulk_loads) that a read's answers come from.
+    load: Option<u64>,
+}
+
+impl Entry {
+    #[inline]
+    fn load_before(&self, other: u64) -> Option<u64> {
+        self.load.filter(|&load| load < other)
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +49,8 @@ pub struct Queue {
     entries: VecDeque<Entry>,
     /// The number of the command at the front.
     first: u64,
+    /// The latest bulk load among the replies that have left.
+    sent_load: u64,
     bytes: usize,
 }
 
@@ -68,7 +79,7 @@ impl Queue {
     #[inline]
     pub fn push(&mut self, state: State, bytes: usize, arrived_at: Millis) -> u64 {
         self.bytes += bytes;
-        self.entries.push_back(Entry { state, arrived_at, bytes });
+        self.entries.push_back(Entry { state, arrived_at, bytes, load: None });
         self.first + self.len() as u64 - 1
     }
 
@@ -79,6 +90,11 @@ impl Queue {
 
     pub fn arrived_at(&self, number: u64) -> Millis {
         self.entries[(number - self.first) as usize].arrived_at
+    }
+
+    #[inline]
+    pub fn set_load(&mut self, number: u64, load: u64) {
+        self.entries[(number - self.first) as usize].load = Some(load);
     }
 
     /// Notes that a command's state has grown.
@@ -98,13 +114,17 @@ impl Queue {
     pub fn finish(&mut self, number: u64, output: &mut Vec<u8>, write: impl FnOnce(&State, &mut Vec<u8>)) {
         let entry = &mut self.entries[(number - self.first) as usize];
         let mut reply = Vec::new();
-        write(&entry.state, if number == self.first { output } else { &mut reply });
+        let leaves_now = number == self.first && entry.load_before(self.sent_load).is_none();
+        write(&entry.state, if leaves_now { output } else { &mut reply });
         self.bytes = self.bytes - entry.bytes + reply.capacity();
         entry.bytes = reply.capacity();
         entry.state = State::Ready(reply);
         loop {
             match self.front() {
-                Some(State::Ready(reply)) => output.extend_from_slice(reply),
+                Some(State::Ready(reply)) => match self.entries[0].load_before(self.sent_load) {
+                    Some(load) => output.extend(encoded(&Error::other_load(load))),
+                    None => output.extend_from_slice(reply),
+                },
                 Some(&State::BlockOfReads { commands, ready }) => {
                     if !self.end_block(commands, ready, output) {
                         return;
@@ -117,7 +137,9 @@ impl Queue {
     }
 
     fn pop(&mut self) {
-        self.bytes -= self.entries.pop_front().expect("the caller has seen an entry").bytes;
+        let Entry { bytes, load, .. } = self.entries.pop_front().expect("the caller has seen an entry");
+        self.bytes -= bytes;
+        self.sent_load = self.sent_load.max(load.unwrap_or(0));
         self.first += 1;
     }
 

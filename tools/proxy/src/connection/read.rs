@@ -41,8 +41,8 @@ pub struct Read {
     /// The [bulk load](super::bulk_loads) that all parts demand, and how often that has changed.
     pub bulk_load: u64,
     pub round: u8,
-    /// The client has a `LOAD` option of its own, which takes the place of the proxy's.
-    pub names_load: bool,
+    /// The client's own `LOAD` option, which takes the place of the proxy's.
+    pub own_load: Option<u64>,
 }
 
 pub struct Part {
@@ -125,7 +125,7 @@ impl Read {
             is_started: false,
             bulk_load: 0,
             round: 0,
-            names_load: freshness.load.is_some(),
+            own_load: freshness.load,
         }
     }
 

@@ -159,11 +159,11 @@ impl Connection {
         if !fails_whole_read && answer.values.len() != part.items() {
             return self.fail_part(number, at, &unreachable_follower("it left out an item"), upstream);
         }
-        let demanded = (!read.names_load).then_some(read.bulk_load);
+        let (demanded, chooses_load) = (read.own_load.unwrap_or(read.bulk_load), read.own_load.is_none());
         if answer.values.iter().any(|value| value[0] == b'-') {
-            let other = demanded.and(bulk_loads::named_by(answer));
-            if (other <= demanded && self.awaits_better_answer(answer, follower, upstream))
-                || other.is_some_and(|load| self.change_load(number, load, upstream))
+            let other = bulk_loads::named_by(answer);
+            if (other < Some(demanded) && self.awaits_better_answer(answer, follower, upstream))
+                || other.is_some_and(|load| chooses_load && self.change_load(number, load, upstream))
             {
                 return;
             }
@@ -175,8 +175,9 @@ impl Connection {
             let reason = "this connection has too many replies unread; read them, or ask for less at a time";
             return self.fail_part(number, at, &encoded(&Code::Overloaded.because(reason)), upstream);
         }
-        if answer.values.iter().any(|value| value[0] != b'-') {
-            self.shown_load = self.shown_load.max(demanded.unwrap_or(0));
+        if chooses_load && answer.values.iter().any(|value| value[0] != b'-') {
+            self.queue.set_load(number, demanded);
+            self.shown_load = self.shown_load.max(demanded);
         }
         let (protocol, dates_absences) = (self.protocol, self.dates_absences);
         self.answer_part(number, at, upstream, |index, out, upstream| {

@@ -5,7 +5,7 @@
 //! throughput of a client that waits for each reply. So packets are sent at the end of their iteration, unless both
 //! of these conditions held in the previous interval:
 //!
-//! - The follower served many hits, or its load was an [open loop](super::open_loop), so its clients have work that does not depend on the misses.
+//! - The follower served many hits, so its clients have work that does not depend on the misses.
 //! - Most jobs were answered with tickets, so few replies are queued behind a delayed job.
 
 use std::ops::AddAssign;
@@ -36,10 +36,6 @@ impl JobCounts {
 
     pub fn mostly_have_tickets(self) -> bool {
         2 * self.blocking < self.all
-    }
-
-    pub fn nearly_all_have_tickets(self) -> bool {
-        16 * self.blocking < self.all
     }
 
     pub fn has_blocking(self) -> bool {
@@ -73,8 +69,7 @@ impl Coalescer {
         let is_long = self.load == Load::VeryHeavy && self.jobs.all < MANY_JOBS;
         let end = self.began + if is_long { LONG_COALESCING_INTERVAL } else { COALESCING_INTERVAL };
         if now >= end {
-            let is_busy =
-                self.load == Load::OpenLoop || hits - self.hits >= BUSY_HITS_PER_MS * (now - self.began);
+            let is_busy = hits - self.hits >= BUSY_HITS_PER_MS * (now - self.began);
             let is_holding = is_busy && self.jobs.mostly_have_tickets();
             *self = Coalescer { began: now, hits, jobs: JobCounts::default(), is_holding, ..*self };
             return now;

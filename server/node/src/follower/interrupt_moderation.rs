@@ -1,4 +1,4 @@
-//! Keeps the wake-ups of a loaded follower 1 to 3 ms apart, as a network card moderates its interrupts.
+//! Keeps the wake-ups of a heavily loaded follower 1 to 3 ms apart, as a network card moderates its interrupts.
 //!
 //! A thread that sleeps between packets wakes with cold CPU caches, so a wake-up costs as much as a dozen hits.
 //! Batches grow by themselves only when the thread is saturated: at half its capacity, a tenth of its CPU goes to
@@ -6,7 +6,7 @@
 //!
 //! Moderation slows down a client that waits for each reply. So it applies only when most jobs have tickets, as with
 //! the [coalescer](super::coalescer), and only above a high rate of hits. If moderation ever pushed the clients below
-//! that rate, it would turn itself off. A lower rate is moderated only while it proves to be an [open loop](super::open_loop).
+//! that rate, it would turn itself off.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use liana_model::Millis;
 
 use super::coalescer::JobCounts;
-use super::open_loop::{OpenLoopDetector, Totals, WakeUps};
 use super::timeouts::{LOAD_INTERVAL, LONG_WAKING_PERIOD, SHORTEST_SLEEP, WAKING_PERIOD};
 
 /// The load of each serving thread at which moderation starts. It is about a third of a thread's capacity in the feed
@@ -22,50 +21,33 @@ use super::timeouts::{LOAD_INTERVAL, LONG_WAKING_PERIOD, SHORTEST_SLEEP, WAKING_
 const HEAVY_HITS_PER_MS: u64 = 300;
 /// From this load on, the period is long.
 const VERY_HEAVY_HITS_PER_MS: u64 = 450;
-/// The counts of recent jobs are halved when they reach this.
-const RECENT_JOBS: usize = 128;
 
 /// The load from clients that accept tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Load {
     #[default]
     Light,
-    OpenLoop,
     Heavy,
     VeryHeavy,
 }
 
-/// The network worker decides for all threads.
+/// The period in microseconds, which is zero while moderation is off. The network worker decides for all threads.
 #[derive(Default)]
-pub struct InterruptModeration {
-    /// It is zero while moderation is off.
-    period_us: AtomicU64,
-    wake_ups_with_input: AtomicU64,
-    overlaps: AtomicU64,
-}
+pub struct InterruptModeration(AtomicU64);
 
 impl InterruptModeration {
     pub fn set(&self, load: Load) {
         let period = match load {
             Load::Light => Duration::ZERO,
-            Load::OpenLoop | Load::Heavy => WAKING_PERIOD,
+            Load::Heavy => WAKING_PERIOD,
             Load::VeryHeavy => LONG_WAKING_PERIOD,
         };
-        self.period_us.store(period.as_micros() as u64, Relaxed);
-    }
-
-    pub fn add_wake_ups(&self, wake_ups: WakeUps) {
-        self.wake_ups_with_input.fetch_add(wake_ups.with_input, Relaxed);
-        self.overlaps.fetch_add(wake_ups.overlaps, Relaxed);
-    }
-
-    fn wake_ups(&self) -> WakeUps {
-        WakeUps { with_input: self.wake_ups_with_input.load(Relaxed), overlaps: self.overlaps.load(Relaxed) }
+        self.0.store(period.as_micros() as u64, Relaxed);
     }
 
     /// Sleeps out the rest of the period. Call it after an iteration that has left no work.
     pub fn sleep_after_iteration(&self, woke_at: Instant) {
-        let period = Duration::from_micros(self.period_us.load(Relaxed));
+        let period = Duration::from_micros(self.0.load(Relaxed));
         if !period.is_zero() {
             let rest = period.saturating_sub(woke_at.elapsed());
             if rest >= SHORTEST_SLEEP {
@@ -75,48 +57,9 @@ impl InterruptModeration {
     }
 }
 
-/// The network worker's part, which judges the load and sets the period.
+/// The network worker's measurement of the load in the current interval.
 #[derive(Default)]
-pub struct Governor {
-    meter: LoadMeter,
-    metered: Load,
-    open_loop: OpenLoopDetector,
-    all_jobs: u64,
-    /// The last hundred jobs or so. An interval of a light load has too few.
-    recent_jobs: JobCounts,
-    load: Load,
-}
-
-impl Governor {
-    /// `hits` counts from the node's start, and `jobs` are this iteration's.
-    pub fn update(
-        &mut self,
-        moderation: &InterruptModeration,
-        hits: u64,
-        threads: u64,
-        jobs: JobCounts,
-        now: Millis,
-    ) -> Load {
-        self.metered = self.meter.record(hits / threads, jobs, now).unwrap_or(self.metered);
-        self.all_jobs += jobs.all as u64;
-        self.recent_jobs += jobs;
-        if let JobCounts { blocking, all: all @ RECENT_JOBS.. } = self.recent_jobs {
-            self.recent_jobs = JobCounts { blocking: blocking / 2, all: all / 2 };
-        }
-        let totals = Totals { work: hits + self.all_jobs, wake_ups: moderation.wake_ups() };
-        let is_open_loop =
-            self.open_loop.update(totals, threads, self.recent_jobs.nearly_all_have_tickets(), now);
-        let load = if self.metered == Load::Light && is_open_loop { Load::OpenLoop } else { self.metered };
-        if std::mem::replace(&mut self.load, load) != load {
-            moderation.set(load);
-        }
-        load
-    }
-}
-
-/// Measures the load in the current interval.
-#[derive(Default)]
-struct LoadMeter {
+pub struct LoadMeter {
     began: Millis,
     hits: u64,
     jobs: JobCounts,
@@ -125,7 +68,7 @@ struct LoadMeter {
 impl LoadMeter {
     /// At the end of an interval, returns its load. `hits_per_thread` counts from
     /// the node's start, and `jobs` are this iteration's.
-    fn record(&mut self, hits_per_thread: u64, jobs: JobCounts, now: Millis) -> Option<Load> {
+    pub fn record(&mut self, hits_per_thread: u64, jobs: JobCounts, now: Millis) -> Option<Load> {
         self.jobs += jobs;
         if now < self.began + LOAD_INTERVAL {
             return None;

@@ -36,19 +36,6 @@ pub const WAKING_PERIOD: Duration = Duration::from_millis(1);
 /// The same under a very heavy load.
 pub const LONG_WAKING_PERIOD: Duration = Duration::from_millis(3);
 
-/// An [open loop's](super::open_loop) rate is measured for this long without moderation.
-pub const BASELINE_TIME: Millis = 200;
-
-/// It is then moderated for this long. A closed loop that begins meanwhile is slowed until the next measurement.
-pub const SPELL: Millis = 3000;
-
-/// When a spell begins, the dependent rounds of an open loop's pages fall behind once, by up to this much.
-pub const ONSET_TIME: Millis = 3;
-
-/// After two spells in a row have slowed the clients, the next one waits this long, and each further one four times as long.
-pub const SHORTEST_BACKOFF: Millis = 1000;
-pub const LONGEST_BACKOFF: Millis = 16_000;
-
 /// Interrupt moderation skips a sleep shorter than this, which would cost more than it saves.
 pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 

@@ -81,6 +81,10 @@ async fn read_all(
                     unread.remove(&query.item);
                 }
             }
+            // A machine that is gone does not refuse connections, so each further pipeline would wait for a timeout.
+            if !was_reached {
+                break;
+            }
         }
         if unread.is_empty() || Instant::now() > deadline {
             return was_reached;

@@ -9,6 +9,7 @@ import csv
 import json
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 
@@ -68,6 +69,30 @@ def figures(path):
     }
 
 
+def traffic(folder: Path, trial: str) -> dict[str, int]:
+    """Returns the nodes' connections and packets a second, from what count_sockets.py printed."""
+    followers, leaders = [], []
+    for path in folder.glob(f"*/{trial}.sockets"):
+        record = json.loads(path.read_text())
+        for name, counts in record["nodes"].items():
+            rates = {key: count / record["seconds"] for key, count in counts.items() if key.endswith("_packets")}
+            (leaders if "-leader-" in name else followers).append(Counter(counts | rates))
+
+    def mean(nodes: list[Counter], *keys: str) -> int:
+        return round(sum(node[key] for node in nodes for key in keys) / len(nodes))
+
+    return {
+        "follower_connections": mean(followers, "dialled"),
+        "most_follower_connections": max(node["dialled"] for node in followers),
+        "leader_connections": mean(leaders, "dialled", "accepted"),
+        "most_leader_connections": max(node["dialled"] + node["accepted"] for node in leaders),
+        "follower_packets_with_leaders": mean(followers, "dialled_packets"),
+        "follower_packets_with_clients": mean(followers, "accepted_packets"),
+        # Each such connection was dialled by one leader, and costs both.
+        "leader_packets_with_leaders": 2 * mean(leaders, "dialled_packets"),
+    }
+
+
 def stalls(path):
     record = json.loads(path.read_text())
     lengths = [length for _, length in record.pop("stalls")]
@@ -91,7 +116,7 @@ def write_rows(rows, file):
 def main():
     liana, folder = sys.argv[1], Path(sys.argv[2])
     trials = sorted({path.stem for path in folder.glob("*/*.json")})
-    write_rows([figures(merge(liana, folder, trial)) for trial in trials], sys.stdout)
+    write_rows([figures(merge(liana, folder, trial)) | traffic(folder, trial) for trial in trials], sys.stdout)
     with open(folder / "stalls.csv", "w") as file:
         write_rows([stalls(path) for path in sorted(folder.glob("*/*.stalls")) if path.stat().st_size], file)
 

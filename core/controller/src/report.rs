@@ -30,12 +30,8 @@ impl Reporter {
         let upkeep = config.upkeep();
         let is_new = self.epoch.replace(config.epoch()) != Some(config.epoch());
         if is_new {
-            let moves =
-                if upkeep.away.iter().any(|it| it.is_overdue) { config.wanted_moves() } else { Vec::new() };
-            let repairs = moves.into_iter().filter(|(shard, to)| {
-                config.group(*shard).replicas().any(|it| upkeep.is_away(it) && !to.has(it))
-            });
-            self.queued = repairs.map(|(shard, _)| shard).collect();
+            let is_any_overdue = upkeep.away.iter().any(|it| it.is_overdue);
+            self.queued = if is_any_overdue { config.wanted_repairs() } else { BTreeSet::new() };
         }
         if is_new || has_sampled {
             self.busiest = busiest(config, evidence);

@@ -35,6 +35,20 @@ impl Topology {
         self.plan(&changes, &BTreeSet::new(), usize::MAX).moves
     }
 
+    /// The shards that should give up the replica of a leader that is away. This plans no balancing, which costs far more.
+    pub fn wanted_repairs(&self) -> BTreeSet<ShardId> {
+        let moves = self.required_moves(&Layout::required(self, &FailureDomains::new(self.spec())));
+        moves
+            .iter()
+            .filter(|(shard, target)| self.is_repair(*shard, target))
+            .map(|&(shard, _)| shard)
+            .collect()
+    }
+
+    fn is_repair(&self, shard: ShardId, target: &Group) -> bool {
+        self.group(shard).replicas().any(|node| self.upkeep().is_away(node) && !target.has(node))
+    }
+
     /// Whether a reconfiguration has steps left. This may plan every shard's placement, so an event loop must not call it.
     pub fn is_changing(&self) -> bool {
         self.moving().next().is_some()
@@ -118,14 +132,13 @@ impl Topology {
         let mut is_any_queued = upkeep.is_held;
         for (shard, target) in self.required_moves(&layout) {
             let present = self.group(shard);
-            let is_repair = present.replicas().any(|node| upkeep.is_away(node) && !target.has(node));
             let passed_on = votes::pass_on(self, shard, present.clone());
             if stalled.contains(&shard) && !moving.contains(&shard) {
                 plan.leaves_any_behind = true;
             } else if moving.contains(&shard) {
                 // A shard that is already moving is always redirected, because its present target may include a dead node.
                 allowance.chosen.insert(shard);
-            } else if allowance.left > 0 && (is_repair || !upkeep.is_held) {
+            } else if allowance.left > 0 && (self.is_repair(shard, &target) || !upkeep.is_held) {
                 allowance.left -= 1;
                 allowance.chosen.insert(shard);
             } else {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::by_leader::ByLeader;
 use super::shares::{Measure, Shares, Work};
 use crate::cluster::failure_domains::FailureDomains;
 use crate::cluster::{Survive, Topology, placement};
@@ -24,7 +25,7 @@ pub(super) struct RegionAssignment<'a> {
     pub held: BTreeMap<NodeId, BTreeSet<ShardId>>,
     pub shares: Shares,
     /// The index of each leader's cell.
-    pub cells: BTreeMap<NodeId, usize>,
+    pub cells: ByLeader<usize>,
 }
 
 impl<'a> RegionAssignment<'a> {
@@ -136,7 +137,7 @@ impl<'a> RegionAssignment<'a> {
         let placement = self.topology.placement(shard);
         while self.replicas[usize::from(shard)].len() < self.copies(shard) {
             let others = &self.replicas[usize::from(shard)];
-            let cell = others.iter().copied().chain(placement.holders()).find_map(|it| self.cells.get(&it));
+            let cell = others.iter().copied().chain(placement.holders()).find_map(|it| self.cells.get(it));
             let candidates = self.staying.iter().copied().filter(|&node| self.domains.admits(node, others));
             let best = candidates.min_by_key(|&node| {
                 let is_unfit = self.is_unfit(node);
@@ -144,7 +145,7 @@ impl<'a> RegionAssignment<'a> {
                     (is_unfit, is_unfit && !placement.target.has(node)),
                     self.domains.overlap(node, others),
                     !placement.from.contains(&node),
-                    self.cells.get(&node) != cell,
+                    self.cells.get(node) != cell,
                     self.shares.excess(node, self.bytes(shard), total_bytes),
                 )
             });

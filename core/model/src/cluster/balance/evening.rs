@@ -83,8 +83,17 @@ impl RegionAssignment<'_> {
         measure: Measure,
         allowance: &Allowance,
     ) -> Option<(ShardId, Leaders)> {
-        let receivers = self.receivers_for(from, means, measure);
-        let shards = || self.held[&from].iter().copied().filter(|shard| !allowance.frozen.contains(shard));
+        let holders = |shard: ShardId| &self.replicas[usize::from(shard)];
+        // Only a first copy has misses or a primary to give away.
+        let may_relieve = |shard: &ShardId| measure == Measure::Bytes || holders(*shard)[0] == from;
+        let held = self.held[&from].iter().copied();
+        let shards =
+            Vec::from_iter(held.filter(may_relieve).filter(|shard| !allowance.frozen.contains(shard)));
+        let mut receivers = self.receivers_for(from, means, measure);
+        if means == Rebalance::Ranks {
+            let neighbours: BTreeSet<_> = shards.iter().flat_map(|&shard| &holders(shard)[1..]).collect();
+            receivers.retain(|to| neighbours.contains(to));
+        }
         receivers.into_iter().find_map(|to| {
             let change = |shard| {
                 let leaders = match means {
@@ -94,8 +103,11 @@ impl RegionAssignment<'_> {
                 Some((self.gain(shard, &leaders, measure)?, shard, leaders))
             };
             // The first of equals wins, so that a leader gets a run of adjacent shards.
-            let best =
-                shards().filter_map(change).reduce(|best, next| if next.0 > best.0 { next } else { best });
+            let best = shards
+                .iter()
+                .copied()
+                .filter_map(change)
+                .reduce(|best, next| if next.0 > best.0 { next } else { best });
             best.map(|(_, shard, leaders)| (shard, leaders))
         })
     }
@@ -117,10 +129,10 @@ impl RegionAssignment<'_> {
         let mut receivers: Vec<_> = self.shares.leaders().filter(may_receive).collect();
         receivers.retain(|&to| ratio(from) - ratio(to) > gap && could_gain(to));
         receivers.sort_by(|&a, &b| ratio(a).total_cmp(&ratio(b)));
-        let is_in_other_cell = |to: &NodeId| self.cells[to] != self.cells[&from];
+        let is_in_other_cell = |to: &NodeId| self.cells[*to] != self.cells[from];
         if means == Rebalance::Replicas {
             let mut tried = BTreeSet::new();
-            receivers.retain(|to| !is_in_other_cell(to) || tried.insert(self.cells[to]));
+            receivers.retain(|to| !is_in_other_cell(to) || tried.insert(self.cells[*to]));
         }
         // A shard that leaves its cell takes its slots to other followers. Counts are evened out between cells in any case,
         // so they go to the idlest leader of any cell. That saves no copies; see `journal/controller.md`.
@@ -146,12 +158,12 @@ impl RegionAssignment<'_> {
         };
         let rank = leaders.iter().position(|&node| node == from).filter(|_| may_take(&leaders, from, to))?;
         leaders[rank] = to;
-        let cell = self.cells[&to];
-        if cell == self.cells[&from] {
+        let cell = self.cells[to];
+        if cell == self.cells[from] {
             return Some(leaders);
         }
         let bytes = |node| self.shares.ratio(node, Measure::Bytes);
-        while let Some(rank) = leaders.iter().position(|node| self.cells[node] != cell) {
+        while let Some(rank) = leaders.iter().position(|&node| self.cells[node] != cell) {
             let members =
                 self.topology.cells(self.region)[cell].iter().copied().filter(|&it| self.shares.has(it));
             let takers = members.filter(|&taker| may_take(&leaders, leaders[rank], taker));

@@ -4,6 +4,7 @@
 //! staying, and on different hosts and in different zones. It can then be evened out, by further moves that are optional.
 
 mod assignment;
+mod by_leader;
 mod evening;
 mod shares;
 

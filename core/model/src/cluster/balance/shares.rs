@@ -1,9 +1,8 @@
 //! How much work each of a region's leaders has, compared with its share.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
+use super::by_leader::ByLeader;
 use crate::cluster::{Loads, Topology};
 use crate::{NodeId, RegionId, ShardId};
 
@@ -24,7 +23,7 @@ pub(super) type Work = [u64; Measure::ALL.len()];
 
 /// The work of those of a region's leaders that are staying, and are not away.
 pub struct Shares {
-    leaders: BTreeMap<NodeId, Leader>,
+    leaders: ByLeader<Leader>,
     total: Work,
     total_weight: f64,
 }
@@ -83,20 +82,20 @@ impl Shares {
         let counts = |&node: &NodeId| topology.region_of(node) == region && !topology.upkeep().is_away(node);
         let leader =
             |node| (node, Leader { weight: topology.node(node).weight().into(), work: Work::default() });
-        let leaders: BTreeMap<_, _> =
+        let leaders: ByLeader<_> =
             topology.staying_leaders().iter().copied().filter(counts).map(leader).collect();
-        let total_weight = leaders.values().map(|leader| leader.weight).sum();
+        let total_weight = leaders.leaders().map(|leader| leaders[leader].weight).sum();
         Shares { leaders, total: Work::default(), total_weight }
     }
 
     /// The leaders that have a share.
     pub fn leaders(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.leaders.keys().copied()
+        self.leaders.leaders()
     }
 
     /// The leader's work divided by its share. That is 1 if the region has no work of this kind.
     pub fn ratio(&self, node: NodeId, measure: Measure) -> f64 {
-        let (leader, total) = (&self.leaders[&node], self.total[measure as usize]);
+        let (leader, total) = (&self.leaders[node], self.total[measure as usize]);
         if total == 0 {
             return 1.0;
         }
@@ -104,12 +103,12 @@ impl Shares {
     }
 
     pub(super) fn has(&self, node: NodeId) -> bool {
-        self.leaders.contains_key(&node)
+        self.leaders.get(node).is_some()
     }
 
     /// By how much these bytes would take the leader over its share of `total`, in proportion to its weight.
     pub(super) fn excess(&self, node: NodeId, bytes: u64, total: u64) -> u64 {
-        let Some(leader) = self.leaders.get(&node) else { return 0 };
+        let Some(leader) = self.leaders.get(node) else { return 0 };
         let bytes = (leader.work[Measure::Bytes as usize] + bytes) as f64;
         let is_within_share = bytes * self.total_weight <= total as f64 * leader.weight;
         if is_within_share { 0 } else { (bytes * self.total_weight / leader.weight) as u64 }
@@ -128,7 +127,7 @@ impl Shares {
     }
 
     fn adjust(&mut self, node: NodeId, work: Work, combine: fn(u64, u64) -> u64) {
-        let Some(leader) = self.leaders.get_mut(&node) else { return };
+        let Some(leader) = self.leaders.get_mut(node) else { return };
         for (measure, part) in work.into_iter().enumerate() {
             leader.work[measure] = combine(leader.work[measure], part);
             self.total[measure] = combine(self.total[measure], part);
@@ -137,7 +136,7 @@ impl Shares {
 
     /// For each measure, how far passing this work would lower the weighted sum of the squares of the leaders' ratios.
     pub(super) fn gain(&self, work: Work, from: NodeId, to: NodeId) -> [f64; Measure::ALL.len()] {
-        let (from, to) = (&self.leaders[&from], &self.leaders[&to]);
+        let (from, to) = (&self.leaders[from], &self.leaders[to]);
         std::array::from_fn(|measure| {
             let [part, given, taken, total] =
                 [work, from.work, to.work, self.total].map(|work| work[measure] as f64);

@@ -29,7 +29,11 @@ const MEAN_LOAD: f64 = 100.0;
 #[derive(Default)]
 pub struct Balance {
     meters: BTreeMap<NodeId, Meter>,
+    /// The size of each shard's largest replica, for which a receiver needs room.
     sizes: BTreeMap<ShardId, u64>,
+    /// The size by which it is balanced. Replicas differ with their leaders' compactions, so this changes only when all of
+    /// them are larger, or all smaller. Otherwise each move would change the sizes, and call for further moves.
+    steady_sizes: BTreeMap<ShardId, u64>,
     next_sample_at: Millis,
     /// The misses a second of the last sample, by region and shard.
     rates: Vec<Vec<f64>>,
@@ -96,11 +100,17 @@ impl Balance {
                 && !config.upkeep().is_away(leader)
                 && !config.is_removed(leader)
         });
-        let mut sizes = BTreeMap::<ShardId, u64>::new();
+        let mut sizes = BTreeMap::<ShardId, Vec<u64>>::new();
         for (&shard, &bytes) in self.meters.values().flat_map(|meter| &meter.bytes) {
-            sizes.entry(shard).and_modify(|size| *size = bytes.max(*size)).or_insert(bytes);
+            sizes.entry(shard).or_default().push(bytes);
         }
-        self.sizes.extend(sizes);
+        for (shard, mut sizes) in sizes {
+            sizes.sort_unstable();
+            let (smallest, median, largest) = (sizes[0], sizes[sizes.len() / 2], sizes[sizes.len() - 1]);
+            self.sizes.insert(shard, largest);
+            let steady = self.steady_sizes.entry(shard).or_insert(median);
+            *steady = (*steady).clamp(smallest, largest);
+        }
         self.update_rates(config);
         let misses = self.rates.clone();
         self.latest = self.loads(config, &misses, 1);
@@ -140,7 +150,8 @@ impl Balance {
     }
 
     fn loads(&self, config: &Topology, misses: &[Vec<f64>], samples: u32) -> Loads {
-        let bytes = config.shards().map(|shard| self.size_of(shard) as f64 + BASE_BYTES);
+        let bytes =
+            config.shards().map(|shard| *self.steady_sizes.get(&shard).unwrap_or(&0) as f64 + BASE_BYTES);
         let base =
             BASE_MISSES_PER_SECOND + BASE_MISSES * 1000.0 / config.spec().controller.balance_after() as f64;
         let of_region = |sums: &Vec<f64>| scaled(sums.iter().map(|sum| sum / f64::from(samples) + base));

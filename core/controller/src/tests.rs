@@ -21,6 +21,8 @@ struct Fleet {
     /// The leaders that have only so many bytes of room.
     room: BTreeMap<NodeId, u64>,
     bytes: Vec<u64>,
+    /// The leaders whose replicas take so many times as much space as others.
+    bloat: BTreeMap<NodeId, u64>,
     misses_per_second: Vec<u64>,
     misses: BTreeMap<(NodeId, ShardId), u64>,
     /// Every copy that was begun, with its receiver.
@@ -45,6 +47,7 @@ impl Fleet {
             report: ControllerReport::default(),
             dead: BTreeSet::new(),
             room: BTreeMap::new(),
+            bloat: BTreeMap::new(),
             bytes: vec![1 << 30; config.shards().len()],
             misses_per_second: vec![100; config.shards().len()],
             misses: BTreeMap::new(),
@@ -125,7 +128,8 @@ impl Fleet {
                 let misses = self.misses.entry((leader, shard)).or_default();
                 *misses += if first == Some(leader) { self.misses_per_second[usize::from(shard)] } else { 0 };
                 let Some(answer) = answers.get_mut(&leader) else { continue };
-                let load = ReplicaLoad { shard, bytes: self.bytes[usize::from(shard)], misses: *misses };
+                let bytes = self.bytes[usize::from(shard)] * self.bloat.get(&leader).unwrap_or(&1);
+                let load = ReplicaLoad { shard, bytes, misses: *misses };
                 answer.loads.extend(wants_loads.then_some(load));
                 let others = placement.holders().filter(|&other| other != leader);
                 for neighbour in others.map(|other| (other, !dead.contains(&other))) {
@@ -424,6 +428,33 @@ fn a_shard_s_copies_stay_in_one_cell_through_growth_and_repair() {
     fleet.edit(&Vec::from_iter((0..9).map(|number| leader(&format!("new-{number}"), "r0"))));
     fleet.run(200);
     fleet.assert_even();
+}
+
+#[test]
+fn nothing_is_copied_because_one_leader_after_another_is_behind_with_its_compactions() {
+    let mut fleet = Fleet::new(spec(3, 4, 1, 96));
+    for leader in Vec::from_iter(fleet.config.present_in(0, Role::Leader)) {
+        fleet.bloat = [(leader, 2)].into();
+        fleet.run(1500);
+    }
+    assert_eq!(fleet.copies.len(), 0);
+}
+
+/// See `journal/fleet-trial.md`.
+#[test]
+#[ignore = "a measurement"]
+fn copies_while_sizes_depend_on_leaders() {
+    for (regions, copies) in [(1, 1), (3, 1), (3, 2)] {
+        let mut fleet = Fleet::new(spec(regions, 6, copies, 96));
+        let bloat = |&leader: &NodeId| (leader, 1 + liana_model::mix64(leader.into()) % 4);
+        fleet.bloat = fleet.config.staying_leaders().iter().map(bloat).collect();
+        let copies_after_a_period = |_| {
+            fleet.run(700);
+            fleet.copies.len()
+        };
+        let copies = Vec::from_iter((0..20).map(copies_after_a_period));
+        println!("{regions} regions: {copies:?}");
+    }
 }
 
 /// See `journal/controller.md`.

@@ -43,6 +43,16 @@ stop_server() {
     server= proxy=
 }
 
+# stop_nodes NODE... stops nodes of the `liana dev` in $scratch/dev gracefully, and returns once they have ended.
+stop_nodes() {
+    local node pids=
+    for node; do pids+=${pids:+,}$(cat "$scratch/dev/$node/pid"); done
+    kill -TERM ${pids//,/ }
+    # A zombie has ended, although `liana dev` may not have reaped it yet. Its first thread can be a zombie while the others
+    # are still ending, and `liana fault start` would then find it running.
+    while [ -n "$(ps -L -o stat= -p "$pids" | grep -v Z)" ]; do sleep 0.05; done
+}
+
 # delete_cluster stops the `liana dev` that keeps its data in $scratch/dev, and removes that data.
 delete_cluster() {
     stop_server

@@ -28,20 +28,11 @@ await_healthy() {
     fail "the cluster did not become healthy: $(cat "$scratch/status")"
 }
 
-stop() {
-    local pid
-    pid=$(cat "$dev/$1/pid")
-    kill -TERM "$pid"
-    # A zombie has ended, although `liana dev` may not have reaped it yet. Its first thread can be a zombie while the others
-    # are still ending, and `liana fault start` would then find it running.
-    while ps -L -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
-}
-
 # restart NODE PROGRAM [COMMAND...] replaces the node's program, and runs the command while the node is down. It tells
 # `liana verify` when that was.
 restart() {
     local began=$EPOCHREALTIME
-    stop "$1"
+    stop_nodes "$1"
     "${@:3}"
     "$new" fault --dir "$dev" start "$1" --program "$2"
     await_healthy

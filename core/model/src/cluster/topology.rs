@@ -223,14 +223,6 @@ impl Topology {
         placement.first.as_ref().unwrap_or(&placement.target)
     }
 
-    /// The nodes that have had the shard since before any move that is under way, and are staying in the cluster. Unlike
-    /// a node that has just been added or is being replaced, they can be expected to run.
-    pub fn settled_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
-        let placement = self.placement(shard);
-        let is_settled = move |node: &NodeId| !placement.is_moving() || placement.from.contains(node);
-        placement.holders().filter(is_settled).filter(|&node| self.changes.is_staying(node))
-    }
-
     /// The leaders that are neither leaving nor removed. A later config may give any of them a shard.
     pub fn staying_leaders(&self) -> &[NodeId] {
         &self.staying_leaders

@@ -104,12 +104,6 @@ impl Command {
         }
     }
 
-    /// How many `OBJ.MERGE`s the command has inside a block. Each may parse and rewrite a megabyte.
-    pub fn merges_in_block(&self) -> usize {
-        let Some(Write { operation: Operation::Block(block), .. }) = self.as_write() else { return 0 };
-        block.0.iter().filter(|write| write.is_merge()).count()
-    }
-
     /// Whether the command can change anything that a client or an operator has written.
     pub fn may_change_data(&self) -> bool {
         match self {

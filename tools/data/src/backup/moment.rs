@@ -200,11 +200,12 @@ impl<'h> Moment<'h> {
     }
 
     /// Returns `None` for the kinds of write that never have [`Mark::Redo`].
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn late_write(&self, write: BlockWrite) -> Option<LateWrite> {
         let (id, kind, id2) = match write {
             BlockWrite::Object { id, .. } => (id, String::new(), 0),
             BlockWrite::Link { id1, kind, id2, .. } => (id1, self.name(kind.id)?, id2),
-            _ => return None,
+            BlockWrite::Add { .. } | BlockWrite::AddWithTtl { .. } | BlockWrite::NewId { .. } => return None,
         };
         let (operation, time, data, limit) = match write {
             BlockWrite::Object { edit: ObjectEdit::Update(data), .. } => ("update", 0, data.into(), None),
@@ -222,7 +223,18 @@ impl<'h> Moment<'h> {
             BlockWrite::Link { edit: LinkEdit::AddWith { time, data, if_absent, keep }, .. } => {
                 (if if_absent { "linknx" } else { "link" }, time?, data.into(), keep)
             }
-            _ => return None,
+            // A merge is a condition, so its own shard decides its block.
+            BlockWrite::Object {
+                edit: ObjectEdit::Put { .. } | ObjectEdit::PutWithTtl { .. } | ObjectEdit::Merge(_),
+                ..
+            }
+            | BlockWrite::Link {
+                edit: LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Check { .. },
+                ..
+            }
+            | BlockWrite::Add { .. }
+            | BlockWrite::AddWithTtl { .. }
+            | BlockWrite::NewId { .. } => return None,
         };
         Some(LateWrite { operation: operation.into(), id, kind, link: Link { id2, time, data }, limit })
     }

@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from clients import HOT, Workload, items_of
+from load_readers import SIDE, counts, latest
 from wire import code, now
 
 LANGUAGES = ["python", "typescript", "rust"]
@@ -112,6 +113,17 @@ class Libraries(Workload):
             await self.read(driver, self.any_item, self.strict_options() if self.rng.random() < 0.1 else ())
             await self.pause(0.1)
 
+    async def load_viewer(self, driver):
+        """A client may go back to before a load once a read has failed, so it then counts as a new connection."""
+        failures = 0
+        while self.is_running:
+            number = latest.value
+            items = self.rng.sample(counts(number, self.rng.choice([12, SIDE])), 12)
+            result, _, about = await driver.call("read", items=items, token="", fresh=False, max_age=None)
+            self.log.note({**about, "c": f"{about['c']} {failures}", "k": "load read", "load": number, "items": items, "opts": [], "r": result})
+            failures += bool(code(result))
+            await asyncio.sleep(0.02)
+
     async def relay(self, drivers):
         """Follows the whole feed, and hands its cursor from one client and region to another."""
         cursor = None
@@ -129,6 +141,9 @@ class Libraries(Workload):
             drivers.append(Driver(language, region, process))
         endless = [asyncio.ensure_future(task) for task in (self.watch_own_delays(), self.relay(drivers), *(driver.listen() for driver in drivers))]
         for driver in drivers:
+            if "load_reader" in (self.plan["steady"] or ()):
+                self.spawn(self.load_viewer(driver))
+                continue
             for client in (self.author(driver, drivers), self.viewer(driver), self.viewer(driver)):
                 self.spawn(client)
         while self.tasks:

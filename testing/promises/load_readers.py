@@ -36,3 +36,11 @@ class LoadReaders:
                 )
                 await connection.read(queries, options, k="load read", load=number)
                 await asyncio.sleep(0.02)
+
+    async def load_piper(self, node: dict[str, Any]) -> None:
+        async for connection in self.connections(node, "resp", "load piper"):
+            while self.is_running and connection.is_open:
+                number = latest.value
+                queries = self.rng.sample(counts(number, self.rng.choice([12, SIDE])), 12)
+                await asyncio.wait([connection.read([it], k="load read", load=number) for it in queries])
+                await asyncio.sleep(0.1)

@@ -46,7 +46,9 @@ def reads_that_must_succeed(h):
         is_cut_off = not event["opts"] and any(
             node in cut[0] and cut[1] <= t0 and t1 <= cut[2] for cut in cuts
         )
-        has_others = node.endswith("-proxy") and any(e["start"] <= t0 <= e["healed"] for e in losses)
+        has_others = (not node or node.endswith("-proxy")) and any(
+            e["start"] <= t0 <= e["healed"] for e in losses
+        )
         if (h.is_calm(t0, t1) or is_cut_off or has_others) and not h.is_away(event):
             yield event
 
@@ -61,3 +63,22 @@ def a_finished_load_fails_no_read(h):
 @lie(a_finished_load_fails_no_read)
 def refuse_after_a_load(h):
     next(reads_that_must_succeed(h))["r"] = REFUSAL
+
+
+def piped(h):
+    return [event for event in h.of["load read"] if event["role"] == "load piper" and not code(event["r"])]
+
+
+@check("L2")
+def no_pipeline_goes_back_to_before_a_load(h):
+    shown = set()
+    for event in piped(h):
+        key, count = (event["c"], event["load"]), event["r"][0][1]
+        yield (event, "back", f"{event['items']} got {event['r']}") if key in shown and not count else None
+        if count:
+            shown.add(key)
+
+
+@lie(no_pipeline_goes_back_to_before_a_load)
+def end_a_pipeline_before_its_load(h):
+    next(event for event in reversed(piped(h)) if event["r"][0][1])["r"][0][1] = 0

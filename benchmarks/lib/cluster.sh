@@ -1,12 +1,12 @@
 # Sourced after graph.sh, with $port set. It starts the feed benchmark's cluster, and sets $load and $threads to
 # the flags that drive it.
 #
-#   GENERATORS      the load generator's threads for each region
+#   GENERATORS      the load generator's threads for each region: 1, or 2 from 16 cores, or 4 from 32
 #   STOCK_CLIENTS   if set, send each read to any follower, instead of routing it as our clients do
 
-# One thread of the load generator can send about 100,000 renders/s. With one thread or with two, each follower gets
-# two connections for reads.
-threads=${GENERATORS:-$((cores < 16 ? 1 : 2))}
+# One thread of the load generator can send about 50,000 renders/s, and more threads than needed make its batches smaller.
+# Each follower gets at least two connections for reads.
+threads=${GENERATORS:-$((cores < 16 ? 1 : cores < 32 ? 2 : 4))}
 client_flags=(--connections $((threads < 2 ? 2 : 1)))
 [ -n "${STOCK_CLIENTS:-}" ] || client_flags+=(--route)
 load=(--address "127.0.0.1:$port" "${graph[@]}" "${client_flags[@]}")

@@ -18,6 +18,9 @@ const MIN_SAMPLE_INTERVAL: Millis = 1000;
 /// Work is uneven if a leader's is further than this from its share.
 const TOLERANCE: f64 = 0.15;
 const MIN_IMPROVEMENT: f64 = 0.05;
+/// The region as a whole must keep this much of that leader's gain. A move that costs about as much in one measure as it
+/// gains in another would be undone by the next period's noise.
+const MIN_NET_GAIN: f64 = 0.5;
 /// Every shard counts as having this much more, so that nothing moves for the differences between trifles.
 const BASE_BYTES: f64 = (4 << 20) as f64;
 const BASE_MISSES_PER_SECOND: f64 = 1.0;
@@ -168,6 +171,7 @@ impl Balance {
         debug_assert_eq!(next.upkeep().rebalance, Rebalance::Replicas);
         let moves: BTreeMap<_, _> = next.wanted_moves().into_iter().collect();
         let group = |shard| -> &Group { moves.get(&shard).unwrap_or(config.group(shard)) };
+        let before: BTreeMap<_, _> = shares(config, &loads).collect();
         let mut after = BTreeMap::new();
         let (leader, measure, ratio) =
             outliers(config, &loads).into_iter().find(|&(leader, measure, ratio)| {
@@ -175,7 +179,14 @@ impl Balance {
                 let shares = after
                     .entry(region)
                     .or_insert_with(|| Shares::of(config, region, &loads, config.shards().map(group)));
+                let gain = |leader, measure| {
+                    let square = |shares: &Shares| (shares.ratio(leader, measure) - 1.0).powi(2);
+                    f64::from(config.node(leader).weight()) * (square(&before[&region]) - square(shares))
+                };
+                let net_gain: f64 =
+                    shares.leaders().flat_map(|it| Measure::ALL.map(|measure| gain(it, measure))).sum();
                 (ratio - 1.0).abs() - (shares.ratio(leader, measure) - 1.0).abs() >= MIN_IMPROVEMENT
+                    && net_gain >= MIN_NET_GAIN * gain(leader, measure)
             })?;
         let (name, measure) = (&config.node(leader).name, measure.as_str());
         let reason = format!(

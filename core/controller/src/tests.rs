@@ -440,6 +440,19 @@ fn nothing_is_copied_because_one_leader_after_another_is_behind_with_its_compact
     assert_eq!(fleet.copies.len(), 0);
 }
 
+#[test]
+fn a_shard_does_not_swing_when_its_move_gains_as_much_in_bytes_as_it_costs_in_misses() {
+    let mut fleet = Fleet::new(spec(3, 2, 1, 5));
+    fleet.bytes = [33, 372, 59, 48, 79, 6].map(|it| it << 30).into();
+    let copies_after = |misses| {
+        fleet.misses_per_second[0] = misses;
+        fleet.run(1300);
+        fleet.copies.len()
+    };
+    let copies = [90, 110, 90, 110].map(copies_after);
+    assert_eq!(copies[1], copies[3], "{copies:?}");
+}
+
 /// See `journal/fleet-trial.md`.
 #[test]
 #[ignore = "a measurement"]

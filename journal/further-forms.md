@@ -24,4 +24,4 @@ A header in capitals still gives fields in capitals. To lower them would break e
 - If only the backend that `liana follow` uses for its periodic checks is frozen, nothing notices in 55 s. Queries have no time limit.
 - PgBouncer 1.18 refuses replication connections. The command says so, and leaves nothing behind.
 - UTF-16, a footer, a title of several lines, and a delimiter that ends only the rows or only the header are refused. The last could hide an unquoted comma.
-- A title with as many cells as the header, above id columns with other names than the usual ones, is taken for the header. The rows are loaded under its names, and the import fails at the true header.
+- A title with as many cells as the header, above id columns with other names than the usual ones, cannot be told from a header above an invalid row. The rows used to be loaded under the title's names. Now nothing is loaded until a flag names the ids.

@@ -31,6 +31,17 @@ So each key has a record, `(id, liana_key, 0)`, which `NX` gives to the first ke
 - A long key can be TOASTed, and an update then leaves it out of the new row. That would have been read as a null, and so as a delete. It now comes from the old row.
 - A bulk load sorts its keys by id, reads their records, and loads the missing ones with its rows. Its own check that every list is new settles a race.
 
+## Trying to break it
+
+A later trial on real processes found these. Five killed imports left no link without its keys' records, and a restore brought back every record.
+
+| What went wrong, with no error | Now |
+|---|---|
+| An undo deleted the record of a key whose object it left alone. A colliding key then replaced that object. | A record counts as written since if its id has been. |
+| `liana follow` gave a `char(4)` key and its `varchar` foreign key two ids, and `--compare` found no difference. | The padding is dropped, as the guide's SQL function already did. |
+| In CSV, `bo` with a space before it, `7.00`, `1.13E17` and a repeated header each became a key. | Such rows are invalid. |
+| A key was imported again during its purge. The import found the old record, which the purge then deleted. | A known issue. Only a plain add saves a link from a purge, which would cost a write for every known key, and could replace another key's record. |
+
 ## What it costs
 
 These are seconds for `liana import` into a standalone server with two threads, whose data was in memory. Integer keys and random UUIDs alternated, at a load average of 19 to 40 on 32 cores,

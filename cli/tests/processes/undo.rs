@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, rfc3339, start_backup};
 use crate::harness::{Client, List, TestEnv, editing_proxy};
+use crate::import_keys::COLLIDING_USERS;
 
 fn undo(from: u64, to: u64, address: &str) -> String {
     format!("undo place --from {} --to {} --connect {address}", rfc3339(from), rfc3339(to))
@@ -62,6 +63,25 @@ fn a_bad_purge_is_undone_and_what_has_been_written_or_erased_since_is_left_alone
     assert_eq!(objects, ["good", "", "good", "good", "mine", ""]);
     assert!(env.run(&command).contains("Undid 0 objects and 0 links"));
     env.run(&format!("check --connect {}", env.address()));
+}
+
+#[test]
+fn a_key_keeps_its_record_if_its_id_has_been_used_since() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let _backup = start_backup(&env, "");
+    let import = |flags: &str, rows: String| {
+        fs::write(env.path("rows.csv"), rows).unwrap();
+        format!("import --connect {} {flags} rows.csv", env.address())
+    };
+    let ([first, second], users, from) = (COLLIDING_USERS, "--objects user --id-space user", now());
+    env.run(&import(users, format!("id,data\n{first},a\nunused,b\n")));
+    let to = now();
+    env.run(&import("--links knows --no-inverse --id2-space user", format!("id1,id2\n7,{first}\n")));
+    await_covered(&env, "place", to);
+    let report = env.run(&undo(from, to, &env.address()));
+    assert!(report.contains("Undid 2 objects and 1 links"), "{report}");
+    assert!(env.run_failing(&import(users, format!("id,data\n{second},c\n"))).contains("both hash to"));
 }
 
 #[test]

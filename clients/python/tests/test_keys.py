@@ -1,4 +1,5 @@
 import json
+from enum import Enum
 from pathlib import Path
 from uuid import UUID
 
@@ -20,3 +21,7 @@ def test_a_uuid_or_an_integer_counts_as_postgresql_prints_it() -> None:
     for key in (42.0, b"42", None, True):
         with pytest.raises(TypeError):
             key_id(space, key)
+
+
+def test_a_member_of_an_enum_counts_as_its_value() -> None:
+    assert key_id("tag", Enum("Tag", {"NEWS": "news"}, type=str)("news")) == key_id("tag", "news")

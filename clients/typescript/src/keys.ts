@@ -12,6 +12,8 @@ export function keyId(space: string, key: string | Int): bigint {
   if (typeof key !== "string" && typeof key !== "bigint" && !Number.isSafeInteger(key)) {
     throw new TypeError(`a key must be a string, a bigint or a safe integer, not ${key}`);
   }
+  // UTF-8 would turn every lone surrogate into the same character.
+  if (/\p{Surrogate}/u.test(`${key}`)) throw new TypeError("a key must be well-formed Unicode");
   const digest = createHash("sha256").update(`${space}:${key}`).digest();
   return (1n << 62n) | (digest.readBigUInt64BE() >> 2n);
 }

@@ -14,3 +14,7 @@ test("a number is a key only if it cannot have been rounded", () => {
   assert.equal(keyId("post", 113000000000000001n), keyId("post", "113000000000000001"));
   assert.throws(() => keyId("post", 2 ** 53), TypeError);
 });
+
+test("half of a surrogate pair is no key", () => {
+  assert.throws(() => keyId("tag", "🌿".slice(0, 1)), TypeError);
+});

@@ -13,7 +13,7 @@ pub enum KeyType {
     Integer,
     Uuid,
     Text,
-    /// `char(n)`, which is printed with its padding.
+    /// `char(n)`, which is printed with padding that is no part of the key.
     Padded,
     Bytes,
 }

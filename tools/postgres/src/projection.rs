@@ -117,6 +117,10 @@ impl Projection {
         let mut ids = [None; 2];
         for (index, column) in self.rule.ids.iter().enumerate() {
             let id = match row[index] {
+                // A foreign key of another width or type has other padding.
+                Cell::Text(text) if matches!(self.columns[index].key_type, Some(KeyType::Padded)) => {
+                    column.space.id(text.trim_end_matches(' '), hashed)
+                }
                 Cell::Text(text) => column.space.id(text, hashed),
                 _ => Err("PostgreSQL left out the value".to_owned()),
             };

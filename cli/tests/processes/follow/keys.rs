@@ -29,6 +29,7 @@ const MAPPING: &str = r#"
         { table = "tagged", type = "tagged", inverse = "tags", id1 = { column = "person", type = "person" }, id2 = { column = "tag", type = "tag" } },
         { table = "odd", type = "ab", id1 = { column = "a", id_space = "a" }, id2 = { column = "b", id_space = "b" } },
         { table = "odd", type = "ac", inverse = "ac", id1 = { column = "a", id_space = "a" }, id2 = { column = "c", id_space = "a" } },
+        { table = "odd", type = "ca", id1 = { column = "c", id_space = "c" }, id2 = { column = "a", id_space = "a" } },
     ]
 "#;
 
@@ -50,6 +51,7 @@ fn assert_same_ids(migration: &Migration) {
         ("--objects tag", 1, "key_id('user', id) FROM tags"),
         ("--links tags", 2, "key_id('user', tag), key_id('person', person::text) FROM tagged"),
         ("--links ab", 2, "key_id('a', a::text), key_id('b', b::text) FROM odd"),
+        ("--links ca", 2, "key_id('c', c), key_id('a', a::text) FROM odd"),
     ] {
         let env = migration.env;
         env.run(&format!("export --connect {} {rows} --no-header out.csv", env.address()));
@@ -92,7 +94,7 @@ fn keys_of_every_kind_are_copied_followed_compared_and_copied_again() {
     for space in ["guest", "person"] {
         env.run(&format!("import --connect {} --objects person --id-space {space} more.csv", env.address()));
     }
-    migration.assert_fails_with("--compare", ": 5 differ");
+    migration.assert_fails_with("--compare", ": 6 differ");
     let _follow = migration.follow("--copy-again");
     assert_eq!(db.write(&format!("OBJ.DEL {}", key_id("guest", "bo"))).0, 1);
     assert_same_ids(&migration);

@@ -1,5 +1,6 @@
 """The ids of keys that are not ids themselves, such as UUIDs."""
 
+from enum import Enum
 from hashlib import sha256
 from uuid import UUID
 
@@ -11,4 +12,6 @@ def key_id(space: str, key: str | int | UUID) -> int:
     """
     if isinstance(key, bool) or not isinstance(key, str | int | UUID):
         raise TypeError(f"a key must be a str, an int or a UUID, not {type(key).__name__}")
-    return 1 << 62 | int.from_bytes(sha256(f"{space}:{key}".encode()).digest()[:8], "big") >> 2
+    # A member of an enum may print as its name, and not as the value that a table has.
+    text = f"{space}:{key.value if isinstance(key, Enum) else key}"
+    return 1 << 62 | int.from_bytes(sha256(text.encode()).digest()[:8], "big") >> 2

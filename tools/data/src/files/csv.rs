@@ -119,6 +119,8 @@ fn quoted(field: &[u8]) -> Vec<u8> {
 /// The index of the column that holds each part of a row.
 pub struct ColumnMap {
     names: Vec<String>,
+    /// The header, if its cells could pass for keys.
+    header: Option<Record>,
     types: Vec<ColumnType>,
     id: usize,
     /// Whether an object's JSON has the id's column too, as it does if the id is only a hash of that.
@@ -194,7 +196,8 @@ impl ColumnMap {
             }
         }
         let keeps_key = has_hashed_keys && id2.or(data).is_none();
-        Ok(ColumnMap { names, types, id, keeps_key, id2, time, data })
+        let header = (is_header && has_hashed_keys).then(|| first.clone());
+        Ok(ColumnMap { names, header, types, id, keeps_key, id2, time, data })
     }
 
     pub fn row(&self, mut record: Record, ids: &mut IdParser) -> Parsed<Row> {
@@ -206,6 +209,9 @@ impl ColumnMap {
                 "; only one of it and the header ends with a delimiter"
             };
             return Err(format!("it should have {wanted} columns, and has {found}{hint}"));
+        }
+        if self.header.as_ref() == Some(&record) {
+            return Err("it repeats the header".into());
         }
         let Some(id2) = self.id2 else {
             let hint =

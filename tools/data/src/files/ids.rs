@@ -33,12 +33,14 @@ impl IdParser {
     }
 
     /// Takes a key whose type the file does not give. Any text can be hashed, so this refuses what is more likely a null or a
-    /// rounded number, which would give many rows one id.
+    /// rounded number, which would give many rows one id, or padding, which would give one key several.
     pub fn parse_untyped(&mut self, end: usize, what: &str, text: &[u8]) -> Parsed<Id> {
-        if self.is_hashed(end) && (matches!(text.trim_ascii(), b"" | b"\\N" | b"NULL") || was_a_float(text)) {
+        let is_doubtful =
+            || matches!(text, b"" | b"\\N" | b"NULL") || text != text.trim_ascii() || was_a_float(text);
+        if self.is_hashed(end) && is_doubtful() {
             return Err(format!(
-                "{what} is '{}', which looks like a null, or a number that may have been rounded; if that is the key, \
-                 give it as a string in JSON lines",
+                "{what} is '{}', which looks like a null, padded text, or a number that may have been rounded; if that is \
+                 the key, give it as a string in JSON lines",
                 text.escape_ascii()
             ));
         }
@@ -46,8 +48,10 @@ impl IdParser {
     }
 }
 
-/// Whether this is how a spreadsheet or a data frame saves a whole number, as in `11.0` and `1.13E+17`.
+/// Whether this is how a spreadsheet or a data frame saves a whole number, as in `11.0`, `1.13E+17` and `1.13E17`.
 fn was_a_float(text: &[u8]) -> bool {
-    (text.ends_with(b".0") || text.windows(2).any(|pair| pair.eq_ignore_ascii_case(b"e+")))
+    // With neither a point nor a sign, `12e45` is more likely hexadecimal.
+    let has_any = |bytes: &[u8]| text.iter().any(|byte| bytes.contains(byte));
+    (text.ends_with(b".0") || text.ends_with(b".00") || (has_any(b".,+") && has_any(b"eE")))
         && str::from_utf8(text).is_ok_and(|text| text.replace(',', ".").parse::<f64>().is_ok())
 }

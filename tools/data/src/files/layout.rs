@@ -20,6 +20,8 @@ pub struct Layout {
     pub is_padded: bool,
     /// Whether the same goes for a space before each of them.
     pub is_aligned: bool,
+    /// Whether another line above the first row could as well be the header.
+    pub has_rival_header: bool,
 }
 
 /// The first lines, as one delimiter splits them.
@@ -68,10 +70,19 @@ pub fn find(
         && !later_names.is_empty()
         && later_names.iter().all(|name| name.starts_with(b" "));
     let is_aligned = is_padded && table.lines[titles].iter().rev().skip(1).all(|name| name.ends_with(b" "));
-    Layout { delimiter: table.delimiter, titles, is_padded, is_aligned }
+    let is_guess = !has_hashed_keys && id_names.is_some_and(|names| table.line_naming(names) != Some(titles));
+    let has_rival_header = is_guess && table.has_rival(titles);
+    Layout { delimiter: table.delimiter, titles, is_padded, is_aligned, has_rival_header }
 }
 
 impl Table {
+    /// Whether a line between the header and the first row is as wide as the header, and has several names.
+    fn has_rival(&self, header: usize) -> bool {
+        let below = &self.lines[header + 1..];
+        let first_row = below.iter().position(has_number).unwrap_or(0);
+        below[..first_row].iter().any(|line| line.len() == self.lines[header].len() && filled_cells(line) > 1)
+    }
+
     /// The first line that has all the names, unless a line above it has ids in those columns.
     fn line_naming(&self, names: &[&str]) -> Option<usize> {
         let columns_in = |line: &Record| -> Option<Vec<usize>> {

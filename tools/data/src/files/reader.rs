@@ -75,7 +75,12 @@ impl<'c> Reader<'c> {
         let mut splitter = Splitter::new(layout, Quoting::choose(layout.delimiter, columns.quoted, &text));
         let record = splitter.split(text, lines)?.map_err(|reason| anyhow!("{location}: {reason}"))?;
         let column_map =
-            ColumnMap::new(&record, !dialect.no_header, self.is_links, columns).context(location)?;
+            ColumnMap::new(&record, !dialect.no_header, self.is_links, columns).context(location.clone())?;
+        ensure!(
+            !layout.has_rival_header,
+            "{location}: this line could be the header, or a title above it; name the ids' columns with {}",
+            if self.is_links { "--id1 and --id2" } else { "--id" }
+        );
         if dialect.no_header {
             self.first = Some((line, column_map.row(record, &mut self.ids)));
         }
@@ -224,7 +229,7 @@ mod tests {
 
     #[test]
     fn no_row_is_taken_for_a_title_or_a_header() {
-        for text in ["user,name\nx,Bo\n7,Ada\n", "user,name\nx,y,z\n7,Ada\n", "user,name\n8\n7,Ada\n"] {
+        for text in ["id,name\nx,Bo\n7,Ada\n", "user,name\nx,y,z\n7,Ada\n", "user,name\n8\n7,Ada\n"] {
             let rows = rows(false, text);
             assert!(rows[0].is_err() && rows[1..] == [object(7, r#"{"name":"Ada"}"#)], "{text}");
         }
@@ -232,6 +237,31 @@ mod tests {
         assert_eq!(rows(false, "user,a|b|c\n7,1|2|3\n"), [object(7, r#"{"a|b|c":"1|2|3"}"#)]);
         assert_eq!(rows(false, "user,tags\n7,a|id|b\n"), [object(7, r#"{"tags":"a|id|b"}"#)]);
         assert_eq!(bad_lines("a,b\n1,2\nid1,id2\n3,4\n"), [3]);
+    }
+
+    #[test]
+    fn of_two_lines_that_could_be_the_header_only_a_flag_chooses() {
+        for text in [
+            "Report,March\nuser,name\n7,Ada\n",
+            "Report,2024\nuser,name\n7,Ada\n",
+            "user,name\nx,Bo\n7,Ada\n",
+        ] {
+            assert!(read("a.csv", false, text).unwrap_err().to_string().contains("or a title"), "{text}");
+            let mut columns = Columns::default();
+            columns.id = Some("user".into());
+            let lines = Lines::new("a.csv", text.as_bytes()).unwrap();
+            let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
+            assert!(!text.contains("Bo") || reader.next().unwrap().unwrap().1.is_err());
+            assert_eq!(reader.next().unwrap(), Some((3, object(7, r#"{"name":"Ada"}"#))), "{text}");
+        }
+        assert!(read("a.csv", true, "Likes,by,day\nwho,what,time\n7,8,5\n").is_err());
+    }
+
+    #[test]
+    fn neither_padding_nor_a_repeated_header_nor_a_float_becomes_a_key() {
+        let csv =
+            keys("a.csv", "id,a\n bo,1\nbo  ,1\nid,a\n7.00,1\n1.13E17,1\nid,1\nb o,1\ne.e,1\n").unwrap();
+        assert_eq!(Vec::from_iter(csv.into_iter().flatten()), ["u:id", "u:b o", "u:e.e"]);
     }
 
     #[test]

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 const IDS_PER_SPACE: Id = 1_000_000_000_000;
 /// Every numbered space ends below 2^50, where the ids of `OBJ.ADD` begin. Such ids are also exact in JavaScript.
 const LAST_SPACE: u16 = 1000;
-const FIRST_HASHED_ID: Id = 1 << 62;
+/// No key of a named space has a lower id.
+pub const FIRST_HASHED_ID: Id = 1 << 62;
 const MAX_KEY_BYTES: usize = 4096;
 
 /// How the keys of one table become ids. Each SQL table has keys of its own, but Liana's objects share one set of ids.

@@ -5,6 +5,6 @@ mod id_space;
 mod time;
 mod value;
 
-pub use id_space::{HashedKey, IdRange, IdSpace};
+pub use id_space::{FIRST_HASHED_ID, HashedKey, IdRange, IdSpace};
 pub use time::parse_link_time;
 pub use value::ColumnType;

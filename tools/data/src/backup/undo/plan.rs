@@ -16,8 +16,9 @@ use crate::backup::history::{History, Slice};
 use crate::backup::moment::Moment;
 use crate::backup::records::{Event, Item, What, item_of};
 use crate::backup::time::Time;
-use crate::cluster::Shard;
+use crate::cluster::{KeyRegistry, Shard};
 use crate::row::Row;
+use crate::sql::FIRST_HASHED_ID;
 
 /// A TTL that an undo writes begins a little after it was worked out.
 const SAME_EXPIRY: Duration = Duration::from_secs(5);
@@ -40,6 +41,9 @@ pub struct Plan {
     /// The lists that have been purged after the window, where `None` stands for an object and all of its lists. Such a purge
     /// finds nothing that the window has deleted, but must not be undone.
     purged_since: HashSet<(Id, Option<TypeId>)>,
+    /// The hashed ids that have been given an object or a link after the window. Their keys' records must stay, or another key
+    /// could take the id.
+    used_since: HashSet<Id>,
 }
 
 pub struct Planned {
@@ -102,22 +106,27 @@ impl Plan {
     pub fn new(history: &History, window: Window, kind: Option<&str>, erased: HashSet<Id>) -> Result<Plan> {
         let moment = Moment::new(history, window.from)?;
         let of_shard = |shard| {
-            let mut plan =
-                Plan { window, items: BTreeMap::new(), erased: HashSet::new(), purged_since: HashSet::new() };
+            let mut plan = Plan::empty(window, HashSet::new());
             history.events(shard, |event| {
-                plan.note_purge(&event);
+                plan.note_effect_on_others(&event);
                 Ok(())
             })?;
             history.for_each_slice(shard, |slice| plan.add_slice(slice, &moment, kind, &history.catalog))?;
             Ok(plan)
         };
-        let mut plan = Plan { window, items: BTreeMap::new(), erased, purged_since: HashSet::new() };
+        let mut plan = Plan::empty(window, erased);
         for part in history.for_each_shard(of_shard)? {
             plan.items.extend(part.items);
             plan.erased.extend(part.erased);
             plan.purged_since.extend(part.purged_since);
+            plan.used_since.extend(part.used_since);
         }
         Ok(plan)
+    }
+
+    fn empty(window: Window, erased: HashSet<Id>) -> Plan {
+        let (items, purged_since, used_since) = Default::default();
+        Plan { window, items, erased, purged_since, used_since }
     }
 
     fn add_slice(
@@ -177,15 +186,19 @@ impl Plan {
 
     /// Takes an event that has happened since the plan was made.
     pub fn note(&mut self, event: &Event) {
-        self.note_purge(event);
+        self.note_effect_on_others(event);
         note_change(&mut self.items, event, self.window);
     }
 
-    fn note_purge(&mut self, event: &Event) {
-        if let What::Mark(Mark::PurgeBegun(_, target)) = event.what
-            && event.decided() > self.window.to
-        {
-            self.purged_since.insert((target.id, target.kind));
+    fn note_effect_on_others(&mut self, event: &Event) {
+        match &event.what {
+            _ if event.decided() <= self.window.to => {}
+            What::Mark(Mark::PurgeBegun(_, target)) => _ = self.purged_since.insert((target.id, target.kind)),
+            What::Change { change: change @ (FeedChange::Put { .. } | FeedChange::Link { .. }), .. } => {
+                let (key, id2) = item_of(change);
+                self.used_since.extend([key.id, id2].into_iter().filter(|&id| id >= FIRST_HASHED_ID));
+            }
+            _ => {}
         }
     }
 
@@ -197,10 +210,14 @@ impl Plan {
         let is_erased = self.erased.contains(&key.id) || (!key.is_object() && self.erased.contains(&id2));
         let is_purged = lists
             .any(|(id, kind)| [None, Some(kind)].iter().any(|&kind| self.purged_since.contains(&(id, kind))));
+        let is_needed_record = planned.earlier.is_none()
+            && catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE)
+            && self.used_since.contains(&key.id);
         match planned {
             Planned { is_undone: true, .. } => Verdict::Undone,
             _ if planned.present_value.is_like(planned.earlier_value) => Verdict::AsBefore,
             Planned { is_of_type: false, .. } => Verdict::OtherType,
+            _ if is_needed_record => Verdict::WrittenSince,
             Planned { is_written_since: true, .. } => Verdict::WrittenSince,
             Planned { earlier: Some(_), .. } if is_erased || is_purged => Verdict::StaysErased,
             _ => Verdict::Undo,

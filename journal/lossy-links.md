@@ -51,6 +51,18 @@ That last step made four stories of fallbacks fail. They expect a refusal or an 
 
 No answer was wrong, and the stalest was 2.9 s old, against 2.8 s before. The margin over 99.9% is thin.
 
+## Worse links
+
+We tried other conditions only while the machine had a load average of 200 to 550, at which even a run without faults was 72% on time. So those runs say nothing of the target. None had a wrong answer.
+
+| The stalest read in each of three runs, with 2,000 writes a second | 29eaef6f | 123f6232 |
+|---|---|---|
+| 5% lost | 3.7, 5.7, 8.3 s | 3.7, 5.6, 5.9 s |
+| 10% lost | 6.1, 7.7, 11.2 s | 6.4, 6.5, 10.5 s |
+
+In both builds, a tenth to two thirds of those renders failed. Such links probably break connections, and so count as partitions, during which promise 4 sets no bound.
+One run of the new build at 1% had a read that was 17 s stale, while the machine's load made 61% of its renders fail. We did not trace it. Confining a cluster to one or two cores, or stopping its processes at random, did not reproduce it with either build.
+
 ## What is left
 
 - A read waits if its token names a write that the stream has not brought, and all reads of a shard wait if a remote stream takes over a second to open.

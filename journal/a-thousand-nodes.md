@@ -1,7 +1,7 @@
 # A thousand nodes
 
 [Version 1](real-machines.md) lost 68% of its rate for each core at 250 nodes, and never ran 1,000. Since then we had added hedging, a second copy, and cheap idle shards. This entry tells how we measured again,
-what we tried, and how the largest cluster failed. [The figures](../docs/scale.md) are in the documents. **The failure is not fixed.**
+what we tried, and how the largest cluster failed. [The figures](before-cells-at-scale.md) have an entry of their own. The failure was fixed later, and [1,000 nodes then survived](cells-on-real-machines.md).
 
 ## Changes to the measurement
 

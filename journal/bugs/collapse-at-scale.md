@@ -20,7 +20,7 @@ Each such connection also made the leader send its list of followers to that who
 they cut the follower's own leaders off, and stall all of its region's disks. The unit tests of `search.rs` cover the turns and the held reads.
 The scripts of `testing/defects/scale` show it on 200 processes. Each held in three runs of three at ca567888. With a region cut off for 20 s, writes resumed within 3.0 s, no read was over 0.3 s stale, and no packet was dropped.
 After a cold start all replicas were current in 2 s. A follower connected to 6, 8 and 10 remote leaders at 50, 100 and 200 nodes, where it had connected to 12, 24 and 48.
-A run of 400 processes on eight shared cores timed out while it prepared its reads, before any fault, and gave no verdict. **Real machines have not confirmed the fix.**
+A run of 400 processes on eight shared cores timed out while it prepared its reads, before any fault, and gave no verdict. Later, [1,000 nodes on real machines](../cells-on-real-machines.md) survived the same fault.
 
 **The cost.** No format changes. When dozens of a region's leaders fail at once, the search takes two or three turns of about three round trips each, where it took one. Reads wait meanwhile.
 While hundreds of shards have no current replica for a long time, a further shard whose source names no primary must wait for a turn among them.

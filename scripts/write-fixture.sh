@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# Saves a standalone server's folder and a cluster's folders that PROGRAM writes, in cli/tests/fixtures. Run it once, with the
-# last build of a format, when the next format is added. A fixture must never be written again, because it stands for the
-# folders that users have.
+# Saves a standalone server's folder, a cluster's folders and a continuous backup that PROGRAM writes, in cli/tests/fixtures.
+# Run it once, when a format is frozen. A fixture must never be written again, because it stands for the data that users have.
 #
 #   write-fixture.sh PROGRAM FORMAT     FORMAT is the program's newest
 set -euo pipefail

@@ -2,6 +2,7 @@
 //!
 //! Each has three regions, a shard that has moved, and an unfinished purge. Its logs are unequal: region c lacks most of the
 //! load, and region a has entries that nobody else has. So this build must apply entries of that format as its writer did.
+//! From format 11 on, it also has a bulk load, a seat that has never run, and settings for the controller.
 //! With the folders come a backup, and each acknowledged command with its reply. `scripts/write-fixture.sh` makes one.
 
 use std::fs;
@@ -16,13 +17,17 @@ use redis::Value;
 use rustix::process::Signal;
 
 use crate::backup::{count, restored_copy};
-use crate::fixtures::{archive, date_back, fixture_program, frozen_formats, tar};
+use crate::fixtures::{
+    archive, date_back, fixture_format, fixture_program, frozen_formats, load_members, tar,
+};
 use crate::harness::{Client, Process, TestEnv, eventually, wait_for};
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 const SHARDS: u16 = 6;
 /// The saved configs name their ports, so these lie above the ports that other tests take.
 const PORT: u16 = 14_101;
+/// The cluster file with which `liana dev` starts the nodes that were added later.
+const GROWN: &str = "dev/grown.toml";
 const CELEBRITY: u64 = 1;
 const FANS: u64 = 2000;
 const WRITERS: u64 = 6;
@@ -158,7 +163,9 @@ fn a_cluster_of_every_frozen_format_that_was_killed_under_load_opens_whole() {
 
         fixture.run("upgrade finalize");
         fixture.run(&format!("reconfigure home c {shard}"));
-        for command in (0..3).flat_map(|round| episode(WRITERS + 1, round)) {
+        db.call::<()>("LINK.DEFINE scores");
+        db.call::<()>("LINK.DEFINE members INVERSE groups");
+        for command in (0..3).flat_map(|round| episode(WRITERS + 1, round, Formats::KNOWN.newest)) {
             wait_for(&command, || send(&mut db, &command));
         }
         assert_eq!(fixture.folder_format("c-leader-1"), Formats::KNOWN.newest);
@@ -181,9 +188,9 @@ fn assert_refused_without_consent(env: &TestEnv) {
 }
 
 /// Writes to four ids that nothing else uses, and then reads of them. The rules of several differ between the formats.
-fn episode(writer: u64, round: u64) -> Vec<String> {
+fn episode(writer: u64, round: u64, format: Format) -> Vec<String> {
     let [a, b, c, d] = [0, 1, 2, 3].map(|place| (writer << 32) + 4 * round + place);
-    let writes = [
+    let mut writes = vec![
         format!("OBJ.PUT {a} user {{\"n\":1}}"),
         format!("LINK.ADD {a} follows {b} DATA first"),
         format!("LINK.DEL {a} follows {c}"),
@@ -195,13 +202,26 @@ fn episode(writer: u64, round: u64) -> Vec<String> {
         format!("LINK.DEL {a} follows {b}"),
         format!("OBJ.ADD post {a}"),
     ];
+    let mut lists = vec![(a, "follows"), (a, "likes"), (b, "fans"), (c, "liked_by")];
+    if format >= Format::FLEET {
+        writes.extend([
+            format!("LINK.ADD {b} likes {c} DATA ignored NX"),
+            format!("LINK.INCR {a} scores {b} 5"),
+            format!(
+                "LINK.CHECK {b} likes {c} EXISTS; LINK.INCR {a} scores {c} 7; LINK.INCR {d} scores {c} 1"
+            ),
+            format!("LINK.CHECK {b} likes {c} ABSENT; LINK.INCR {d} scores {c} 1"),
+            format!("LINK.ADD {a} scores {d} TIME 6 KEEP 2"),
+            format!("OBJ.PUT {b} story lasting TTL 9000000000000"),
+        ]);
+        lists.extend([(a, "scores"), (d, "scores"), (9, "members")]);
+    }
     let with_key = |(place, write): (usize, String)| match write.split_once("; ") {
         Some((first, rest)) => format!("{first} ONCE {a}-{place}; {rest}"),
         None => format!("{write} ONCE {a}-{place}"),
     };
     let objects = [a, b, d].map(|id| format!("OBJ.GET {id} FRESH"));
-    let lists = [(a, "follows"), (a, "likes"), (b, "fans"), (c, "liked_by")];
-    let lists = lists.map(|(id, kind)| format!("LINK.RANGE {id} {kind} 0 10 FRESH"));
+    let lists = lists.into_iter().map(|(id, kind)| format!("LINK.RANGE {id} {kind} 0 10 FRESH"));
     writes.into_iter().enumerate().map(with_key).chain(objects).chain(lists).collect()
 }
 
@@ -209,7 +229,7 @@ fn episode(writer: u64, round: u64) -> Vec<String> {
 #[ignore = "scripts/write-fixture.sh runs it"]
 fn write_fixture() {
     let program = fixture_program();
-    let format = Format(std::env::var("LIANA_FIXTURE_FORMAT").expect("a format is named").parse().unwrap());
+    let format = fixture_format();
     let fixture = Fixture::new(TestEnv::with_fault_injection(), format);
     let env = &fixture.env;
     let run = |arguments: &str| {
@@ -227,6 +247,15 @@ fn write_fixture() {
     let mut db = fixture.client("a");
     db.call::<()>("LINK.DEFINE follows INVERSE fans");
     db.call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    if format >= Format::FLEET {
+        db.call::<()>("LINK.DEFINE scores");
+        load_members(env, &format!("127.0.0.1:{PORT}"));
+        let addresses = format!("--address 127.0.0.1:{} --http 127.0.0.1:{}", PORT + 90, PORT + 95);
+        let add_seat = format!("add a-seat-1 --seat --role follower --region a {addresses} --write {GROWN}");
+        for change in [&add_seat, "weight 200 a-leader-1", "repair-after 1h"] {
+            run(&format!("reconfigure {change} --connect 127.0.0.1:{PORT}"));
+        }
+    }
     db.write(&format!("OBJ.PUT {CELEBRITY} user famous"));
     db.write_all((100..100 + FANS).map(|fan| format!("LINK.ADD {fan} follows {CELEBRITY} TIME 5")));
     run(&format!("backup --connect 127.0.0.1:{PORT} backup"));
@@ -241,7 +270,7 @@ fn write_fixture() {
     let await_replies = |count| eventually("the load goes on", || replies.lock().unwrap().len() >= count);
     let play = |writer, region| {
         let mut db = fixture.client(region);
-        for command in (0..).flat_map(|round| episode(writer, round)) {
+        for command in (0..).flat_map(|round| episode(writer, round, format)) {
             let reply = loop {
                 match send(&mut db, &command) {
                     Some(reply) => break reply,
@@ -268,5 +297,6 @@ fn write_fixture() {
 
     let folders = Vec::from_iter(nodes.iter().map(|node| format!("dev/{node}/data")));
     let names = folders.iter().map(String::as_str).chain(["dev/cluster.toml", "backup", "replies.txt"]);
+    let names = names.chain(env.path(GROWN).exists().then_some(GROWN));
     tar(env, "-czf", &archive("cluster", format), &Vec::from_iter(names));
 }

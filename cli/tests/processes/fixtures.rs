@@ -13,7 +13,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use liana_model::format::{Format, Formats};
 use rustix::process::Signal;
 
-use crate::harness::{Client, Process, TestEnv, read_until_closed, shift_clock};
+use crate::backup::count;
+use crate::harness::{Client, Process, TestEnv, eventually, read_until_closed, shift_clock};
 
 /// Fixtures are written in the year 2020, so that no machine that opens one finds its versions in the future.
 const WRITTEN_AT: i64 = 1_600_000_000;
@@ -23,11 +24,23 @@ pub fn archive(kind: &str, format: Format) -> PathBuf {
 }
 
 pub fn frozen_formats() -> impl Iterator<Item = Format> {
-    (Format::FIRST.0..=Formats::PREVIOUS.newest.0).map(Format)
+    (Format::FIRST.0..=Format::FLEET.0).map(Format)
 }
 
 pub fn fixture_program() -> PathBuf {
     std::env::var_os("LIANA_FIXTURE_PROGRAM").expect("a program is named").into()
+}
+
+pub fn fixture_format() -> Format {
+    Format(std::env::var("LIANA_FIXTURE_FORMAT").expect("a format is named").parse().unwrap())
+}
+
+/// Gives the id 9 a hundred `members`, with a bulk load.
+pub fn load_members(env: &TestEnv, address: &str) {
+    let rows = String::from_iter((500..600).map(|member| format!("9,{member},{member}\n")));
+    fs::write(env.path("members.csv"), format!("id1,id2,time\n{rows}")).unwrap();
+    let import = format!("import --bulk --links members --inverse groups members.csv --connect {address}");
+    assert!(Process::spawn_program(&fixture_program(), &env.path("."), &import).wait().success());
 }
 
 /// Sets the clock of the node with this data folder to [`WRITTEN_AT`].
@@ -80,6 +93,13 @@ fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_i
         assert_eq!(replies(&env), expected, "format {format}, upgraded");
         let (_, fans): (u64, u64) = Client::connect(&env.address()).call("LINK.COUNT 6 fans");
         assert_eq!(fans, 1);
+        if format >= Format::FLEET {
+            let mut db = Client::connect(&env.address());
+            assert_eq!(db.write("LINK.INCR 1 scores 2 5 ONCE count").0, 12, "a retry counts nothing");
+            assert_eq!(db.write("LINK.INCR 1 scores 2 1").0, 13);
+            eventually("the story expires", || count(&mut db, 11, "fans") == 0);
+            assert_eq!([10, 11].map(|id| db.data(id)), [Some("lasting".into()), None]);
+        }
         assert!(identity().contains(&format!("format = {}\n", Formats::KNOWN.newest)));
     }
 }
@@ -97,6 +117,13 @@ fn write_fixture() {
     let mut server = serve();
     let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    if fixture_format() >= Format::FLEET {
+        load_members(&env, &env.address());
+        db.call::<()>("LINK.DEFINE scores");
+        db.write_all(
+            ["LINK.INCR 1 scores 2 7", "OBJ.PUT 10 story lasting TTL 9000000000000"].map(String::from),
+        );
+    }
     db.write_all((100..300).map(|fan| format!("LINK.ADD {fan} follows 1 DATA d{fan}")));
     db.write_all(["OBJ.PUT 1 user {\"a\":1}", "OBJ.PUT 2 user bob", "OBJ.PUT 3 user eve"].map(String::from));
     server.stop(Signal::TERM);
@@ -106,6 +133,12 @@ fn write_fixture() {
     db.write("OBJ.PUT 4 user retried ONCE key");
     db.write_all(["OBJ.MERGE 1 {\"b\":2}", "OBJ.DEL 3", "LINK.DEL 150 follows 1"].map(String::from));
     db.block::<()>(["OBJ.PUT 7 post hello", "LINK.ADD 2 follows 7 TIME 5"]).unwrap();
+    if fixture_format() >= Format::FLEET {
+        db.write("LINK.INCR 1 scores 2 5 ONCE count");
+        db.write_all((1..6).map(|post| format!("LINK.ADD 2 scores {post} TIME {post} KEEP 3")));
+        db.block::<()>(["LINK.CHECK 2 follows 11 ABSENT", "LINK.ADD 2 follows 11 NX"]).unwrap();
+        db.write("OBJ.PUT 11 story brief TTL 2000");
+    }
     let (_, _, token) = db.write("OBJ.UPDATE 2 robert");
     fs::write(env.path("commands.txt"), commands_that_read_everything(&mut db, &token)).unwrap();
     fs::write(env.path("replies.txt"), replies(&env)).unwrap();
@@ -121,6 +154,10 @@ fn commands_that_read_everything(db: &mut Client, token: &str) -> String {
     commands.extend([1, 3, 4, 7].map(|id| format!("OBJ.GET {id} FRESH")));
     commands
         .extend(["1 fans", "100 follows", "7 fans"].map(|list| format!("LINK.RANGE {list} 0 1000 FRESH")));
+    if fixture_format() >= Format::FLEET {
+        let lists = ["9 members", "550 groups", "1 scores", "2 scores"];
+        commands.extend(lists.map(|list| format!("LINK.RANGE {list} 0 1000 FRESH")));
+    }
     let info: redis::InfoDict = db.call("INFO");
     for shard in 0..info.get::<u16>("shards").unwrap() {
         let entries: Vec<redis::Value> = db.call(&format!("XRANGE changes:{shard} - + COUNT 1000"));

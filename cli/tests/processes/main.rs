@@ -7,6 +7,7 @@ mod absent_leaders;
 mod backup;
 mod backup_continuous;
 mod backup_cut;
+mod backup_fixtures;
 mod backup_moments;
 mod backup_random;
 mod bad_input;

@@ -1,4 +1,5 @@
-// Preloaded into nodes, to make the system misbehave while one of these control files exists beside a node's --data DIR:
+// Preloaded into nodes, to make the system misbehave while one of these control files exists beside a node's --data DIR,
+// or beside the folder that `liana backup DIR` writes:
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
 //   DIR.held    a sync of the synced position adds a byte to it, and stops until it is removed
@@ -24,7 +25,7 @@ static char data[4096];
 
 __attribute__((constructor)) static void find_data(int count, char **words) {
     for (int i = 1; i < count; i++)
-        if (!strcmp(words[i - 1], "--data") && !realpath(words[i], data)) data[0] = 0;
+        if ((!strcmp(words[i - 1], "--data") || !strcmp(words[i - 1], "backup")) && !realpath(words[i], data)) data[0] = 0;
 }
 
 static int open_control_file(const char *name, int mode) {

@@ -100,6 +100,8 @@ impl Shard {
         match destination.apply(delivery) {
             CommandResult::Final(Outcome::OutboxApplied { through, .. })
             | CommandResult::AppliedParts(Outcome::OutboxApplied { through, .. }, _) => through,
+            CommandResult::Final(Outcome::Delivered(delivered))
+            | CommandResult::AppliedParts(Outcome::Delivered(delivered), _) => delivered.through,
             other => panic!("a delivery was answered with {other:?}"),
         }
     }

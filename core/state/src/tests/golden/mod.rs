@@ -3,6 +3,7 @@
 //! A failure here means that a change would break a rolling upgrade. `CONTRIBUTING.md` says how to make such a change
 //! under a new format, and when the files may be rewritten.
 
+mod format_11;
 mod rows;
 mod types;
 

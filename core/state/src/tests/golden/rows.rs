@@ -6,16 +6,16 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::command::ObjectEdit;
 use liana_model::feed::{FeedEntry, FeedId};
 use liana_model::feed_row;
-use liana_model::format::{Format, Formats};
+use liana_model::format::Format;
 use liana_model::once::Once;
 use liana_model::purge::PurgeTarget;
 
 use super::super::*;
 use super::{assert_frozen, hex};
 
-const NOON_US: u64 = 1_800_000_000_000_000;
+pub(super) const NOON_US: u64 = 1_800_000_000_000_000;
 /// More links than fit in a list's head.
-const LONG_LIST: u64 = 70;
+pub(super) const LONG_LIST: u64 = 70;
 
 fn put(kind: &str, data: &'static str) -> ObjectEdit {
     ObjectEdit::Put { kind: kind.into(), data: data.into(), keep_type: false }
@@ -84,12 +84,16 @@ fn rows_of(shard: &Shard, range: std::ops::Range<liana_engine::RawKey>) -> Vec<(
     rows
 }
 
+/// A line of text for each of the shard's rows.
+pub(super) fn lines_of(shard: &Shard) -> Vec<String> {
+    let rows = rows_of(shard, shard.state.prefix.all());
+    rows.iter().map(|(key, value)| format!("{} {}\n", hex(key), hex(value))).collect()
+}
+
 #[test]
 fn the_rows_of_each_format_are_frozen() {
-    for format in (Format::FIRST.0..=Formats::PREVIOUS.newest.0).map(Format) {
-        let shards = run(format);
-        let rows = shards.iter().flat_map(|shard| rows_of(shard, shard.state.prefix.all()));
-        let text: String = rows.map(|(key, value)| format!("{} {}\n", hex(&key), hex(&value))).collect();
+    for format in (Format::FIRST.0..=Format::FLEET.0).map(Format) {
+        let text: String = run(format).iter().flat_map(lines_of).collect();
         assert_frozen(&format!("rows-{format}.txt"), &text);
     }
 }

@@ -4,6 +4,7 @@ This journal records how Liana came to be built as it is. Each entry is about on
 what failed, and why we chose as we did. We have left in our wrong guesses and the targets that we missed.
 
 An entry's figures and settings are those of its time, and an entry whose mechanism has been replaced says so at the top. [The documents](../README.md#documents) describe Liana as it is now.
+The reviews and audits that the entries mention were made by language models, and not by people.
 
 The entries use the terms of [the glossary](../docs/reference/glossary.md). As in TAO, a *leader* and a *follower* are kinds of node, and what Raft calls the leader is the *primary*. "Promise 4" and the like refer to
 [the numbered promises](../docs/reference/promises.md). The *feed benchmark* is `make bench`, in which a *render* is ten graph reads that must finish within 100 ms. Its result is renders a second for each server core.

@@ -19,9 +19,18 @@ c.kill(*c.leaders)
 [c.start(name) for name in c.leaders]
 assert c.healthy()
 
+
+def has_settled() -> bool:
+    "A compaction follows the start, and nothing reads the table that it has replaced."
+    before = [graph_tables(c.data(name)) for name in disks]
+    time.sleep(3)
+    return all(len(tables) == 1 for tables in before) and before == [graph_tables(c.data(name)) for name in disks]
+
+
+assert until(has_settled, 60), "set-up: a voter's objects are not all in one table"
 # The scrub reads the table within ten seconds.
 for name, disk in disks.items():
-    tables = (t for t in glob.glob(f"{c.data(name)}/store/*.sst") if b"bloomfilter" in open(t, "rb").read())
+    tables = graph_tables(c.data(name))
     disk.fail(READ, "store/" + os.path.basename(max(tables, key=os.path.getsize)), errno.EIO, times=10**6)
 time.sleep(55)
 assert all(disk.failures_left() < 10**6 for disk in disks.values()), "a table was not read"

@@ -5,7 +5,6 @@ one, so an acknowledged purge never finishes.
 from cluster import *
 
 DATA, LINKS = f"{TMP}/data", 400_000
-tables = lambda: {t for t in glob.glob(f"{DATA}/store/*.sst") if b"bloomfilter" in open(t, "rb").read()}
 count = lambda: C()("LINK.COUNT", 5, "likes", "FRESH")[1]
 
 
@@ -25,7 +24,7 @@ time.sleep(1)
 left = count()
 stop(p)
 assert left > LINKS // 10, "set-up: the purge has finished"
-for table in tables():
+for table in graph_tables(DATA):
     os.remove(table)
 
 p = spawn(["serve", "--data", DATA, "--port", PORT, "--http-port", PORT + 1, "--memory", "64MiB"], "second.log")

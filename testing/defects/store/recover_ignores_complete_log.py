@@ -18,7 +18,7 @@ def write_and_stop(first):
 
 old = write_and_stop(1)
 new = write_and_stop(10**6)
-os.remove(min(t for t in glob.glob(f"{DATA}/store/*.sst") if os.path.getsize(t) > 20000 and b"bloomfilter" in open(t, "rb").read()))
+os.remove(min(t for t in graph_tables(DATA) if os.path.getsize(t) > 20000))
 p = spawn(["serve", "--data", DATA, "--port", PORT, "--http-port", PORT + 1, "--memory", "64MiB"], "second.log")
 recover = lambda *more: liana("recover", *more, "--connect", f"127.0.0.1:{PORT}")
 assert until(lambda: "Lost:" in recover()[1], 20, 0.5), "set-up: nothing is lost"

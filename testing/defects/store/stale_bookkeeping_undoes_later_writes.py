@@ -6,7 +6,7 @@ from cluster import *
 
 DATA, USERS, POSTS = f"{TMP}/data", range(1, 201), range(1001, 1151)
 PAIRS = [(user, post) for user in USERS for post in POSTS]
-tables = lambda: {t for t in glob.glob(f"{DATA}/store/*.sst") if b"bloomfilter" in open(t, "rb").read()}
+tables = lambda: graph_tables(DATA)
 links = lambda c, id, type: {link[0]: link[1] for link in c("LINK.RANGE", id, type, 0, 2000, "FRESH")[2]}
 is_cleared = lambda: all(C()("LINK.COUNT", user, "likes", "FRESH")[1] == 0 for user in USERS)
 # A complete log would be replayed instead, and with little memory each run would write several tables.

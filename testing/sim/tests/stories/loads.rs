@@ -179,6 +179,28 @@ fn a_region_that_is_cut_off_answers_from_before_a_load() -> Checked {
     Ok(())
 }
 
+/// Its replicas have closed for the load, and cannot learn that the load has ended.
+#[test]
+#[ignore = "a known issue"]
+fn a_region_that_is_cut_off_during_a_load_answers_for_an_object_that_the_load_leaves_alone() -> Checked {
+    let (mut cluster, other) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(other, "before"))?;
+    let mut loader = Loader::new(1, FIRST_ID, 5, &mut cluster);
+    loader.avoided = Some(FAR.follower);
+    run_until(Round::Check, &mut loader, &mut cluster)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.isolate(&FAR.nodes());
+    run_until(Round::Done, &mut loader, &mut cluster)?;
+    cluster.run_for(30 * SECOND)?;
+    let [home, near, far] = read_everywhere(&mut cluster, other)?;
+    assert_eq!([home, near], ["before"; 2]);
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(read_everywhere(&mut cluster, other)?, ["before"; 3]);
+    assert_eq!(far, "before", "the defect: the region refused the read until the heal");
+    Ok(())
+}
+
 #[test]
 fn after_a_fallback_to_before_a_load_only_the_connections_that_were_shown_it_are_refused() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;

@@ -24,7 +24,7 @@ def restart(p):
 
 
 def lose_table():
-    "Returns false if a compaction has spoilt the set-up."
+    "Returns false if a compaction, or purges that finished too soon, have spoilt the set-up."
     shutil.rmtree(DATA, ignore_errors=True)
     p = start()
     add_ballast()
@@ -32,14 +32,17 @@ def lose_table():
     assert c("LINK.DEFINE", "likes", "INVERSE", "liked_by") == "OK"
     c.many(enc("LINK.ADD", user, "likes", post, "TIME", 1) for user, post in PAIRS)
     c.many(enc("LINK.CLEAR", user, "likes") for user in USERS)
-    p, unfinished = restart(p)
+    p, _ = restart(p)
+    had_purges = not is_cleared()
     assert until(is_cleared, 40, 0.2), "set-up: the purges do not finish"
     add_ballast()
+    # The store's only table gets a new name when it is compacted, soon after the start.
+    unfinished = tables()
     p, finished = restart(p)
     C().many(enc("LINK.ADD", user, "likes", post, "TIME", 2) for user, post in later)
     p, newest = restart(p)
     kill(p)
-    if not len(unfinished) == len(finished) == len(newest) == 1 or tables() != unfinished | finished | newest:
+    if not had_purges or not len(unfinished) == len(finished) == len(newest) == 1 or tables() != unfinished | finished | newest:
         return False
     os.remove(*finished)
     return True
@@ -47,7 +50,7 @@ def lose_table():
 
 # Half of the lists then fit in their heads, and the others have rows of their own.
 later = {(user, post) for user in USERS for post in random.sample(POSTS, 20 if user % 2 else 100)}
-assert any(lose_table() for _ in range(8)), "set-up: the tables were compacted each time"
+assert any(lose_table() for _ in range(8)), "set-up: it was spoilt each time"
 p = spawn(["serve", "--data", DATA, *FLAGS], "second.log")
 recover = lambda *more: liana("recover", *more, "--connect", f"127.0.0.1:{PORT}")
 assert until(lambda: "Lost:" in recover()[1], 20, 0.5), "set-up: nothing is lost"

@@ -49,3 +49,12 @@ for learners it ends in a false loss. In an idle server, the older file of the p
 Those take up to 6 S. They took 3.6 s with syncs of 0.6 s, and ended in `UNKNOWN` from 0.8 s (`inverses_fail_when_syncs_take_a_second.py`). The second commit cannot begin sooner, since a shard may deliver only what it has committed.
 
 **Further review.** The story of a new primary's writes fails without the longer route. No story here covered the route's need for a live source. `a_write_is_not_sent_to_a_new_primary_that_has_fallen_silent` now does, and fails without it.
+
+## When the disks become slow
+
+`failover_on_slow_disks_is_late.py` sometimes loses its first write to `UNKNOWN`. We blamed the busy machine, but every sync of those runs took 1.40 to 1.42 s. A store's first compaction and the write's own read were not the cause either.
+
+A follower sends no write through a stream that has not advanced for 1.5 s. An idle primary notices a slow disk at its next test of it, up to 1.2 s later, and then proposes an entry. Its stream stands still until that has committed, 4.2 to 5.4 s after the disks became slow.
+A write that is held until then still needs its three syncs. The script writes after 5 s, so it depends on when that test fell.
+
+`writes_fail_as_disks_become_slow.py` shows it every time, at d155d02d too. It is a known issue. To send such writes at once would turn `UNAVAILABLE` into `UNKNOWN` whenever a primary is really lost.

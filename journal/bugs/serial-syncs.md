@@ -1,6 +1,6 @@
 # On slow disks, writes and elections waited for more syncs than they need
 
-**It is fixed** in every format, for syncs of up to 1.4 s, or 0.7 s if a write needs two shards. With slower disks writes still fail, which is a known issue.
+**It is fixed** in every format, for syncs of up to 1.4 s, or 0.7 s if a write needs two shards. With slower disks writes still fail, which is a known issue. So are [two cases](#when-the-disks-become-slow) at 1.4 s.
 
 **How it showed.** Once [every voter synced twice](last-second-lost-silently.md), every write ended in `UNKNOWN` when syncs took 1.4 s. With syncs of 0.7 s a failover could take over 5 s.
 `failover_on_slow_disks_is_late.py` shows both.
@@ -57,4 +57,9 @@ Those take up to 6 S. They took 3.6 s with syncs of 0.6 s, and ended in `UNKNOWN
 A follower sends no write through a stream that has not advanced for 1.5 s. An idle primary notices a slow disk at its next test of it, up to 1.2 s later, and then proposes an entry. Its stream stands still until that has committed, 4.2 to 5.4 s after the disks became slow.
 A write that is held until then still needs its three syncs. The script writes after 5 s, so it depends on when that test fell.
 
-`writes_fail_as_disks_become_slow.py` shows it every time, at d155d02d too. It is a known issue. To send such writes at once would turn `UNAVAILABLE` into `UNKNOWN` whenever a primary is really lost.
+`writes_fail_as_disks_become_slow.py` showed it in four runs of five, two of them at d155d02d. It is a known issue. To send such writes at once would turn `UNAVAILABLE` into `UNKNOWN` whenever a primary is really lost.
+
+## A late failover
+
+In 5 of 27 failovers with syncs of 1.4 s, the last write to fail was sent 5.3 to 5.5 s after the loss. In most others it was about 4 s, which is one sync less. One of the five was at d155d02d.
+The machine was busy, but in the two late runs whose logs we read, the syncs took at most 1.41 s. We have not found what waits for the extra one. The script is unchanged, and is now an expected failure.

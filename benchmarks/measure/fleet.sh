@@ -197,12 +197,12 @@ await_nodes $((5 * (leaders + 1 + 2 * followers) - 4))
 sleep 20
 
 step "the end"
-((SECONDS - began < length)) || fail "the steps took longer than LENGTH"
+failed=0
+((SECONDS - began < length)) || { echo "error: the steps took longer than LENGTH" >&2 && failed=1; }
 touch "$scratch/done"
 wait $generator
 # The status itself fails, because nobody has removed the dead leaders.
 "$liana" status --json >"$scratch/status.json" 2>/dev/null || true
-failed=0
 benchmarks/python/fleet.py "$scratch" || failed=1
 ! cat "$scratch/load-errors" 2>/dev/null || failed=1
 wait $verifier || failed=1

@@ -43,6 +43,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Two branches with acknowledged writes stop the shard](two-branches.md): why no date chooses between forks or between recoveries, and how an operator declares a restore.
 - [Restarts while another leader is down](restarts-beside-a-dead-leader.md): a proof in tmpfs, the catalog's word on the config, and an operator's excuse.
 - [A controller that repairs and balances the cluster](controller.md): why it only records what it observes, how it asks, and what keeps shards from swinging.
+- [Trying the controller on a fleet](fleet-trial.md): 140 processes under load, three ways in which shards swung after all, and the cost of planning.
 - [Hearing the cursors before restarted voters go on](cursor-inquiries.md): one question for each leader, in place of a probe for each pair of shards.
 - [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
 - [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.

@@ -36,7 +36,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## The controller
 
-- Seed 5053 once ended before its cluster had settled: two rounds of balancing were each followed by a minute of paced slot moves. It passes now, probably only because its schedule has changed.
-- `liana-sim --controller --seeds 331`, at 5aa9ec09, got an unexpected `TRIMMED`. It was not traced, and that seed's schedule has changed too.
-- Shards moved without end in the simulator while a shard's size depended on its leader. Real replicas differ in size too, and that was not tried.
+- `liana-sim --controller --seeds 986` fails at a4bfca7b, because [paced slot moves outlast the trial](fleet-trial.md#three-ways-in-which-shards-did-swing). Seed 5053 once ended in a similar way.
+- `liana-sim --controller --seeds 331` once got an unexpected `TRIMMED`. The model then lacked the feed's marks, and with 1029436b's correction of it the seed passes. The failure itself was not reproduced.
+- A `liana dev` of 140 nodes once did not become ready in 150 s, at a load average of about 200. Leaders accepted 1,600 connections a second, whose diallers had already hung up. The relay's backlog may have been longer than the handshake's timeout.
 - `liana status` does not show that [a bulk load has closed the cluster](bulk-loads.md).

@@ -61,5 +61,5 @@ A write that is held until then still needs its three syncs. The script writes a
 
 ## A late failover
 
-In 5 of 27 failovers with syncs of 1.4 s, the last write to fail was sent 5.3 to 5.5 s after the loss. In most others it was about 4 s, which is one sync less. One of the five was at d155d02d.
+In 5 of 26 failovers with syncs of 1.4 s, the last write to fail was sent 5.3 to 5.5 s after the loss. In most others it was about 4 s, which is one sync less. One of the five was at d155d02d.
 The machine was busy, but in the two late runs whose logs we read, the syncs took at most 1.41 s. We have not found what waits for the extra one. The script is unchanged, and is now an expected failure.

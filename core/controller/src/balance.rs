@@ -24,9 +24,8 @@ const MIN_NET_GAIN: f64 = 0.5;
 /// Every shard counts as having this much more, so that nothing moves for the differences between trifles.
 const BASE_BYTES: f64 = (4 << 20) as f64;
 const BASE_MISSES_PER_SECOND: f64 = 1.0;
-/// The same, for a whole period. A count of n varies by √n by chance, which is then at most 1.6% of a load. That is well
-/// below `MIN_IMPROVEMENT`, even for a leader with one shard.
-const BASE_MISSES: f64 = 1000.0;
+/// The same, for a whole period. Smaller counts differ by chance.
+const BASE_MISSES: f64 = 100.0;
 /// The loads in a config are scaled to this mean, which keeps them short.
 const MEAN_LOAD: f64 = 100.0;
 

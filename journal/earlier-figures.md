@@ -349,3 +349,112 @@ A graph four times the memory:
 
 The command was `PEAK_FLAGS="--budget 62 --warm-up 18 --seconds 5" taskset -c 0-7 benchmarks/disk.sh`, with the later commit's load generator for both. **The highest rate fell** between them. It is bound by the disk, and [later builds read less](misses-on-the-worker.md#the-result).
 At that rate, e5cd04ac had 89% hits at the followers, and a render took 8 to 9 ms at the median and 36 to 49 ms at p99. The machine's disk gave 71,000 to 188,000 random reads a second.
+
+## Before 29eaef6f
+
+Many of these ran on a saturated machine, and say more about it than about the code.
+
+### Writes at the highest rate
+
+At the highest rate of 1456ea2, a write took 420 ms at the median and 1.0 s at p99, because most writes cross regions to their shard's home and many wait for an inverse link. About 1% of reads missed a write that another
+client had had acknowledged, by 0.2 s at most, which [promise 4](../docs/reference/promises.md) allows.
+
+### Stock clients through the proxy
+
+These are three alternating runs on an idle machine of 32 cores. The servers had four of them, and the proxy had eight threads.
+
+| `USERS=20000 LENGTH=5 RATES=peak PEAK_FLAGS="--warm-up 2 --seconds 3 --budget 36"`, at b899dd6e | Our client | Through the proxy |
+|---|---|---|
+| The highest rate found, in thousands of renders/s | 197, 189, 188 | 63, 66, 69 |
+| On time in a further run at that rate | 71%, 93%, 100% | 100% in each |
+| The servers' µs for a render | 15.1, 14.7, 13.3 | **31.5, 29.9, 25.6** |
+| The proxy's own µs for a render | | 88, 87, 79 |
+
+So a stock client costs the servers **twice what ours does** through the proxy, and the proxy itself costs more than they do. Two thirds of its time is the kernel's.
+An idle proxy adds 68 to 119 µs to the median hit. [The journal](proxy.md#what-it-costs) has the profile.
+
+### Bulk loads
+
+`make measure-bulk` imports links from CSV into five regions and 20 shards, with their inverses. The target is 1,000,000 links/s on 32 cores, and **it has not been shown**.
+Each size below ran once, in a build without link-time optimization, on 32 cores that other work kept at a load average over 100. So the CPU time says more than the rate.
+
+| `LINKS` | 1,000,000 | 10,000,000 |
+|---|---|---|
+| Seconds | 9.8 | 36.1 |
+| CPU seconds of all processes | 12.3 | 85.2 |
+| Of those, the five leaders | 10.1 | 71.5 |
+| Of those, the import | 0.8 | 7.7 |
+| MiB written by each leader | 116 | 1,155 |
+| Peak MiB of a leader | 225 | 214 |
+| Peak MiB of the import | 122 | 331 |
+
+One thread reads the input, at about 2 million rows a second. [The journal](bulk-loads.md) has the time of each phase.
+
+### When a machine is slow
+
+`make bench-stalls LENGTH=20 PEAK_FLAGS="--warm-up 12 --seconds 5 --budget 62"` at 6bcaa19, built without LTO. The table's rows were spread over three rented machines of 8 cores, and `ROWS` chooses which to run.
+Three regions had two leaders, four followers and two copies each. The servers had five cores, and the load generators, which do what the Rust client does by default, had the other three.
+The load was 85,000 renders/s, which is 70% of the highest rate. One row replays [stalls that were recorded on real machines](../benchmarks/data/README.md). That replay had one region of 8 leaders and 32 followers, at 38,000. The figures are the share on time in the worst region. No answer was wrong.
+
+| Fault | Target | Each run |
+|---|---|---|
+| One follower at a time stops for 200 ms, every 2 s | 99.9% | 99.997%, 99.95%, **99.24%** |
+| One leader at a time does | 99.9% | 99.991%, 99.98%, 99.96% |
+| One follower has a third of the CPU that it needs | 99.9% | 99.995%, 99.97%, 99.96% |
+| One leader's disk takes 50 ms³ | 99.9% | 99.995%, 99.997%, **97.0%**; 100%, 99.998%, **99.60%**; **99.89%**, 99.99%, 100% |
+| The recorded stalls, with the recording's slowest follower also short of CPU | 99.9% | 99.998%, **99.75%**, 99.98% |
+| A leader is killed, and returns | 99.9%, and 99% in every 5 s | 100%, 99.996%, 100%; the worst 5 s had 99.98% |
+
+³ Three runs of 30 s on each of three machines, with the changes up to 5106d91, at 141,000, 66,000 and 77,000 renders/s.
+
+- The first row was repeated at 1456ea2, on 8 cores of a busy machine (a load average of 12 to 25, on 32 cores), at 68,600 renders/s. It gave **99.81%**, 99.90% and 99.996%.
+- The other late seconds in three regions came while the leaders compacted, on cores that were already full. In the run of the replay that missed its target, the machine's host took up to 1.7 of its cores.
+
+### Writes and commits
+
+`make measure-writes` at 35ca504, once, in five regions on 32 idle cores and one disk:
+
+| | Target | Measured |
+|---|---|---|
+| A single write in its home region, p50 | 10 ms more than the round trip to a majority | 94 to 178 ms by region, which is 3.1 to 3.7 ms more |
+| `liana import` of links, through one region | 100,000 links/s | 101,000 |
+| 50,000 likes a second of one post, with an inverse, at 10 followers | all saved | all saved; p99 was 0.95 s |
+
+It ran once more at 1456ea2, on a busy machine (a load average of 13 to 41, on 32 cores). A single write took 93 to 178 ms, which is 3.0 to 3.5 ms more than the round trip.
+The import reached **50,800** links/s. Of the likes, **45,300** a second were saved, and 36,628 in all got errors, the first of which was `OVERLOADED`. Those two rates have not been repeated on an idle machine.
+
+`make measure-commits` writes from every region to ids in every region. It ran three times on a busy machine (a load average of 65 to 150, on 32 cores), without LTO. [The journal](local-commits.md) has the floors.
+
+| In five regions, ms | Target | Measured |
+|---|---|---|
+| An object, p50 | 240 | **255, 246, 246** |
+| A link with an inverse, p50 | 400 | **435, 445, 426** |
+| The same, p99 | 620 | **649, 638**, 618 |
+| A block with 20 links, p50 | 350 | **428, 429, 422** |
+| The same, with inverses | 520 | **625, 622, 603** |
+
+### Likes, counters, caps and expiry
+
+`make measure-everyday` ran in five regions. Ten nodes and the load generators shared four cores with compilers, at a load average of 60 to 130 on 32 cores.
+With no other load from the trial, all of 500 renders a second were on time. [The journal](everyday-writes.md#what-missed-its-target) discusses the misses, which are in bold.
+
+| Trial | Target | Each run |
+|---|---|---|
+| Double taps with one winner | All | 200, 200, 200 of 200 |
+| Blocked followers who stay | None | 0, 0, 0 of 200 |
+| A follow with its check, against a plain one | No slower | 648/646, 642/649, 632/631 ms |
+| 500,000 increments of one counter, offered over 10 s | Exact, and no backlog | Exact, after 10.6, **12.7**, 10.9, **12.5** and **14.2** s |
+| The slowest read of that counter | 100 ms | 27, 67, 25, 45, **149** ms |
+| Renders on time meanwhile | 99.9% | **99.6, 90.7, 98.8, 97.9, 62.1%** |
+| A fan-out to 1,000 full inboxes, capped against plain (median of five) | Within 20% | 487/456, 452/441, 465/467 ms |
+| The first of those five | Within 20% | 569/475, 473/463, 553/470 ms |
+| A million adds to one list, capped against plain | Within 20% | **32/25, 48/37, 45/33 s** |
+| The next 1,000 adds | Within 20% | 116/113, 133/125, 137/123 ms |
+| One Python batch to 20,000 inboxes | 2 s | 1.91, **2.25**, 1.82, 1.62, **2.53** s |
+| A million expiries in a minute, of objects without links | 5 s late | At most 2.0 and 2.3 s in a sample |
+| Renders on time meanwhile | All | **98.3, 99.89%** |
+
+### Renders during a backup
+
+**It has not been shown that renders stay 99.9% on time during a full backup.** `ONLY=renders USERS=6000 DEV_FLAGS="--threads 1"` has been run only at a load average of 200 to 500. At 70% of the highest rate,
+the worst region then had 89%, 83% and 67% on time with no backup, and 67%, 49% and 52% during full backups that followed each other without a pause.

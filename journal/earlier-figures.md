@@ -458,3 +458,39 @@ With no other load from the trial, all of 500 renders a second were on time. [Th
 
 **It has not been shown that renders stay 99.9% on time during a full backup.** `ONLY=renders USERS=6000 DEV_FLAGS="--threads 1"` has been run only at a load average of 200 to 500. At 70% of the highest rate,
 the worst region then had 89%, 83% and 67% on time with no backup, and 67%, 49% and 52% during full backups that followed each other without a pause.
+
+### What the change feed cost
+
+Of the figures in the table above, only the first row was measured with a change feed. Its median was 92,000 before the feed and the other changes of that time. The next are from three clusters of one region that ran at the same time on four cores of a busy machine: one with
+`--feed-size 0`, and two with the default feed. Each was loaded by `liana bench load`, and then given `liana bench run --route --rate 8000 --seconds 15` five times. Every node had one thread,
+the leader 48 MiB and each follower 24 MiB.
+
+| | No feed | Feed | Feed in the graph's tables, as it first was |
+|---|---|---|---|
+| 50,000 users, in the page cache: CPU for a render, µs | 88.4 | 89.2 | 88.2 |
+| Links/s of the load | 28,900 | 25,300 | 26,600 |
+| MiB written by the load | 2,674 | 4,140 | 4,722 |
+| 60,000 users, with 450 MiB for all nodes and their page cache: CPU for a render, µs | 99.2 | 102.1 | 99.3 |
+| Links/s of the load | 22,400 | 20,900 | 20,500 |
+| MiB written by the load | 3,175 | 5,111 | 5,589 |
+
+Single runs differed by up to 14% either way, so these show no difference in the cost of a render. A miss reads none of the feed's tables. A large import is 7 to 12% slower, so a first import
+can run with `--feed-size 0`. With the first layout, on idle cores, the main job cost the same within 1%, and `make bench-disk` cost 4% more at a fixed rate. Neither has been repeated on an idle machine since.
+[The journal](change-feed.md#a-column-family-of-its-own) has the bytes that each layout writes.
+
+### Following PostgreSQL
+
+| Cluster | Copy, rows/s | Written, rows/s | Worst lag | Time to catch up at the end |
+|---|---|---|---|---|
+| One region, with 200,000 rows and 30 s of writes | 29,000 | 9,996 | 1.8 s | 0.5 s |
+| Five regions | 61,000 | 9,925 | 10 s | 2.2 s |
+| Five regions | 31,000 | 10,025 | 9.4 s | 3.0 s |
+| Five regions | 28,000 | 9,951 | 17 s | 3.6 s |
+| Five regions | 49,000 | 9,498 | 7.9 s | 4.1 s |
+| Five regions | 40,000 | 9,956 | **26 s, and it did not keep up** | 22 s |
+
+In five regions the lag was about 3 s at best, since a change waits for two batches that each cross the world. The command used under 200 MiB, and about half a core.
+
+Those runs had batches of at most 50,000 items, which [limited the rate](following-postgresql.md#why-five-regions-did-not-always-keep-up). Batches now grow while there is a backlog. With
+`USERS=100000 DEV_FLAGS="--regions virginia,singapore,sao-paulo --followers 1 --threads 1"`, on the same busy machine, the command works off a backlog at 27,000 rows a second instead of 19,000, in 260 MiB.
+One run in five regions (`LENGTH=30 USERS=100000 DEV_FLAGS="--followers 1 --threads 1"`, at a load average of 110) kept up with a lag of at most 3.4 s, and worked off the backlog at 15,000 rows a second.

@@ -1,6 +1,8 @@
 """Episodes in which the controller moves votes and replicas, and an operator asks which nodes may stop."""
 
 import random
+import re
+import subprocess
 import time
 from collections.abc import Callable
 from typing import Any
@@ -41,9 +43,15 @@ class Balancing(Repairs):
     def balance_eagerly(self) -> None:
         self.cluster.must("reconfigure", "balance-after", "10s")
 
-    def leave_to_controller(self, *words: Any) -> None:
-        """Kills the command while its shards are moving."""
-        self.cluster.run(*words, timeout=1.5)
+    def leave_to_controller(self, *words: Any) -> bool:
+        """Kills the command once it says that shards are moving. Returns false if it had ended by itself."""
+        command = [self.cluster.program, *map(str, words), "--connect", f"127.0.0.1:{self.cluster.port}"]
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        ) as process:
+            is_moving = any(re.search(r"moved, [1-9]\d* moving", line) for line in process.stdout)
+            process.kill()
+        return is_moving and process.returncode < 0
 
     def new_weight(self) -> tuple[Any, ...]:
         return "reconfigure", "weight", self.rng.choice([30, 60, 150, 200]), self.leader()
@@ -66,9 +74,11 @@ class Balancing(Repairs):
 
     def weights_and_churn(self) -> None:
         """The controller alone makes the moves, while leaders restart and their targets keep changing."""
+        interrupted = 0
         for _ in range(5):
-            self.leave_to_controller(*self.new_weight())
+            interrupted += self.leave_to_controller(*self.new_weight())
             self.kill_leaders_in_turn()
+        assert interrupted, "no move was left to the controller"
         self.tool("reconfigure", "resume")
 
     def votes_leave_and_return(self) -> None:
@@ -90,7 +100,7 @@ class Balancing(Repairs):
         """Kills leaders for as long as the status allows it. It asks again as soon as those have started."""
         for is_moving in (False, False, True):
             if is_moving:
-                self.leave_to_controller(*self.some_homes())
+                assert self.leave_to_controller(*self.some_homes()), "no shard is moving"
             leaders, stopped, deadline = self.cluster.names(role="leader"), [], now() + 30
             while not stopped and now() < deadline:
                 self.rng.shuffle(leaders)

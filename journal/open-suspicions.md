@@ -4,6 +4,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- In [the profile `failing`](../testing/promises/PROMISES.md#the-latest-runs), seed 216405, three writes failed about 18 s after one leader's reads began to hang.
+- In that profile's seed 516010, while every disk stalled, a read over HTTP was answered after 15.8 s. The follower's own files were on the stalled disk too.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
@@ -36,6 +38,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## The controller
 
+- A new controller seems to count a dead leader's 30 seconds from the start. While the catalog's primary kept moving, that leader's votes once stayed for 90 s.
 - `liana-sim --controller --seeds 986` fails at 13a30e56, because [paced slot moves outlast the trial](fleet-trial.md#three-ways-in-which-shards-did-swing). Seed 5053 once ended in a similar way.
 - Seed 1246 fails there too: chance differences in the misses swing a shard between leaders that serve one or two shards each, with `balance-after 5s`.
 - `liana-sim --controller --seeds 331` once got an unexpected `TRIMMED`. The model then lacked the feed's marks, which 1029436b corrected, and that may be why. It was not reproduced: at 5aa9ec09 the seed fails for endless moves, and with the trial of ebaa326e it passes, with or without that correction.

@@ -84,7 +84,9 @@ bench=$!
 "$new" verify --connect "$follower" --seconds "$seconds" --clients 1 --history "$scratch/history.jsonl" \
     --faults "$scratch/faults" >"$scratch/verify" 2>&1 &
 verify=$!
-trap 'kill $bench $verify 2>/dev/null || true; stop_server; rm -rf "$scratch"' EXIT
+# The id of a job that has ended may have gone to another process.
+running() { jobs -pr | grep -x "$@"; }
+trap 'kill $(running -e $bench -e $verify) 2>/dev/null || true; stop_server; rm -rf "$scratch"' EXIT
 sleep 5
 began=$SECONDS
 
@@ -112,7 +114,7 @@ restart "${all[0]}" "$new" expect_old_program_to_refuse "${all[0]}"
 restart "${all[-1]}" "$new" expect_peers_to_refuse_old_program "${all[-1]}"
 
 step "The steps took $((SECONDS - began)) s. The load and the checks end after $seconds s"
-kill -0 $bench || fail "the load ended before the steps did: $(cat "$scratch/bench")"
+[ -n "$(running $bench)" ] || fail "the load ended before the steps did: $(cat "$scratch/bench")"
 status=0
 wait $bench || status=1
 wait $verify || status=1

@@ -67,6 +67,7 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
         151_000_972,
         151_007_832,
         410_004_186,
+        430_005_184,
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))

@@ -43,4 +43,3 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - Seed 1246 fails there too: chance differences in the misses swing a shard between leaders that serve one or two shards each, with `balance-after 5s`.
 - `liana-sim --controller --seeds 331` once got an unexpected `TRIMMED`. The model then lacked the feed's marks, which 1029436b corrected, and that may be why. It was not reproduced: at 5aa9ec09 the seed fails for endless moves, and with the trial of ebaa326e it passes, with or without that correction.
 - A `liana dev` of 140 nodes once did not become ready in 150 s, at a load average of about 200. Leaders accepted 1,600 connections a second, whose diallers had already hung up. The relay's backlog may have been longer than the handshake's timeout.
-- `liana status` does not show that [a bulk load has closed the cluster](bulk-loads.md).

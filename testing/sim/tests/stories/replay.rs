@@ -90,3 +90,12 @@ fn seeds_whose_refusals_have_not_been_traced_pass() {
         assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
     }
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_node_that_is_rolled_back_during_the_finalising_is_sent_only_what_it_can_decode() {
+    for seed in [430_005_809, 430_007_423] {
+        let result = simulate(seed, false).map(drop);
+        assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
+    }
+}

@@ -16,6 +16,7 @@ if [ -n "${LIANA_PGO_RECORD:-}" ]; then
     echo "$metadata $CARGO_CRATE_NAME" >>"$LIANA_PGO_RECORD/crates.txt"
     exec "$@" "-Cprofile-generate=$LIANA_PGO_RECORD/counts"
 elif grep -qs "^$metadata " "$folder/crates.txt"; then
-    exec "$@" "-Cprofile-use=$folder/liana.profdata"
+    # Every function that has changed since the recording would get a warning.
+    exec "$@" "-Cprofile-use=$folder/liana.profdata" -Cllvm-args=-no-pgo-warn-mismatch
 fi
 exec "$@"

@@ -494,3 +494,63 @@ In five regions the lag was about 3 s at best, since a change waits for two batc
 Those runs had batches of at most 50,000 items, which [limited the rate](following-postgresql.md#why-five-regions-did-not-always-keep-up). Batches now grow while there is a backlog. With
 `USERS=100000 DEV_FLAGS="--regions virginia,singapore,sao-paulo --followers 1 --threads 1"`, on the same busy machine, the command works off a backlog at 27,000 rows a second instead of 19,000, in 260 MiB.
 One run in five regions (`LENGTH=30 USERS=100000 DEV_FLAGS="--followers 1 --threads 1"`, at a load average of 110) kept up with a lag of at most 3.4 s, and worked off the backlog at 15,000 rows a second.
+
+### The feed benchmark on a starved host
+
+| Three alternating runs of each, on 32 cores | Renders/s/core | Renders/s | A render's p99, ms | Resident, all nodes | Loading, links/s | Seconds that the host kept the cores waiting |
+|---|---|---|---|---|---|---|
+| d155d02d | 36,675, 21,081, 35,558 | 486,000, 195,000, 568,000 | 27, 40, 45 | 2,978 MiB | 55,000, 61,000, 71,000 | 60, 181, 1 |
+| 1be69448 | 9,183, 29,409, 57,237 | 85,000, 195,000, 592,000 | 7, 20, 36 | 2,442 MiB | 62,000, 36,000, 72,000 | 93, 602, 11 |
+
+Both had `GENERATORS=3 PEAK_FLAGS="--budget 66 --warm-up 14 --seconds 5"` and the later commit's load generator. The waits also cover the disk job below, which followed each run.
+Only the third pair had a quiet host, and its ratio for each core is **1.61**. That of the medians is **0.83**, and the target is 2.2. A search that ends at a low rate also costs more for each render.
+**The first run of 1be69448 is unexplained**: the host's waits may not account for it.
+
+We repeated that series on a quieter host, and printed every trial. d155d02d gave 33,948, 35,691 and 35,767, and 29eaef6f gave 58,973, 59,062 and 50,825, at 611,000 to 667,000 renders/s. That is **1.65** times by medians.
+The 9,183 did not recur in those three searches or in five later ones: no trial that we printed failed below 620,000. So we found no stall of ours, but that run's own trials were not kept.
+One failed trial is enough for such a result, since the search never again tries a higher rate.
+
+Single searches with `GENERATORS=4` and `5` gave 60,131 at 675,000 and 53,269 at 609,000. With five, trials failed while the generator's busiest thread was half idle, so its threads are no longer the limit.
+The default is now four. The full search with four and a cheaper generator gave 4% to 5% higher rates for both builds, and 6% to 10% less for each core. So none of the gain for each core comes from that change of method.
+
+### A graph four times the memory, on a starved host
+
+| Three alternating runs of each, on 8 cores of the same machine | Renders/s/core | Renders/s | A render's p99, ms | The disk's own limit, in thousands of reads a second |
+|---|---|---|---|---|
+| d155d02d | 21,382, 16,059, 23,587 | 91,200, 62,100, 94,800 | 61, 49, 65 | 161, 131, 167 |
+| 1be69448 | 46,286, 33,230, 47,972 | 113,000, 93,800, 107,000 | 49, 56, 46 | 179, 179, 180 |
+| Ratio of medians, and of the quiet third pair; the target for each core is 2 | 2.16; 2.03 | 1.17; 1.13 | | |
+
+The command was `PEAK_FLAGS="--budget 62 --warm-up 18 --seconds 5" taskset -c 0-7 benchmarks/disk.sh`, with the later commit's load generator for both. No node was killed.
+The highest rate is [bound by the disk](misses-on-the-worker.md#the-result), which was faster in the later commit's runs.
+
+`make compare-disk` holds Redis, as a look-aside cache in front of a tuned PostgreSQL, to the same graph and memory. Each row is one pair of runs on a virtual machine of 8 cores, with Liana at 4657adf. The machines differ in speed.
+
+| Liana: renders/s/core, and renders/s | Redis and PostgreSQL | Ratios; the target for both is 3 |
+|---|---|---|
+| 44,741; 132,956 | 6,626; 25,702 | 6.8; 5.2 |
+| 23,498; 73,543 | 3,660; 14,585 | 6.4; 5.0 |
+| 24,127; 78,782 | 4,311; 14,633 | 5.6; 5.4 |
+
+One more pair ran at 1456ea2, on 8 cores of a machine whose cores and disk other work shared (a load average of 12 to 20 or more, on 32 cores). Liana gave 15,619 for each core and 23,115 in all,
+and Redis and PostgreSQL gave 4,264 and 16,396. Those are ratios of 3.7 and **1.4**. The pair has not been repeated on an idle machine, where that build reached 82,100 or more.
+
+### Loading into five regions
+
+The last series gave **70,600, 72,200 and 64,400** links/s, beside 80,500, 68,800 and 67,900 for version 1.
+
+### Continuous backup
+
+`make measure-backup ONLY=data` uses a standalone server, a folder, and a million links with inverses. These are three runs on 24 cores of a machine with a load average of 60 to 130, built without LTO.
+
+| What | Runs |
+|---|---|
+| Changes saved from a backlog, for each second of the backup's CPU | 1.15, 1.20 and 1.45 million, in 67 MiB |
+| The same, for each second | 585,000, 539,000 and 489,000 |
+| Bytes uploaded after 1% of the links get new times, as a share of a full backup | 0.56% each time |
+| A restore from a full backup and a few changes, in links a second | 232,000, 174,000 and 175,000. One earlier run gave 57,000. |
+| A restore from changes alone | 180,000, 157,000 and 168,000 |
+| `liana import --bulk` of the same links | 373,000, 308,000 and 300,000 |
+| From a purge of 74,000 links to the end of its undo | 10.2, 11.2 and 10.7 s |
+
+So a restore reaches only **about 60%** of a bulk load's rate. The target is the same rate.

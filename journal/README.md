@@ -148,6 +148,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The deterministic simulator](simulator.md): running the real logic in virtual time, planting defects in it, and the results of the long runs.
 - [Simulating disk damage and data loss](simulated-damage.md): how to check a cluster that has lost data, and the bugs that this found.
 - [The seeds that were run after the fixes](seeds-after-the-fixes.md): their ranges and commits, and the cause of each failure.
+- [The long checks of format 11](seeds-of-format-11.md): new seeds, the model checker, the disk trials and the reproductions.
 - [Trials of file damage and power cuts on real processes](damage-trials.md): a checker that knows no file format, what it found, and why the earlier tests missed so much.
 - [Model checking our changes to Raft](model-checking.md): a model of one shard, the bugs that it found, and what fails without each rule.
 - [`liana verify`: checking the promises from the clients' side](history-checker.md): how it checks every read, and the planted defects that it caught and missed.

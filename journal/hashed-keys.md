@@ -42,6 +42,9 @@ A later trial on real processes found these. Five killed imports left no link wi
 | In CSV, `bo` with a space before it, `7.00`, `1.13E17` and a repeated header each became a key. | Such rows are invalid. |
 | A key was imported again during its purge. The import found the old record, which the purge then deleted. | A known issue. Only a plain add saves a link from a purge, which would cost a write for every known key, and could replace another key's record. |
 
+A running `liana follow` also remembers the records that it has seen, so by the code it has that gap after a purge has finished, too. Two remedies are unbuilt. A second record outside the purged id would close it, but would double a new key's writes,
+and keep a trace of an erased person. A write that depends on its key's record needs a new condition in the server.
+
 ## What it costs
 
 These are seconds for `liana import` into a standalone server with two threads, whose data was in memory. Integer keys and random UUIDs alternated, at a load average of 19 to 40 on 32 cores,

@@ -99,3 +99,10 @@ fn a_node_that_is_rolled_back_during_the_finalising_is_sent_only_what_it_can_dec
         assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
     }
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn seeds_whose_config_does_not_settle_pass() {
+    let results = [simulate(440_003_753, false).map(drop), simulate_damage(440_008_281, false).map(drop)];
+    assert!(results.iter().all(Result::is_ok), "the defect: {results:?}");
+}

@@ -25,10 +25,12 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.
 - On [lossy links](lossy-links.md) and an overloaded machine, reads were up to 17 s stale.
+- In [the fleet's trial](../docs/benchmarks.md#a-fleets-routine), 45% of the changes took over a second to reach `liana verify`, and up to 55 s. Whether the servers or that consumer were behind is unknown.
 - `liana dev` cannot resume after a node has been added by hand.
 
 ## Gaps in the tests
 
+- `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
 - The simulator's model demands that a relayed write is sent with its own expiry or with 0. It does not check that 0 is sent only when no client waits, and no planted defect lets every relayed write expire.
 - Four reproductions of known issues were changed so that they keep failing: `a_block_behind_the_retry_of_a_delegated_block…`, `the_retry_of_a_block_that_its_delegate_has_placed…`, `chain_of_merges_and_blocks_is_shed.py` and `paced_ids_stall_other_links.py`.
   Their earlier workloads pass in format 11, but no test runs them there. The distance at which the two stories would fail in format 11 is unknown.

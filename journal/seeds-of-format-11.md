@@ -6,7 +6,7 @@ These seeds of [the simulator](simulator.md) were new. A seed can give another r
 |---|---|---|---|
 | From 410000000 | 20,000 | 10,000 | 29eaef6f |
 | From 430000000 | about 8,000 | about 2,400 | eb644e75 |
-| From 440000000 | @PLAIN@ | @DAMAGE@ | d3a02707, after the last change to the server |
+| From 440000000 | 30,000 | 9,000 | d3a02707, after the last change to the server |
 
 ## The failures
 
@@ -16,17 +16,17 @@ These seeds of [the simulator](simulator.md) were new. A seed can give another r
 | 410004186, damage | A recovery replayed a `KEEP`, whose search scanned the unreadable rows that the batch had already cleared. So the recovery failed. | Fixed |
 | 410002343, 410010723, 410014443 | The model merged into a loaded object that was not JSON. The store rightly refused. | The simulator is fixed |
 | 410001148, 410010736, 410010878, 410018719 | A follower that was rolled back during the finalising got news of other cells. | Fixed |
-| 430005809, 430007423 | The same, with two other messages. Our fix covered one sender, and the rule belongs where a connection comes up. | Known issue |
-| 440003753; 440008281, damage | A returned leader still counted as away; a move did not finish. Neither is traced. | Known issue |
+| 430005809, 430007423, 440011727, 440023778 | A node got other messages that it cannot decode, probably in the same way. Our fix covered one sender, and the rule belongs where a connection comes up. | Known issue |
+| 440003753, 440009403, 440010853, 440012953, 440018653; 440008281, damage | A repair or a move did not finish. None is traced. | Known issue, whose test replays the first and the last |
 | 410004959, 410019923 | A write and a read were refused without a cause. Neither is traced. | Counted with the known rare refusals, but not in their test |
-@MORE@
+
 ## The other checks
 
 | Check | Commit | Result |
 |---|---|---|
 | `make model-check` | 53e41471 and 123f6232 | Nothing found |
 | `make disk-trials` | ae507b94 and eb644e75 | None of 1,000 trials of damage and 100 of power cuts failed |
-| `make planted-defects` | 02334403 | @PLANTED@ |
+| `make planted-defects` | 02334403 | All 221 were caught |
 | `make upgrade-trial` | eb644e75 | It passed. Two earlier runs, at load averages over 250, outlasted their load. |
 | `make defects` | ae507b94 | All held but four, at a load average of about 300 |
 

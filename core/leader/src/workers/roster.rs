@@ -43,11 +43,8 @@ impl Roster {
         if self.members.insert(follower, self.ticks).is_none() {
             self.has_changed = true;
             for (&leader, (_, followers)) in &self.lists {
-                tell(
-                    [follower],
-                    &Message::FollowersOf { leader, followers: Some(followers.clone()) },
-                    connections,
-                );
+                connections
+                    .send(follower, &Message::FollowersOf { leader, followers: Some(followers.clone()) });
             }
         }
     }
@@ -110,7 +107,7 @@ impl Roster {
             self.members.remove(&follower);
             self.has_changed = true;
             for &leader in self.lists.keys().chain([&self.me]) {
-                tell([follower], &Message::FollowersOf { leader, followers: None }, connections);
+                connections.send(follower, &Message::FollowersOf { leader, followers: None });
             }
         }
         old_lists.into_iter().for_each(|leader| self.withdraw(leader, connections));
@@ -128,12 +125,6 @@ impl Roster {
 
     /// Passes news of another leader on to the members.
     pub fn relay(&self, message: &Message, connections: &mut Connections) {
-        tell(self.members(), message, connections);
+        connections.broadcast(self.members(), message);
     }
-}
-
-/// A follower that was rolled back while the format was being finalised is a member too, but could not decode such news.
-fn tell(members: impl IntoIterator<Item = NodeId>, message: &Message, connections: &mut Connections) {
-    let members = Vec::from_iter(members.into_iter().filter(|&it| connections.knows(it, Format::FLEET)));
-    connections.broadcast(members.into_iter(), message);
 }

@@ -43,6 +43,7 @@ pub struct Outgoing {
     /// The node that the messages are for.
     pub peer: NodeId,
     generation: u64,
+    format_written: Format,
     bytes: Vec<u8>,
 }
 
@@ -58,6 +59,8 @@ struct Connection {
     up: bool,
     /// The newest format that both programs know, if the logic has noted it.
     format: Option<Format>,
+    /// The newest format that any message for this connection has needed.
+    format_written: Format,
     /// How many times a connection to this peer has come up or gone down.
     generation: u64,
     /// This is a worker's buffer, and the node's real connection is congested.
@@ -130,6 +133,16 @@ impl Connections {
         self.connections.get(usize::from(peer)).is_some_and(|connection| connection.format >= Some(format))
     }
 
+    /// Whether a peer that knows `format` can decode all that has been written for its connection. The driver must ask before
+    /// it sends, and otherwise close the connection: to drop only the message would leave a gap in a stream.
+    ///
+    /// This fails only for a peer that was rolled back during the finalising. A node that has not heard of the finalising is
+    /// still connected to it, and may pass on what other nodes say in the new format.
+    pub fn fits_format(&self, peer: NodeId, format: Format) -> bool {
+        fail::fail_point!("new-message-passed-to-old-release", |_| true);
+        self.connections.get(usize::from(peer)).is_none_or(|connection| connection.format_written <= format)
+    }
+
     /// Whether a message to the peer would be sent, and not dropped.
     pub fn is_up(&self, peer: NodeId) -> bool {
         self.connections.get(usize::from(peer)).is_some_and(|connection| connection.up)
@@ -161,12 +174,12 @@ impl Connections {
 
     /// Queues the message. If there is no connection, it drops the message, asks for one, and returns false.
     pub fn send(&mut self, peer: NodeId, message: &Message) -> bool {
-        self.append(peer, |bytes| encode(message, bytes))
+        self.append(peer, message.first_format(), |bytes| encode(message, bytes))
     }
 
     /// Like [`Connections::send`] for a [fill](super::StreamEvent::Fill), whose state is then copied only once.
     pub fn send_fill(&mut self, peer: NodeId, shard: ShardId, key: Key, depth: u64, state: &[u8]) -> bool {
-        self.append(peer, |bytes| encode_fill(shard, key, depth, state, bytes))
+        self.append(peer, Format::FIRST, |bytes| encode_fill(shard, key, depth, state, bytes))
     }
 
     /// Sends the message to each of the peers, and encodes it only once.
@@ -176,7 +189,7 @@ impl Connections {
             if encoded.is_empty() {
                 encode(message, &mut encoded);
             }
-            self.append(peer, |bytes| bytes.extend_from_slice(&encoded));
+            self.append(peer, message.first_format(), |bytes| bytes.extend_from_slice(&encoded));
         }
     }
 
@@ -230,6 +243,7 @@ impl Connections {
             Outgoing {
                 peer,
                 generation: connection.generation,
+                format_written: connection.format_written,
                 bytes: std::mem::replace(&mut connection.bytes, next),
             }
         };
@@ -237,11 +251,12 @@ impl Connections {
     }
 
     /// Appends a worker's bytes, unless they were written for an earlier connection.
-    pub fn forward(&mut self, Outgoing { peer, generation, bytes }: Outgoing) {
+    pub fn forward(&mut self, Outgoing { peer, generation, format_written, bytes }: Outgoing) {
         let connection = &mut self.connections[usize::from(peer)];
         if connection.generation != generation {
             return;
         }
+        connection.format_written = connection.format_written.max(format_written);
         self.total_pending += bytes.len();
         if connection.bytes.is_empty() {
             connection.bytes = bytes;
@@ -313,12 +328,13 @@ impl Connections {
         }
     }
 
-    fn append(&mut self, peer: NodeId, write: impl FnOnce(&mut Vec<u8>)) -> bool {
+    fn append(&mut self, peer: NodeId, format: Format, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         if !self.want(peer) {
             return false;
         }
         self.unsent.insert(peer);
-        let bytes = &mut self.connections[usize::from(peer)].bytes;
+        let Connection { format_written, bytes, .. } = &mut self.connections[usize::from(peer)];
+        *format_written = format.max(*format_written);
         let before = bytes.len();
         write(bytes);
         self.total_pending += bytes.len() - before;
@@ -340,7 +356,7 @@ mod tests {
     }
 
     fn queue(connections: &mut Connections, peer: NodeId, count: usize) {
-        connections.append(peer, |bytes| bytes.resize(bytes.len() + count, 0));
+        connections.append(peer, Format::FIRST, |bytes| bytes.resize(bytes.len() + count, 0));
     }
 
     #[test]
@@ -357,6 +373,19 @@ mod tests {
         connections.set_connected(1, false);
         (2..PEERS).for_each(|peer| connections.consume(peer, connections.pending(peer).len()));
         assert_eq!(connections.room(5), SHARED_BYTES);
+    }
+
+    #[test]
+    fn a_workers_message_of_a_newer_format_counts_against_only_its_own_connection() {
+        let (mut worker, mut node) = (connected(), connected());
+        worker.send(1, &Message::KeepOpen);
+        worker.broadcast(1..3, &Message::Ping);
+        worker.take_outgoing().into_iter().for_each(|outgoing| node.forward(outgoing));
+        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::SAFEGUARDS)), [false, true]);
+        assert!(node.fits_format(1, Format::FLEET));
+
+        node.set_connected(1, true);
+        assert!(node.fits_format(1, Format::SAFEGUARDS));
     }
 
     #[test]

@@ -21,6 +21,7 @@
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
 use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery, PageStamps};
+use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::incarnation::Mark;
 use liana_model::query::Query;
@@ -362,6 +363,38 @@ impl Message {
     pub fn is_periodic(&self) -> bool {
         use Message::*;
         matches!(self, Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | FullDisks(_))
+    }
+
+    /// The format that a peer must know in order to decode this kind of message.
+    pub fn first_format(&self) -> Format {
+        match self {
+            Message::CursorInquiry(_)
+            | Message::CursorAnswer(_)
+            | Message::ConfigQuestion(_)
+            | Message::ConfigAnswer { .. }
+            | Message::Relay(_)
+            | Message::KeepOpen
+            | Message::CatalogWord { .. }
+            | Message::FullDisks(_)
+            | Message::ConfigDelta(_)
+            | Message::Attendance { .. }
+            | Message::FollowersOf { .. }
+            | Message::Survey(_)
+            | Message::SurveyAnswer(_)
+            | Message::FeedRows { .. }
+            | Message::DeliveryWatch(_)
+            | Message::Stream { event: StreamEvent::Loading | StreamEvent::Loaded(_), .. }
+            | Message::Outcome {
+                outcome: Outcome::Delivered(_) | Outcome::CheckFailed(_) | Outcome::Reported(_),
+                ..
+            }
+            | Message::Group {
+                message:
+                    GroupMessage::HistoryRefused(_) | GroupMessage::Synced(_) | GroupMessage::Forwarded(_),
+                ..
+            } => Format::FLEET,
+            _ => Format::SAFEGUARDS,
+        }
     }
 }
 

@@ -127,7 +127,11 @@ impl FollowerProcess {
         }
         self.run_partitions(now);
         if !self.is_network_starved {
-            transport.send(self.dispatcher.mux.connections(), environment);
+            transport.send(
+                self.dispatcher.mux.topology().format(),
+                self.dispatcher.mux.connections(),
+                environment,
+            );
             self.dispatcher.mux.note_sent();
         }
         let resumed = self.write();

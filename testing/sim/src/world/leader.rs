@@ -181,7 +181,11 @@ impl LeaderProcess {
                 ProofUpdate::Replace(bytes) => *proof = bytes.to_vec(),
             });
         }
-        transport.send(self.dispatcher.mux.connections(), environment);
+        transport.send(
+            self.dispatcher.mux.topology().format(),
+            self.dispatcher.mux.connections(),
+            environment,
+        );
         self.dispatcher.mux.note_sent();
         Ok(work)
     }

@@ -7,12 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::command::Outcome;
 use liana_model::format::{Format, Formats};
 use liana_model::{NodeId, ShardId};
-use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, StreamEvent, Visitor};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, Visitor};
 
 use super::environment::{ConnectionId, Environment, Packet, Payload};
 use crate::time::{MS, Micros};
@@ -205,8 +203,9 @@ impl Transport {
         }
     }
 
-    /// Sends the bytes that the process has queued, and dials the peers that it wants.
-    pub fn send(&mut self, connections: &mut Connections, environment: &mut Environment) {
+    /// Sends the bytes that the process has queued, and dials the peers that it wants. `in_use` is the format of its config.
+    pub fn send(&mut self, in_use: Format, connections: &mut Connections, environment: &mut Environment) {
+        self.adopt_format(in_use, environment);
         for peer in connections.take_unsent() {
             self.send_to(peer, connections, environment);
         }
@@ -222,6 +221,15 @@ impl Transport {
         let Some(endpoint) = &mut self.endpoints[usize::from(peer)] else { return };
         if !endpoint.is_established {
             return;
+        }
+        if !connections.fits_format(peer, endpoint.format) {
+            // Until the upgrade is finalised, an earlier release must not lose its connection either.
+            assert!(
+                endpoint.format < environment.topology.format(),
+                "{peer} cannot decode what {} has written",
+                self.me
+            );
+            return self.close(peer, environment);
         }
         endpoint.sent_at = environment.now();
         let connection = endpoint.connection;
@@ -278,8 +286,9 @@ impl Transport {
                 endpoint.input.extend_from_slice(&bytes);
                 let mut rest = &endpoint.input[..];
                 while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
+                    // The simulator's earlier release is this program, so it decodes what the real one cannot.
                     assert!(
-                        first_format(&message) <= endpoint.format,
+                        message.first_format() <= endpoint.format,
                         "{} cannot decode {message:?}",
                         self.me
                     );
@@ -335,36 +344,5 @@ impl Transport {
 
     fn post(&self, connection: ConnectionId, to: NodeId, payload: Payload, environment: &mut Environment) {
         environment.send(Packet { connection, from: self.me, to, payload });
-    }
-}
-
-/// The simulator's earlier release is this program, so it would decode what the real one cannot.
-fn first_format(message: &Message) -> Format {
-    match message {
-        Message::CursorInquiry(_)
-        | Message::CursorAnswer(_)
-        | Message::ConfigQuestion(_)
-        | Message::ConfigAnswer { .. }
-        | Message::Relay(_)
-        | Message::KeepOpen
-        | Message::CatalogWord { .. }
-        | Message::FullDisks(_)
-        | Message::ConfigDelta(_)
-        | Message::Attendance { .. }
-        | Message::FollowersOf { .. }
-        | Message::Survey(_)
-        | Message::SurveyAnswer(_)
-        | Message::FeedRows { .. }
-        | Message::DeliveryWatch(_)
-        | Message::Stream { event: StreamEvent::Loading | StreamEvent::Loaded(_), .. }
-        | Message::Outcome {
-            outcome: Outcome::Delivered(_) | Outcome::CheckFailed(_) | Outcome::Reported(_),
-            ..
-        }
-        | Message::Group {
-            message: GroupMessage::HistoryRefused(_) | GroupMessage::Synced(_) | GroupMessage::Forwarded(_),
-            ..
-        } => Format::FLEET,
-        _ => Format::SAFEGUARDS,
     }
 }

@@ -39,6 +39,10 @@ fn seeds_that_once_failed_pass() -> Checked {
         170_002_629,
         410_001_148,
         410_002_343,
+        430_005_809,
+        430_007_423,
+        440_011_727,
+        440_023_778,
     ]
     .into_iter()
     .try_for_each(|seed| simulate(seed, false).map(drop))
@@ -86,15 +90,6 @@ fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_h
 #[ignore = "a known issue"]
 fn seeds_whose_refusals_have_not_been_traced_pass() {
     for seed in [174_047_616, 174_050_253, 174_067_904] {
-        let result = simulate(seed, false).map(drop);
-        assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
-    }
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_node_that_is_rolled_back_during_the_finalising_is_sent_only_what_it_can_decode() {
-    for seed in [430_005_809, 430_007_423] {
         let result = simulate(seed, false).map(drop);
         assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
     }

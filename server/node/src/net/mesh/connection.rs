@@ -16,6 +16,8 @@ use crate::pacing::Pacer;
 
 /// This many pending bytes make a full packet, which is never delayed.
 const FULL_PACKET_BYTES: usize = 32 << 10;
+/// Why the connection to a node of an earlier release is closed.
+pub const OUTDATED: &str = "it does not know the cluster's format";
 
 pub struct Connection {
     pub socket: Socket,
@@ -128,6 +130,9 @@ impl Connection {
             return Ok(());
         }
         let Some(peer) = self.established_peer() else { return Ok(()) };
+        if !outgoing.fits_format(peer, self.format) {
+            return Err(io::Error::other(OUTDATED));
+        }
         let sent = self.socket.write(outgoing.pending(peer))?;
         if sent > 0 {
             self.sent_at = now.steady;

@@ -1,10 +1,11 @@
-//! Tests of how far a follower's mesh says that it has read, on a real socket.
+//! Tests of a follower's mesh, on a real socket.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
 use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::format::Format;
 use liana_protocol::peer;
 use mio::net::TcpStream;
 use mio::{Events, Poll};
@@ -84,4 +85,21 @@ fn a_heartbeat_shows_how_far_a_connection_that_is_never_empty_has_been_read() {
         assert_eq!(mark, if link.mesh.events.len() > 100 { 150 } else { 100 });
     }
     assert!(link.mesh.events.len() > 100);
+}
+
+#[test]
+fn a_message_that_the_peer_could_not_decode_closes_the_connection_unsent() {
+    let mut link = Link::new();
+    link.mesh.connections[0].format = Format::SAFEGUARDS;
+    let leader = link.mesh.connections[0].peer.unwrap();
+    link.outgoing.set_connected(leader, true);
+    for (now, message) in [(100, Message::Ping), (200, Message::KeepOpen)] {
+        link.outgoing.send(leader, &message);
+        link.iterate(now);
+    }
+    assert!(matches!(link.mesh.events[..], [(_, ConnectionEvent::Down)]));
+    let (mut received, mut ping) = (Vec::new(), Vec::new());
+    link.leader.read_to_end(&mut received).unwrap();
+    peer::encode(&Message::Ping, &mut ping);
+    assert_eq!(received, ping);
 }

@@ -40,7 +40,9 @@ class Collisions(Loads):
         reads = [["READ", "OBJ", id, "LINK", id, "liana_key", 0, "FRESH"] for id in set(map(key_id, keys))]
         self.ask("hashed key", reads, self.plan["followers"][:1])
         self.log.note({"k": "collision", "t0": began, "t1": now(), "winners": winners})
-        self.ask("purge", [["OBJ.PURGE", key_id(TWINS[0])]], self.plan["followers"][:1])
+        # The guard must go too, or the next race would have its winner already.
+        free = [["OBJ.PURGE", key_id(TWINS[0])], ["LINK.DEL", key_id(TWINS[0]) - 2**62, "liana_key", 0]]
+        self.ask("purge", free, self.plan["followers"][:1])
         time.sleep(2)
 
     def collide_keys_in_bulk(self) -> None:

@@ -4,11 +4,57 @@ use std::fs;
 
 use liana_client::key_id;
 
-use crate::harness::{Client, List, TestEnv};
+use crate::backup::count;
+use crate::harness::{Client, List, TestEnv, editing_proxy, eventually};
 
 /// Two keys that have the same id in the space `user`.
 pub const COLLIDING_USERS: [&str; 2] = ["08c5073f1196a1fd", "3975b079517ec47b"];
 const MINA: &str = "0b0e5f6c-3d1a-4c57-9a44-7f2d1c8e6b10";
+const USERS: &str = "--objects user --id-space user";
+
+/// Purges the id, and waits until its key's record is gone.
+pub fn purge(db: &mut Client, id: u64) {
+    db.write(&format!("OBJ.PURGE {id}"));
+    eventually("the purge takes the record", || count(db, id, "liana_key") == 0);
+}
+
+/// Runs `work` after a purge has been acknowledged, and before that purge takes the key's record.
+pub fn during_purge(db: &mut Client, id: u64, work: impl FnOnce()) {
+    let pause = |db: &mut Client, ms| db.write_all((0..20).map(|shard| format!("SHARD.PAUSE {shard} {ms}")));
+    let record = db.call::<List>(&format!("LINK.RANGE {id} liana_key 0 1 FRESH")).2.remove(0).2;
+    loop {
+        db.write(&format!("OBJ.PURGE {id}"));
+        pause(db, 30_000);
+        if count(db, id, "liana_key") == 1 {
+            break;
+        }
+        // The purge's first step came before the pause.
+        pause(db, 0);
+        db.write(&format!("LINK.ADD {id} liana_key 0 TIME 0 DATA {record}"));
+    }
+    work();
+    assert_eq!(count(db, id, "liana_key"), 1);
+    pause(db, 0);
+    eventually("the purge takes the record", || count(db, id, "liana_key") == 0);
+}
+
+/// The command that imports one user, whose data is its key.
+pub fn import_user(env: &TestEnv, address: &str, key: &str) -> String {
+    fs::write(env.path(&format!("{key}.csv")), format!("id,data\n{key},{key}\n")).unwrap();
+    format!("import --connect {address} {USERS} {key}.csv")
+}
+
+/// Checks that no kind of import lets the second of the colliding users near the first one's object.
+#[track_caller]
+pub fn assert_first_keeps_its_id(env: &TestEnv) {
+    let [first, second] = COLLIDING_USERS;
+    for mode in ["", " --bulk"] {
+        let output = env.run_failing(&(import_user(env, &env.address(), second) + mode));
+        assert!(output.contains(&format!("'user:{second}' both hash to")), "{output}");
+    }
+    let stored = Client::connect(&env.address()).data(format!("{} FRESH", key_id("user", first)));
+    assert_eq!(stored.unwrap(), first);
+}
 
 #[test]
 fn uuids_text_and_mixed_numbers_give_the_same_graph_with_and_without_bulk() {
@@ -61,4 +107,63 @@ fn two_keys_never_share_an_id_whether_they_come_together_or_apart() {
         assert_refused(&format!("--links knows --no-inverse --id2-space user link.csv {mode}"));
     }
     assert_eq!(db.call::<List>("LINK.RANGE 7 knows 0 9 FRESH").1, 0);
+}
+
+#[test]
+fn a_key_that_returns_during_its_purge_keeps_its_id() {
+    let ([first, _], id) = (COLLIDING_USERS, key_id("user", COLLIDING_USERS[0]));
+    for (mode, has_guard) in [("", true), (" --bulk", true), ("", false)] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let (mut db, import) = (Client::connect(&env.address()), import_user(&env, &env.address(), first));
+        env.run(&(import.clone() + mode));
+        if !has_guard {
+            // The first builds of format 11 wrote only the record.
+            db.write(&format!("LINK.DEL {} liana_key 0", id - (1 << 62)));
+            assert_first_keeps_its_id(&env);
+        }
+        during_purge(&mut db, id, || _ = env.run(&import));
+        assert_first_keeps_its_id(&env);
+        // The key is still known as the owner behind its rival, and gets its record back.
+        env.run_failing(&format!("{} {first}.csv", import_user(&env, &env.address(), COLLIDING_USERS[1])));
+        let record = db.call::<List>(&format!("LINK.RANGE {id} liana_key 0 9 FRESH")).2;
+        assert_eq!(record, [(0, 0, format!("user:{first}"))]);
+    }
+}
+
+#[test]
+fn a_whole_purge_between_a_claim_and_its_write_frees_no_id() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let ([first, _], mut purger) = (COLLIDING_USERS, Some(Client::connect(&env.address())));
+    let purge_first = move |commands: String| {
+        if let Some(mut db) = purger.take_if(|_| commands.contains("OBJ.PUT")) {
+            purge(&mut db, key_id("user", first));
+        }
+        commands
+    };
+    env.run(&import_user(&env, &editing_proxy(env.address(), purge_first, |replies| replies), first));
+    assert_eq!(count(&mut Client::connect(&env.address()), key_id("user", first), "liana_key"), 0);
+    assert_first_keeps_its_id(&env);
+}
+
+#[test]
+fn a_purged_key_cannot_be_read_but_keeps_its_id_through_a_restore_or_an_export() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let ([first, second], address) = (COLLIDING_USERS, env.address());
+    env.run(&import_user(&env, &address, first));
+    purge(&mut Client::connect(&address), key_id("user", first));
+    env.run(&format!("backup --connect {address} backup"));
+    env.run(&format!("export --connect {address} --links liana_key keys.csv"));
+    assert!(!fs::read_to_string(env.path("keys.csv")).unwrap().contains(first));
+    for (command, source) in [("restore", "backup"), ("import --links liana_key --no-inverse", "keys.csv")] {
+        let copy = TestEnv::new();
+        let _server = copy.serve("");
+        copy.run(&format!("{command} --connect {} {}", copy.address(), env.path(source).display()));
+        let output = copy.run_failing(&import_user(&copy, &copy.address(), second));
+        assert!(output.contains("a key of 'user' that has no record"), "{output}");
+        copy.run(&(import_user(&copy, &copy.address(), first) + " --bulk"));
+        assert_first_keeps_its_id(&copy);
+    }
 }

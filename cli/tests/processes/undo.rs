@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, rfc3339, start_backup};
 use crate::harness::{Client, List, TestEnv, editing_proxy};
-use crate::import_keys::COLLIDING_USERS;
+use crate::import_keys::{COLLIDING_USERS, assert_first_keeps_its_id, import_user};
 
 fn undo(from: u64, to: u64, address: &str) -> String {
     format!("undo place --from {} --to {} --connect {address}", rfc3339(from), rfc3339(to))
@@ -82,6 +82,23 @@ fn a_key_keeps_its_record_if_its_id_has_been_used_since() {
     let report = env.run(&undo(from, to, &env.address()));
     assert!(report.contains("Undid 2 objects and 1 links"), "{report}");
     assert!(env.run_failing(&import(users, format!("id,data\n{second},c\n"))).contains("both hash to"));
+}
+
+#[test]
+fn an_undo_between_a_claim_and_its_write_frees_no_id() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let _backup = start_backup(&env, "");
+    let ([first, _], from) = (COLLIDING_USERS, now());
+    env.run(&import_user(&env, &env.address(), first));
+    let to = now();
+    await_covered(&env, "place", to);
+    let report = env.run(&undo(from, to, &env.address()));
+    assert!(report.contains("Undid 1 objects and 1 links"), "{report}");
+    // This is all that an import sends for a key that it remembers.
+    Client::connect(&env.address())
+        .write(&format!("OBJ.PUT {} user {first}", liana_client::key_id("user", first)));
+    assert_first_keeps_its_id(&env);
 }
 
 #[test]

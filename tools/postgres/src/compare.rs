@@ -81,7 +81,7 @@ impl Migration {
         }
         snapshot.end_snapshot()?;
         target
-            .scan_keys(async |projection, keys, known| comparison.check_items(projection, keys, &known).await)
+            .scan_keys(async |projection, keys, known| comparison.check_items(projection, keys, known).await)
             .await?;
         comparison.examine_suspects().await?;
 
@@ -115,11 +115,20 @@ impl Comparison<'_> {
         &mut self,
         projection: &Projection,
         keys: Vec<Key>,
-        known: &KnownKeys,
+        known: Option<KnownKeys>,
     ) -> Result<()> {
-        let rows = self.postgres.look_up(projection, &keys, known)?;
+        let known = match known {
+            Some(known) => known,
+            None => {
+                self.postgres.begin_snapshot()?;
+                let known = self.postgres.find_keys(projection, &keys)?;
+                self.postgres.end_snapshot()?;
+                known
+            }
+        };
+        let rows = self.postgres.look_up(projection, &keys, &known)?;
         for key in keys.into_iter().filter(|key| !rows.contains_key(key)) {
-            self.add_suspect(key, known).await?;
+            self.add_suspect(key, &known).await?;
         }
         Ok(())
     }
@@ -164,6 +173,8 @@ impl Comparison<'_> {
         let mut mismatches = Vec::new();
         for keys in suspects.chunks(SUSPECTS_PER_READ) {
             let items = self.target.read(keys, Freshness::Latest).await?;
+            // A purged key that the table lacked may have returned since.
+            self.known.extend(self.target.known_keys(keys).await?);
             let rows = self.read_rows(keys)?;
             for (&key, item) in keys.iter().zip(&items) {
                 let item = item.as_ref();

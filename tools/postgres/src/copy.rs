@@ -111,6 +111,10 @@ async fn delete_items_without_rows(
 ) -> Result<()> {
     let mut deleted = 0;
     let visit = async |projection: &Projection, keys: Vec<_>, known| {
+        let known = match known {
+            Some(known) => known,
+            None => postgres.find_keys(projection, &keys)?,
+        };
         let rows = postgres.look_up(projection, &keys, &known)?;
         for key in keys.into_iter().filter(|key| !rows.contains_key(key)) {
             writer.send(key, None).await?;

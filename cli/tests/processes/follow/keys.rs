@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use super::{Migration, assert_stops_with};
 use crate::harness::{Client, TestEnv};
-use crate::import_keys::COLLIDING_USERS;
+use crate::import_keys::{COLLIDING_USERS, during_purge};
 
 const TABLES: &str = "
     ALTER DATABASE postgres SET quote_all_identifiers = on;
@@ -121,5 +121,51 @@ fn a_second_key_with_the_same_id_stops_it_and_leaves_the_first_ones_object_alone
     migration.assert_fails_with("--copy-again", &message);
     migration.sql("DELETE FROM tagged");
     let _follow = migration.follow("--copy-again");
+    assert_same_ids(&migration);
+}
+
+#[test]
+fn a_key_that_returns_during_its_purge_keeps_its_id() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (migration, [first, second]) = (start(&env), COLLIDING_USERS);
+    let (mut db, id) = (Client::connect(&env.address()), key_id("user", first));
+    migration.sql(&format!("INSERT INTO tags VALUES ('{first}')"));
+    let follow = migration.follow("");
+    during_purge(&mut db, id, || migration.commit("UPDATE tags SET uses = 1"));
+    migration.sql(&format!("INSERT INTO tags VALUES ('{second}')"));
+    let message = format!("'user:{second}' both hash to");
+    assert_stops_with(follow, &message);
+    migration.assert_fails_with("--copy-again", &message);
+    assert!(db.data(format!("{id} FRESH")).unwrap().contains(first));
+}
+
+#[test]
+fn items_whose_records_a_purge_took_are_compared_and_deleted_as_any_others() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (migration, mut db) = (start(&env), Client::connect(&env.address()));
+    migration.sql("INSERT INTO tags VALUES ('stays'), ('goes')");
+    let mut follow = migration.follow("");
+    for tag in ["stays", "goes"] {
+        let sql = format!(
+            "UPDATE tags SET uses = 1 WHERE id = '{tag}'; INSERT INTO tagged VALUES (md5('')::uuid, '{tag}')"
+        );
+        during_purge(&mut db, key_id("user", tag), || migration.commit(&sql));
+    }
+    fs::write(env.path("guest.csv"), "id,data\nbo,Bo\n").unwrap();
+    let import = format!("import --connect {} --objects tag --id-space guest guest.csv", env.address());
+    env.run(&import);
+    during_purge(&mut db, key_id("guest", "bo"), || _ = env.run(&import));
+    assert!(migration.run("--compare").contains(": 0 differ"));
+
+    follow.stop(Signal::KILL);
+    migration.sql("DELETE FROM tags WHERE id = 'goes'; DELETE FROM tagged WHERE tag = 'goes'");
+    migration.assert_fails_with("--compare", ": 2 differ");
+    let follow = migration.follow("--copy-again");
+    assert!(follow.output().contains("Deleted 2 objects and links"), "{}", follow.output());
+    during_purge(&mut db, key_id("user", "stays"), || migration.commit("UPDATE tags SET uses = 2"));
+    migration.commit("TRUNCATE tags, tagged");
+    assert_eq!(db.write(&format!("OBJ.DEL {}", key_id("guest", "bo"))).0, 1);
     assert_same_ids(&migration);
 }

@@ -1,4 +1,4 @@
-//! Adds the records of hashed keys to a bulk load, so that they too are loaded with all of its rows or not at all.
+//! Adds the guards and records of hashed keys to a bulk load, so that they too are loaded with all of its rows or not at all.
 //!
 //! The keys get a sort of their own, by id. That leaves each key once, and puts those that collide side by side.
 

@@ -1,6 +1,6 @@
 //! Reads a table's rows, as the objects or links that they stand for.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use liana_data::sql::HashedKey;
@@ -38,6 +38,16 @@ impl Postgres {
     pub fn scan<'s>(&'s mut self, projection: &'s Projection) -> Result<TableScan<'s>> {
         self.execute(&format!("DECLARE table_scan NO SCROLL CURSOR FOR {}", select(projection)?))?;
         Ok(TableScan { postgres: self, projection })
+    }
+
+    /// Reads the whole table, to find what these items' hashed ids stand for. It needs a snapshot to be open.
+    pub fn find_keys(&mut self, projection: &Projection, items: &[Key]) -> Result<KnownKeys> {
+        let ids: HashSet<_> = items.iter().flat_map(|item| [item.id1].into_iter().chain(item.id2)).collect();
+        let (mut scan, mut hashed, mut known) = (self.scan(projection)?, Vec::new(), KnownKeys::new());
+        while scan.next_page(&mut hashed)?.is_some() {
+            known.extend(hashed.drain(..).filter(|key| ids.contains(&key.id)).map(|key| (key.id, key)));
+        }
+        Ok(known)
     }
 
     /// Returns the items with these keys, for those that have a row. The table's unique index makes this fast.

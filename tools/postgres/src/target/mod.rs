@@ -3,11 +3,13 @@
 mod checkpoint;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use liana_client::{Batch, Client, item};
+use liana_client::{Batch, Client, Id, item};
+use liana_data::sql::IdSpace;
 use liana_data::{Cluster, KeyRegistry, Page};
 
 pub use checkpoint::{Checkpoint, CheckpointStore, Progress, Step};
@@ -102,38 +104,57 @@ impl<'s> Target<'s> {
     }
 
     /// Scans the whole cluster, and visits the keys of the mapped items, some of one projection at a time, with
-    /// what their hashed ids stand for.
+    /// what their hashed ids stand for. That is `None` for items with an id whose record a purge has taken.
     pub async fn scan_keys(
         &self,
-        mut visit: impl AsyncFnMut(&Projection, Vec<Key>, KnownKeys) -> Result<()>,
+        mut visit: impl AsyncFnMut(&Projection, Vec<Key>, Option<KnownKeys>) -> Result<()>,
     ) -> Result<()> {
+        let mut held_back = Vec::from_iter(self.schema.projections.iter().map(|it| (it, Vec::new())));
         for shard in self.cluster.shards.clone() {
             let mut scan = self.cluster.start_scan(shard).await?;
             while let Some(page) = scan.next_page().await.map_err(lost_scan)? {
-                for projection in &self.schema.projections {
-                    let (keys, known) = self.identify(projection, keys_on_page(projection, &page)).await?;
-                    visit(projection, keys, known).await?;
+                for (projection, unrecorded) in &mut held_back {
+                    let mut keys = keys_on_page(projection, &page);
+                    let known = self.known_keys(&keys).await?;
+                    unrecorded.extend(self.identify(&mut keys, &known).await?);
+                    visit(projection, keys, Some(known)).await?;
                 }
             }
+        }
+        // These come together, since it takes a pass over their table to find their keys.
+        for (projection, unrecorded) in held_back.into_iter().filter(|(_, keys)| !keys.is_empty()) {
+            visit(projection, unrecorded, None).await?;
         }
         Ok(())
     }
 
-    /// Reads the records of the items' hashed ids, and leaves out the items that those show to be of another id space.
-    async fn identify(&self, projection: &Projection, mut keys: Vec<Key>) -> Result<(Vec<Key>, KnownKeys)> {
-        let hashed_ids = |&Key { id1, id2, .. }: &Key| {
-            let spaces = projection.rule.ids.iter().map(|column| &column.space);
-            spaces.zip([id1].into_iter().chain(id2)).filter(|(space, _)| space.is_named())
+    /// Reads the records of the items' hashed ids.
+    pub async fn known_keys(&self, keys: &[Key]) -> Result<KnownKeys> {
+        KeyRegistry::look_up(&self.cluster.client, &self.unknown_ids(keys, &KnownKeys::new())).await
+    }
+
+    /// Drops the items that are of another id space. Takes out and returns those with an id that has only a guard.
+    async fn identify(&self, keys: &mut Vec<Key>, known: &KnownKeys) -> Result<Vec<Key>> {
+        let guarded =
+            KeyRegistry::look_up_spaces(&self.cluster.client, &self.unknown_ids(keys, known)).await?;
+        let is_in_space = |(space, id): (&IdSpace, Id)| match known.get(&id) {
+            None => guarded.get(&id).is_none_or(|own| own == space),
+            record => space.key(id, record).is_some(),
         };
-        let mut ids = Vec::from_iter(keys.iter().flat_map(hashed_ids).map(|(_, id)| id));
-        ids.sort_unstable();
-        ids.dedup();
-        let known = KeyRegistry::look_up(&self.cluster.client, &ids).await?;
-        keys.retain(|key| {
-            hashed_ids(key)
-                .all(|(space, id)| !known.contains_key(&id) || space.key(id, known.get(&id)).is_some())
-        });
-        Ok((keys, known))
+        keys.retain(|&key| self.hashed_ids(key).all(is_in_space));
+        Ok(keys
+            .extract_if(.., |key| self.hashed_ids(*key).any(|(_, id)| guarded.contains_key(&id)))
+            .collect())
+    }
+
+    fn unknown_ids(&self, keys: &[Key], known: &KnownKeys) -> Vec<Id> {
+        let ids = keys.iter().flat_map(|&key| self.hashed_ids(key)).map(|(_, id)| id);
+        Vec::from_iter(BTreeSet::from_iter(ids.filter(|id| !known.contains_key(id))))
+    }
+
+    fn hashed_ids(&self, key: Key) -> impl Iterator<Item = (&IdSpace, Id)> {
+        let spaces = self.schema.projections[key.projection].rule.ids.iter().map(|column| &column.space);
+        spaces.zip([key.id1].into_iter().chain(key.id2)).filter(|(space, _)| space.is_named())
     }
 }
 

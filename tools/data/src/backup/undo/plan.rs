@@ -41,8 +41,8 @@ pub struct Plan {
     /// The lists that have been purged after the window, where `None` stands for an object and all of its lists. Such a purge
     /// finds nothing that the window has deleted, but must not be undone.
     purged_since: HashSet<(Id, Option<TypeId>)>,
-    /// The hashed ids that have been given an object or a link after the window. Their keys' records must stay, or another key
-    /// could take the id.
+    /// The hashed ids that have been given an object or a link after the window. Their keys' records must stay, so that the
+    /// ids still lead to their keys.
     used_since: HashSet<Id>,
 }
 
@@ -178,6 +178,11 @@ impl Plan {
             planned.earlier = Some((kind.into(), row));
             Ok(())
         })?;
+        // A key's guard is never deleted, because a tool that has seen it may write to the id at any later time.
+        items.retain(|(key, _), planned| {
+            let is_guard = key.id < FIRST_HASHED_ID && catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE);
+            !is_guard || planned.earlier.is_some()
+        });
         self.items.extend(
             items.into_iter().filter(|(_, planned)| planned.is_of_type || !planned.blocks.is_empty()),
         );

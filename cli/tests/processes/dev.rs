@@ -168,3 +168,25 @@ fn every_shard_takes_a_write_the_moment_that_the_cluster_is_ready() {
     let places: Vec<(usize, String, Option<String>)> = db.pipeline((0..200).map(|id| format!("LOCATE {id}")));
     assert_eq!(BTreeSet::from_iter(places.iter().map(|place| place.0)).len(), 12);
 }
+
+#[test]
+fn a_resumed_cluster_leaves_a_node_that_was_added_by_hand_to_its_operator() {
+    let env = TestEnv::new();
+    let start = || DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    let mut dev = start();
+    dev.client("a").write("OBJ.PUT 1 item kept");
+    dev.fault("add a follower");
+    let [first, client, http] = [0, 30, 31].map(|offset| format!("127.0.0.1:{}", env.port + offset));
+    let node = format!("mine --role follower --region a --address {client} --http {http}");
+    env.run(&format!("reconfigure --no-wait --connect {first} add {node}"));
+    let config = dev.data_folder("a-leader-1").join("shape.toml");
+    eventually("the config is saved", || {
+        std::fs::read_to_string(&config).is_ok_and(|text| text.contains(&http))
+    });
+    dev.process.stop(Signal::TERM);
+
+    let dev = start();
+    assert!(exists(dev.pid("a-follower-2")));
+    assert!(!dev.data_folder("mine").exists());
+    assert_eq!(dev.client("a").data(1).unwrap(), "kept");
+}

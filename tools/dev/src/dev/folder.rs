@@ -125,6 +125,11 @@ impl DevFolder {
         later.map_or_else(|| read(&self.cluster_file()), Ok)
     }
 
+    /// Whether the operator added this node with `liana reconfigure add`, so that its data is not in this folder.
+    pub fn was_added_by_hand(&self, cluster: &ClusterSpec, node: usize) -> bool {
+        plan::is_added(cluster, node) && !self.node_folder(&cluster.nodes[node].name).join("pid").exists()
+    }
+
     /// The cluster file for the nodes that `liana fault add` has added.
     pub fn updated_cluster_file(&self) -> PathBuf {
         self.path.join("grown.toml")

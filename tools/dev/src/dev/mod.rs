@@ -23,9 +23,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::control;
-use crate::relay::{self, Relay};
+use crate::relay::{self, NodeSet, Relay};
 use crate::stalls::Stalls;
 use folder::DevFolder;
+use notice::print_notice;
 use plan::{LayoutArgs, Plan, active_nodes};
 use processes::Processes;
 use resources::ResourceArgs;
@@ -106,7 +107,12 @@ async fn supervise(args: &Args, plan: &Plan, folder: &DevFolder) -> Result<()> {
     let slow_disk = if args.disk_faults { Some(SlowDisk::compile(&args.dir)?) } else { None };
     let mut processes = Processes::new(slow_disk)?;
     processes.register_new_nodes(folder, cluster, flags)?;
-    processes.start(&active_nodes(cluster))?;
+    let (by_hand, own): (NodeSet, NodeSet) =
+        active_nodes(cluster).into_iter().partition(|&node| folder.was_added_by_hand(cluster, node));
+    for node in by_hand {
+        print_notice(&format!("{} was added by hand, so start it yourself", cluster.nodes[node].name));
+    }
+    processes.start(&own)?;
     let mut running = RunningCluster {
         plan,
         folder,
@@ -119,7 +125,7 @@ async fn supervise(args: &Args, plan: &Plan, folder: &DevFolder) -> Result<()> {
         ready: false,
     };
 
-    let mut readiness = std::pin::pin!(ready::bring_up(cluster, folder, &credentials));
+    let mut readiness = std::pin::pin!(ready::bring_up(cluster, &own, folder, &credentials));
     loop {
         let next_change = running.apply_stalls();
         tokio::select! {

@@ -93,6 +93,11 @@ pub fn active_nodes(cluster: &ClusterSpec) -> NodeSet {
     (0..cluster.nodes.len()).filter(|&node| !is_removed(node)).collect()
 }
 
+/// Whether the node joined after the cluster was created.
+pub fn is_added(cluster: &ClusterSpec, node: usize) -> bool {
+    cluster.changes.as_ref().is_some_and(|changes| node >= changes.first_nodes)
+}
+
 /// Each node has two ports and a follower has a third. The relay and its control take two more.
 fn ports_for(nodes: usize, followers: usize) -> usize {
     2 * nodes + followers + 2

@@ -15,6 +15,7 @@ use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::folder::DevFolder;
+use super::plan;
 use super::slow_disk::SlowDisk;
 use crate::relay::NodeSet;
 
@@ -66,8 +67,7 @@ impl Processes {
         flags: impl Fn(Role) -> Vec<String>,
     ) -> io::Result<()> {
         for NodeSpec { name, role, .. } in &cluster.nodes[self.nodes.len()..] {
-            let is_added =
-                cluster.changes.as_ref().is_some_and(|changes| self.nodes.len() >= changes.first_nodes);
+            let is_added = plan::is_added(cluster, self.nodes.len());
             let node_folder = folder.node_folder(name);
             let file = if is_added { folder.updated_cluster_file() } else { folder.cluster_file() };
             let mut command = Command::new("liana");

@@ -12,15 +12,20 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::folder::DevFolder;
 use super::notice::print_notice;
-use super::plan::active_nodes;
+use crate::relay::NodeSet;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const NOTICE_INTERVAL: Duration = Duration::from_secs(15);
 
-/// Returns once every node reports that it is ready. During a long wait, it prints which node it is waiting for, and
-/// which shards are lost.
-pub async fn bring_up(cluster: &ClusterSpec, folder: &DevFolder, credentials: &Credentials) -> Result<()> {
+/// Returns once every node of `started` reports that it is ready. During a long wait, it prints which node it is
+/// waiting for, and which shards are lost.
+pub async fn bring_up(
+    cluster: &ClusterSpec,
+    started: &NodeSet,
+    folder: &DevFolder,
+    credentials: &Credentials,
+) -> Result<()> {
     let nodes = Nodes::of_cluster(cluster, credentials.clone())?;
     if folder.awaits_bootstrap() {
         print_notice("the folder held no cluster, so a new one is being bootstrapped");
@@ -28,7 +33,7 @@ pub async fn bring_up(cluster: &ClusterSpec, folder: &DevFolder, credentials: &C
         folder.finish_bootstrap()?;
     }
     let mut last_notice = Instant::now();
-    for node in active_nodes(cluster).into_iter().map(|node| &cluster.nodes[node]) {
+    for node in started.iter().map(|&node| &cluster.nodes[node]) {
         while !matches!(timeout(ANSWER_TIMEOUT, is_ready(&node.http, credentials)).await, Ok(Ok(true))) {
             if last_notice.elapsed() > NOTICE_INTERVAL {
                 print_notice(&format!("still waiting for {}", node.name));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use liana_client::{Change, ChangeOp, Changes, Client, Config, Error, Link, Result, Session, Start, item};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{DevCluster, TestEnv, editing_proxy};
+use crate::harness::{DevCluster, TestEnv, editing_proxy, eventually};
 
 async fn connect(dev: &DevCluster<'_>, follower: &str) -> Result<Client> {
     let config = Config::new(dev.node(follower).client.as_ref().unwrap());
@@ -48,6 +48,42 @@ async fn a_session_reads_its_block_and_its_batch_in_a_distant_region() -> Result
     let likes: Vec<_> = (0..2500).map(|fan| item::link(post, "fans", fan)).collect();
     let (notes, likes) = far.read((notes, likes)).session(&session).await?;
     assert_eq!((notes.iter().flatten().count(), likes.iter().flatten().count()), (1200, 500));
+    Ok(())
+}
+
+#[tokio::test]
+async fn counters_checks_caps_and_expiry_take_effect() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let db = Client::connect(&env.address()).await?;
+    for kind in ["views", "inbox"] {
+        db.define(kind, None).await?;
+    }
+
+    assert_eq!(db.increment_link(1, "views", 2, 5).await?.result, 5);
+    assert_eq!(db.increment_link(1, "views", 2, -2).priority(1).await?.result, 3);
+
+    for (id2, exists, holds) in [(2, true, true), (2, false, false), (3, true, false), (3, false, true)] {
+        let mut block = db.block();
+        block.push(db.check_link(1, "views", id2, exists));
+        block.push(db.put_object(9, "post", ""));
+        let outcome = block.commit(&mut Session::new()).await;
+        assert_eq!(matches!(outcome, Err(Error::Conflict(_))), !holds, "{outcome:?}");
+        assert_eq!(db.delete_object(9).await?.result, holds);
+    }
+
+    for post in 0..5 {
+        db.add_link(1, "inbox", post).time(post).keep(2).await?;
+    }
+    assert_eq!(db.read(item::count(1, "inbox")).fresh().await?.count, 2);
+
+    let brief = Duration::from_micros(1);
+    db.put_object(10, "story", "").ttl(Duration::from_secs(3600)).await?;
+    db.put_object(11, "story", "").ttl(brief).await?;
+    let added = db.add_object("story", "").ttl(brief).await?.result;
+    let mut reader = crate::harness::Client::connect(&env.address());
+    eventually("the brief stories expire", || [11, added].iter().all(|id| reader.data(id).is_none()));
+    assert!(reader.data(10).is_some());
     Ok(())
 }
 

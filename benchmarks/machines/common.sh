@@ -29,8 +29,6 @@ nodes_with_ports() {
     awk -F'"' '/^name/ { name = $2 } /^http/ { sub(":", " ", $2); print name, $2 }' "$cluster"
 }
 
-own_nodes() { nodes_with_ports | awk -v host="$HOST" '$2 == host { print $1 }'; }
-
 sleep_until() { sleep "$(awk -v time="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (time > now ? time - now : 0) }')"; }
 
 # part_among PATTERN prints this machine's place among the machines whose lines match, as I/N.

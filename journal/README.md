@@ -607,4 +607,5 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A waiting `LINK.GET` was counted without its ids, and took a follower to gigabytes](bugs/waiting-link-gets-exhaust-follower.md)
 - [Writes and blocks that followed a block failed in a healthy cluster](bugs/writes-behind-blocks-refused.md)
 - [A node that was rolled back during the finalising was sent messages that it could not decode](bugs/new-messages-reach-rolled-back-node.md)
+- [A proxy refused a part of a pipeline after a bulk load](bugs/proxy-refuses-pipeline-after-load.md)
 - [A node whose clock is past the certificates' expiry can make no new connection](bugs/wrong-clock-stops-new-connections.md)

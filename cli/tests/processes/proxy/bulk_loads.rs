@@ -30,6 +30,34 @@ fn a_read_shows_all_of_a_load_that_one_follower_has_missed() {
     assert_eq!(counts(), [1, 1]);
 }
 
+/// The cut-off follower answers the later reads at once, before the first has taught the proxy of the load.
+fn expect_load_in_reads_sent_together(
+    send: impl FnOnce(&mut harness::Client, [String; 3]) -> Vec<(u64, u64)>,
+) {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let [reached, cut_off] =
+        ["a-follower-1", "a-follower-2"].map(|name| ids_of(&cluster, name).next().unwrap());
+    let (first, later) = (format!("LINK.COUNT {reached} liked_by"), format!("LINK.COUNT {cut_off} likes"));
+    let mut client = proxy.client();
+    for read in [&first, &later] {
+        assert_eq!(client.call::<(u64, u64)>(read).1, 0);
+    }
+    load_without_second_follower(&env, &cluster, (cut_off, reached));
+    let lists = send(&mut client, [first, later.clone(), later]);
+    assert_eq!(Vec::from_iter(lists.into_iter().map(|(_, count)| count)), [1; 3]);
+}
+
+#[test]
+fn the_reads_of_a_pipeline_that_were_answered_from_before_a_load_are_asked_again() {
+    expect_load_in_reads_sent_together(|client, reads| client.pipeline(reads));
+}
+
+#[test]
+fn the_reads_of_a_block_that_were_answered_from_before_a_load_are_asked_again() {
+    expect_load_in_reads_sent_together(|client, reads| client.block(reads).unwrap());
+}
+
 #[tokio::test]
 async fn a_batch_of_the_rust_client_shows_all_of_a_load_whether_or_not_its_seed_is_a_proxy()
 -> liana_client::Result<()> {

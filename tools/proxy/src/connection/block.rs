@@ -31,7 +31,12 @@ impl Block {
         self.writes.bytes() + self.limits.bytes() + self.reads.capacity()
     }
 
-    fn push(&mut self, words: &[&[u8]], outline: Outline, upstream: &Upstream) -> Result<(), InvalidBlock> {
+    fn push(
+        &mut self,
+        words: &[&[u8]],
+        outline: Outline,
+        upstream: &mut Upstream,
+    ) -> Result<(), InvalidBlock> {
         match outline.request {
             _ if self.failure.is_some() => return Ok(()),
             Some(Request::Write(write)) => {

@@ -2,7 +2,7 @@
 //!
 //! All parts of a read demand the same load, with `CLIENT LOAD`. A follower that has another one refuses, and names it. If that
 //! is a later load, the whole read starts again with it. If it is an earlier one, the other followers are tried first.
-//! A pipelined read may have its answer before the proxy learns of a load. The queue refuses it if an earlier reply has that load.
+//! A pipelined read may have its answer before the proxy learns of a load. It starts again too, if an earlier reply has that load.
 
 use liana_protocol::resp::Error;
 
@@ -28,7 +28,7 @@ impl Connection {
             return false;
         }
         let read = read_of(&mut self.queue, number);
-        if read.round == MAX_ROUNDS {
+        if read.round >= MAX_ROUNDS {
             return false;
         }
         read.begin_next_round();

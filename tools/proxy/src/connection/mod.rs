@@ -208,24 +208,33 @@ impl Connection {
     }
 
     /// Answers the command that is being taken.
-    fn reply(&mut self, upstream: &Upstream, write: impl FnOnce(&mut Reply)) {
+    fn reply(&mut self, upstream: &mut Upstream, write: impl FnOnce(&mut Reply)) {
         let number = self.queue.push(State::Ready(Vec::new()), 0, upstream.now);
         let protocol = self.protocol;
         self.finish(number, upstream, |_, out| write(&mut Reply::new(out, protocol)));
     }
 
-    fn refuse(&mut self, error: &Error, upstream: &Upstream) {
+    fn refuse(&mut self, error: &Error, upstream: &mut Upstream) {
         self.reply(upstream, |reply| _ = reply.error(error));
     }
 
     /// Answers a command in the queue. `write` appends the reply, and is given the command's state.
     #[inline]
-    fn finish(&mut self, number: u64, upstream: &Upstream, write: impl FnOnce(&State, &mut Vec<u8>)) {
+    fn finish(&mut self, number: u64, upstream: &mut Upstream, write: impl FnOnce(&State, &mut Vec<u8>)) {
         self.queue.finish(number, &mut self.port.output, |state, out| {
             let start = out.len();
             write(state, out);
             upstream.metrics.note_reply(&out[start..]);
         });
+        self.release_replies(upstream);
+    }
+
+    #[inline]
+    fn release_replies(&mut self, upstream: &mut Upstream) {
+        for outdated in self.queue.release(&mut self.port.output) {
+            reads::read_of(&mut self.queue, outdated).begin_next_round();
+            self.start_read(outdated, upstream);
+        }
         self.port.wake();
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use liana_model::Millis;
-use liana_protocol::resp::{Error, InvalidBlock};
+use liana_protocol::resp::InvalidBlock;
 
 use super::encoded;
 use super::login::PendingLogin;
@@ -18,6 +18,7 @@ const KEPT_ENTRIES: usize = 8;
 pub enum State {
     /// The reply, which waits for those before it.
     Ready(Vec<u8>),
+    /// A read with data keeps this state until its reply leaves, since a [bulk load](super::bulk_loads) may start it again.
     Read(Read),
     Ordered(Box<Ordered>),
     Login(Box<PendingLogin>),
@@ -39,8 +40,14 @@ struct Entry {
 
 impl Entry {
     #[inline]
-    fn load_before(&self, other: u64) -> Option<u64> {
-        self.load.filter(|&load| load < other)
+    fn is_answered(&self) -> bool {
+        matches!(self.state, State::Ready(_) | State::Read(Read { unanswered_parts: 0, .. }))
+    }
+
+    /// Whether this is an answered read whose answers come from before that load.
+    #[inline]
+    fn is_outdated_by(&self, load: u64) -> bool {
+        self.load.is_some_and(|own| own < load) && self.is_answered()
     }
 }
 
@@ -97,6 +104,11 @@ impl Queue {
         self.entries[(number - self.first) as usize].load = Some(load);
     }
 
+    #[inline]
+    pub fn has_load(&self, number: u64) -> bool {
+        self.entries[(number - self.first) as usize].load.is_some()
+    }
+
     /// Notes that a command's state has grown.
     pub fn charge(&mut self, number: u64, bytes: usize) {
         self.entries[(number - self.first) as usize].bytes += bytes;
@@ -109,31 +121,47 @@ impl Queue {
         ages.filter(|&(_, age)| age >= least).collect()
     }
 
-    /// Gives a command its reply, and moves to `output` all the replies that no longer wait for an earlier one.
+    /// Gives a command its reply. The caller must then [release](Queue::release) the replies.
     #[inline]
     pub fn finish(&mut self, number: u64, output: &mut Vec<u8>, write: impl FnOnce(&State, &mut Vec<u8>)) {
         let entry = &mut self.entries[(number - self.first) as usize];
         let mut reply = Vec::new();
-        let leaves_now = number == self.first && entry.load_before(self.sent_load).is_none();
-        write(&entry.state, if leaves_now { output } else { &mut reply });
+        write(&entry.state, if number == self.first { output } else { &mut reply });
         self.bytes = self.bytes - entry.bytes + reply.capacity();
         entry.bytes = reply.capacity();
-        entry.state = State::Ready(reply);
+        (entry.state, entry.load) = (State::Ready(reply), None);
+    }
+
+    /// Moves to `output` all the replies that no longer wait for an earlier one. If it comes to a read whose answers are from
+    /// an earlier bulk load than a reply that has left, it returns the numbers of all such reads, which must start again.
+    #[inline]
+    pub fn release(&mut self, output: &mut Vec<u8>) -> Vec<u64> {
         loop {
             match self.front() {
-                Some(State::Ready(reply)) => match self.entries[0].load_before(self.sent_load) {
-                    Some(load) => output.extend(encoded(&Error::other_load(load))),
-                    None => output.extend_from_slice(reply),
-                },
+                Some(_) if self.entries[0].is_outdated_by(self.sent_load) => return self.take_outdated(),
+                Some(State::Ready(reply)) => output.extend_from_slice(reply),
+                Some(State::Read(read)) if read.unanswered_parts == 0 => read.render(output),
                 Some(&State::BlockOfReads { commands, ready }) => {
                     if !self.end_block(commands, ready, output) {
-                        return;
+                        return Vec::new();
                     }
                 }
-                _ => return,
+                _ => return Vec::new(),
             }
             self.pop();
         }
+    }
+
+    #[cold]
+    fn take_outdated(&mut self) -> Vec<u64> {
+        let mut numbers = Vec::new();
+        for (number, entry) in (self.first..).zip(&mut self.entries) {
+            if entry.is_outdated_by(self.sent_load) {
+                entry.load = None;
+                numbers.push(number);
+            }
+        }
+        numbers
     }
 
     fn pop(&mut self) {
@@ -149,16 +177,15 @@ impl Queue {
     /// it is not too late for that.
     #[cold]
     fn end_block(&mut self, commands: usize, ready: usize, output: &mut Vec<u8>) -> bool {
-        let replies = |from: usize| {
-            let states = self.entries.iter().skip(1 + from).take(commands - from).map(|entry| &entry.state);
-            states.map_while(|state| if let State::Ready(reply) = state { Some(reply) } else { None })
-        };
-        let ready = ready + replies(ready).count();
+        let entries = |from: usize| self.entries.iter().skip(1 + from).take(commands - from);
+        let ready = ready + entries(ready).take_while(|entry| entry.is_answered()).count();
         if ready < commands {
             self.entries[0].state = State::BlockOfReads { commands, ready };
             return false;
         }
-        let Some(cause) = replies(0).find(|reply| matches!(code_of(reply), Some("ERR" | "NOPERM"))) else {
+        let mut replies =
+            entries(0).filter_map(|it| if let State::Ready(reply) = &it.state { Some(reply) } else { None });
+        let Some(cause) = replies.find(|reply| matches!(code_of(reply), Some("ERR" | "NOPERM"))) else {
             output.extend(format!("*{commands}\r\n").bytes());
             return true;
         };

@@ -294,6 +294,9 @@ impl Connection {
             self.window.limit = (self.window.limit + 1).min(MAX_BYTES / read.bytes()).clamp(1, MAX_WINDOW);
             upstream.readers -= usize::from(!self.window.is_in_use());
         }
+        if error.is_none() && self.queue.has_load(number) {
+            return self.release_replies(upstream);
+        }
         self.finish(number, upstream, |state, out| match (error, state) {
             (None, State::Read(read)) => read.render(out),
             (error, _) => out.extend_from_slice(error.expect("the command is a read")),

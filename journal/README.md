@@ -230,7 +230,7 @@ They are grouped by why they were open then. The known issues say which still ar
 
 - [A snapshot stalls for ten seconds if its receiver was briefly unheard](bugs/dropped-chunk-answers-stall-snapshot.md)
 - [A late stream from the local leader makes a region that is cut off hold its reads](bugs/late-local-stream-holds-reads.md)
-- [A follower that has just started holds its reads again when its first stream opens](bugs/first-stream-leaves-reads-held.md)
+- [A follower that has just started held its reads again when its first stream opened](bugs/first-stream-leaves-reads-held.md)
 - [One slow turn makes the follower shed writes that could have finished](bugs/slow-turn-sheds-writes-that-could-finish.md)
 - [A fork that a learner has followed stops the present voters if that learner has restarted](bugs/fork-in-learner-stops-present-voters.md)
 - [On slow disks, writes and elections waited for more syncs than they need](bugs/serial-syncs.md)

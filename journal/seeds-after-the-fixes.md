@@ -25,7 +25,7 @@ Commit c1588989 is the last change to the server.
 | 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907, 174013482, 174024163, 174069797 | [Two regions are cut off together, and one has a newer replica that has restarted.](bugs/old-format-two-cut-regions-refuse.md) | Open before format 10 |
 | 170000432, 171037023, 172003480 | [A follower holds reads until each remote leader has been asked.](bugs/old-format-holds-reads-for-scouts.md) | Open before format 10 |
 | 170004556 | [A late local stream holds the reads of a region that is cut off.](bugs/late-local-stream-holds-reads.md) | Open |
-| 174002916 | [A follower that has just started holds its reads twice.](bugs/first-stream-leaves-reads-held.md) | Open |
+| 174002916 | [A follower that has just started holds its reads twice.](bugs/first-stream-leaves-reads-held.md) | Fixed later |
 | 170008049, 171029309 | [One slow turn sheds writes that could have finished.](bugs/slow-turn-sheds-writes-that-could-finish.md) | Open |
 | 171017803 | [A chain of writes that must take turns is shed.](bugs/writes-behind-blocks-refused.md) | Open |
 | 171017350, 173005136, 174013975 | [A snapshot stalls after its receiver's answers were dropped.](bugs/dropped-chunk-answers-stall-snapshot.md) | Open |

@@ -19,7 +19,8 @@ impl Source {
         // A first stream that was not current may be of any age, so it gets no time to catch up.
         let is_of_unknown_age = !self.awaits_first_stream && !self.has_been_current;
         let start = if is_of_unknown_age { 0 } else { self.behind_since + HOLD_READS_AFTER };
-        let doubted_at = self.newer_seen_at.max(self.known_behind_at()).max(self.resumed_at);
+        let doubted_at =
+            self.newer_seen_at.max(self.behind_heard_at).max(self.known_behind_at()).max(self.resumed_at);
         start..doubted_at.map_or(0, |at| at + FALL_BACK_AFTER)
     }
 

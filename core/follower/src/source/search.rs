@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 
@@ -87,7 +88,8 @@ impl Source {
 
     /// Holds the reads of a shard that is probably behind, as if it had seen the newer replica itself. That is so while the
     /// scouts keep making finds and the shard has heard from no other region. It is also so while the shard waits for a
-    /// turn and [may have missed writes](Source::may_have_missed_writes), unless the region is cut off.
+    /// turn, and is behind a position that it has heard of or [may have missed writes](Source::may_have_missed_writes),
+    /// unless the region is cut off.
     fn learn_from_scouts(&mut self, scouts: &mut Scouts, awaiting_turn: &[Replica], now: Now) {
         let is_recent = |at: &Millis| now.since(*at) < FALL_BACK_AFTER;
         let mut remote = self.replicas.iter().filter(|replica| !replica.is_local());
@@ -101,9 +103,12 @@ impl Source {
         let found_at = scouts.newest_find_at().filter(|at| is_recent(at) && heard_at.is_none());
         let doubted_at =
             scouts.remote_heard_at.filter(|_| self.may_have_missed_writes(awaiting_turn, scouts, now));
-        if let Some(at) = found_at.max(doubted_at) {
+        let is_behind = !awaiting_turn.is_empty() && !reaches(&self.position, &self.furthest_heard);
+        let behind_at = scouts.remote_heard_at.filter(|_| is_behind);
+        if let Some(at) = found_at.max(doubted_at).max(behind_at) {
             self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
-            self.newer_seen_at = self.newer_seen_at.max(Some(at));
+            self.newer_seen_at = self.newer_seen_at.max(found_at).max(doubted_at);
+            self.behind_heard_at = self.behind_heard_at.max(behind_at);
             self.remote_reached_at = self.remote_reached_at.max(at.saturating_sub(round_trip));
         }
     }
@@ -117,8 +122,16 @@ impl Source {
                 && !scouts.has_had_turn_since(replica, since)
         };
         let has_report = self.peers_reported_at.is_some_and(|at| now.since(at) < SILENT_AFTER);
-        let is_behind = !reaches(&self.position, &self.furthest_heard);
-        awaiting_turn.iter().any(|replica| is_behind || (!has_report && is_unknown(replica)))
+        !has_report && awaiting_turn.iter().any(is_unknown)
+    }
+
+    /// Until its first stream opens, a shard is behind every replica. That is no reason to hold reads any longer, if the
+    /// stream opens at the furthest position that the follower has heard of.
+    pub(super) fn note_first_position(&mut self, position: &ShardPosition) {
+        fail::fail_point!("first-stream-leaves-reads-held", |_| ());
+        if reaches(position, &self.furthest_heard) {
+            self.behind_heard_at = None;
+        }
     }
 }
 

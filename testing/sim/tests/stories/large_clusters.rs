@@ -226,6 +226,27 @@ fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_p
     Ok(())
 }
 
+/// The follower first waits for a current replica. A hold after that wait would outlast the reads that came at its start.
+#[test]
+fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_has_caught_up() -> Checked {
+    let mut large = Large::start(150.0)?;
+    let world = &mut large.cluster.world;
+    world.region(0).into_iter().for_each(|node| world.kill(node));
+    for node in world.region(1).into_iter().filter(|&node| node != large.writer) {
+        world.cut_power(node);
+        world.start(node)?;
+    }
+    large.cluster.run_for(3 * SECOND)?;
+    large.cluster.world.kill(large.follower);
+    large.cluster.world.start(large.follower)?;
+    large.cluster.run_for(3 * SECOND)?;
+    let began = large.cluster.world.now();
+    assert_eq!(large.read_all()?, ["before".into()].into());
+    let waited = large.cluster.world.now() - began;
+    assert!(waited < 100 * MS, "the reads were held for {waited} µs");
+    Ok(())
+}
+
 /// No shard can elect a primary, as one region is slow to start and the other has restarted. So the scouts make no find.
 #[test]
 fn a_follower_serves_nothing_stale_when_none_of_its_many_shards_has_a_primary_after_a_heal() -> Checked {

@@ -37,8 +37,10 @@ fn seeds_that_once_failed_pass() -> Checked {
         3_131_148,
         3_238_447,
         170_002_629,
+        174_002_916,
         410_001_148,
         410_002_343,
+        410_019_923,
         430_005_809,
         430_007_423,
         440_011_727,
@@ -75,14 +77,6 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
-}
-
-/// This has no story yet. If this seed's run shifts, the bug needs another, and is not thereby fixed.
-#[test]
-#[ignore = "a known issue"]
-fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_has_caught_up() {
-    let result = simulate(174_002_916, false).map(drop);
-    assert!(result.is_ok(), "the defect: {result:?}");
 }
 
 /// These have no stories yet. If their runs shift, the bugs are not thereby fixed.

@@ -266,6 +266,10 @@ These have ended, since [no node serves in those formats](retired-formats.md).
 
 - [With slow disks, reads were shed for longer than promise 4 allows](bugs/long-shedding-on-slow-disks.md)
 
+### Found later, and open
+
+- [A write behind a block is refused if both of their shards hand over at once](bugs/relayed-write-expires-in-handover.md)
+
 ### Ended or explained by [the rule for damaged copies](damaged-logs.md) (14)
 
 - [The replay of a salvaged log applied a write that had never been committed](bugs/replay-applies-replaced-entry.md)

@@ -2,12 +2,13 @@
 //! retry takes effect twice.
 
 use liana_follower::StreamPolicy;
+use liana_model::cluster::Edit;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::format::Format;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, LIKES};
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::{Checked, Cluster, MS, Operator, SECOND};
 
 use crate::blocks::{block, far_apart, ids_in_each_region};
 use crate::fixtures::*;
@@ -252,6 +253,33 @@ fn a_block_that_a_handover_turns_away_does_not_fail_for_a_later_write_to_another
         cluster.run_for(25 * MS)?;
         cluster.world.begin_shutdown(HOME.leader);
         assert_eq!(codes(&mut cluster, commands)?, ["ok"; 3], "after {delay} microseconds");
+    }
+    Ok(())
+}
+
+/// The write is relayed through the block's shard, which hands over while the write's own shard takes no deliveries.
+#[test]
+#[ignore = "a known issue"]
+fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
+    for delay in (0..2000 * MS).step_by(100_000) {
+        let (mut cluster, _) = start_cluster(far_apart())?;
+        cluster.clients.allow_failures();
+        let mut operator = Operator::new(0, &cluster);
+        operator.edits = vec![Edit::Home(0, 2), Edit::Home(1, 2)];
+        let [home, near, _] = ids_in_each_region(&cluster);
+        let writes = register(&mut cluster, [block([put(home, 1), put(near, 1)]), put(near, 2)], false);
+        let mut commands = Vec::new();
+        for time in (0..4 * SECOND).step_by(10_000) {
+            if time == delay {
+                commands = send(&mut cluster, HOME.follower, &writes);
+            }
+            operator.act(&mut cluster)?;
+            cluster.run_for(10 * MS)?;
+        }
+        for command in commands {
+            let reply = cluster.reply(command)?;
+            assert_eq!(reply.code(), None, "the defect, after {delay} microseconds: {reply:?}");
+        }
     }
     Ok(())
 }

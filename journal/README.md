@@ -527,6 +527,9 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [`liana check --repair` saved a link from a purge](bugs/repair-saves-purged-link.md)
 - [A replaced history with a higher id stopped a recovered shard](bugs/replaced-history-stops-shard.md)
 - [A shard that forked by one empty entry hung, and was not called lost](bugs/empty-entry-hides-a-loss.md)
+- [A lost shard was no longer called lost once it was told to move](bugs/move-hides-lost-shard.md)
+- [Chance differences in the misses moved shards back and forth](bugs/chance-swings-shards.md)
+- [The simulator misjudged when the controller had come to rest](bugs/trial-misjudges-rest.md)
 - [The replay of a salvaged copy's log discarded readable rows, and undid a deletion](bugs/replay-discards-salvaged-rows.md)
 - [A copy that its log could restore was listed as empty](bugs/replayable-copy-listed-as-empty.md)
 - [When many followers came back at once, their replays made the leader close connections](bugs/replays-overflow-connections.md)

@@ -33,6 +33,7 @@ Two things stayed with the operator. Only the tool removes a leader, since that 
 
 - **Each step lowers one sum of squares**, over all leaders and the three measures. The old planner made a whole plan and began its first 32 moves. With three measures, a part of a plan can be worse than none, and the next plan would undo it. So the planner now stops after the moves that it may begin.
 - **The loads change rarely.** They are the means of a period in which every sample was uneven, and are recorded only if some leader then comes 5% nearer to its share.
+- **A gain in misses [must exceed its noise](bugs/chance-swings-shards.md).**
 
 Three guesses were wrong.
 

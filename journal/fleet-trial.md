@@ -47,8 +47,8 @@ The other two were found by `liana-sim --controller`. Seeds 300 to 799 passed at
 | A move gained as much in bytes as it cost in misses, so noise reversed it in the next period. | The region as a whole must keep half of what the outlying leader gains. | 807, 996 |
 | With a floor of 100 misses in a period, chance changes a shard's load by 5%, which is enough to move it. | None. A floor of 1,000 (a4bfca7b) passed seed 1246, but hid real differences: the process test of a busy leader failed five times of five, so it was reverted. | None |
 
-**Seeds 986 and 1246 still fail at 13a30e56.** In 1246 a shard swings with the noise of five-second periods. The next thing to try is to compare the gain with the counts' own noise, instead of adding a floor to them.
-Seed 986 fails with the higher floor too. Its shards then rest twelve seconds into the wait, but its slots are still moving when the trial's 120 s end. At a 32nd of a region's slots every four seconds, an exchange of all of them takes 128 s.
+**Seeds 986 and 1246 still failed at 13a30e56.** In 1246 a shard swings with the noise of five-second periods. The controller now [compares the gain with its own noise](bugs/chance-swings-shards.md).
+Seed 986 fails with the higher floor too. Its shards then rest twelve seconds into the wait, but its slots are still moving when the trial's 120 s end. At a 32nd of a region's slots every four seconds, an exchange of all of them takes 128 s. [The trial was wrong](bugs/trial-misjudges-rest.md).
 
 ## The cost of planning
 

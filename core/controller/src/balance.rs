@@ -1,8 +1,9 @@
 //! Measures the shards' loads, and records them in the config when some leader has long had too much work, or too little.
 //!
-//! Three things keep shards from swinging back and forth. The work must be uneven in every sample of a long period. The
-//! loads that are recorded are that period's means, and do not change while the shards move. And they are recorded only if
+//! Four things keep shards from swinging back and forth. The work must be uneven in every sample of a long period. The
+//! loads that are recorded are that period's means, and do not change while the shards move. They are recorded only if
 //! the moves that follow would bring a leader clearly nearer to its share, which none can for one shard that is too hot.
+//! And a gain in misses counts only if it is large beside its differences from one sample to the next.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,9 @@ const MIN_IMPROVEMENT: f64 = 0.05;
 /// The region as a whole must keep this much of that leader's gain. A move that costs about as much in one measure as it
 /// gains in another would be undone by the next period's noise.
 const MIN_NET_GAIN: f64 = 0.5;
+/// A gain of fewer standard errors than this, among the period's samples, may be chance. A region that cannot be even is tried
+/// again in every period, so chance gets many attempts.
+const STANDARD_ERRORS: f64 = 5.0;
 /// Every shard counts as having this much more, so that nothing moves for the differences between trifles.
 const BASE_BYTES: f64 = (4 << 20) as f64;
 const BASE_MISSES_PER_SECOND: f64 = 1.0;
@@ -38,8 +42,8 @@ pub struct Balance {
     /// them are larger, or all smaller. Otherwise each move would change the sizes, and call for further moves.
     steady_sizes: BTreeMap<ShardId, u64>,
     next_sample_at: Millis,
-    /// The misses a second of the last sample, by region and shard.
-    rates: Vec<Vec<f64>>,
+    /// The rates of the last sample.
+    rates: Rates,
     /// The loads of the last sample.
     pub latest: Loads,
     uneven: Option<UnevenPeriod>,
@@ -56,9 +60,17 @@ struct Meter {
 
 struct UnevenPeriod {
     since: Millis,
-    samples: u32,
-    /// The sum of the samples' rates, by region and shard.
-    misses: Vec<Vec<f64>>,
+    /// The latest samples. There is at least one.
+    samples: Vec<Rates>,
+}
+
+/// Misses a second, by region and shard.
+type Rates = Vec<Vec<f64>>;
+
+/// What some moves would do to the work of one region's leaders.
+struct Effect {
+    before: Shares,
+    after: Shares,
 }
 
 impl Balance {
@@ -115,21 +127,15 @@ impl Balance {
             *steady = (*steady).clamp(smallest, largest);
         }
         self.update_rates(config);
-        let misses = self.rates.clone();
-        self.latest = self.loads(config, &misses, 1);
+        self.latest = self.loads(config, std::slice::from_ref(&self.rates));
         if outliers(config, &self.latest).is_empty() {
             self.uneven = None;
-        } else if let Some(period) = self.uneven.as_mut().filter(|period| period.misses.len() == misses.len())
+        } else if let Some(period) = self.uneven.as_mut().filter(|it| it.samples[0].len() == self.rates.len())
         {
-            period.samples += 1;
-            period
-                .misses
-                .iter_mut()
-                .flatten()
-                .zip(misses.iter().flatten())
-                .for_each(|(sum, rate)| *sum += rate);
+            period.samples.drain(..period.samples.len().saturating_sub(SAMPLES_PER_PERIOD as usize));
+            period.samples.push(self.rates.clone());
         } else {
-            self.uneven = Some(UnevenPeriod { since: clock, samples: 1, misses });
+            self.uneven = Some(UnevenPeriod { since: clock, samples: vec![self.rates.clone()] });
         }
         true
     }
@@ -152,13 +158,17 @@ impl Balance {
         }
     }
 
-    fn loads(&self, config: &Topology, misses: &[Vec<f64>], samples: u32) -> Loads {
+    /// The mean loads of these samples.
+    fn loads(&self, config: &Topology, samples: &[Rates]) -> Loads {
         let bytes =
             config.shards().map(|shard| *self.steady_sizes.get(&shard).unwrap_or(&0) as f64 + BASE_BYTES);
         let base =
             BASE_MISSES_PER_SECOND + BASE_MISSES * 1000.0 / config.spec().controller.balance_after() as f64;
-        let of_region = |sums: &Vec<f64>| scaled(sums.iter().map(|sum| sum / f64::from(samples) + base));
-        Loads { bytes: scaled(bytes), misses: misses.iter().map(of_region).collect() }
+        let of_region = |region: usize| {
+            let sum = |shard| samples.iter().map(|rates| rates[region][usize::from(shard)]).sum::<f64>();
+            scaled(config.shards().map(|shard| sum(shard) / samples.len() as f64 + base))
+        };
+        Loads { bytes: scaled(bytes), misses: (0..samples[0].len()).map(of_region).collect() }
     }
 
     pub fn next(&mut self, config: &Topology, clock: Millis) -> Option<Change> {
@@ -166,27 +176,28 @@ impl Balance {
         let is_free = !policy.balancing_paused && !upkeep.is_held;
         let period =
             self.uneven.take_if(|period| is_free && clock - period.since >= policy.balance_after())?;
-        let loads = self.loads(config, &period.misses, period.samples);
+        let loads = self.loads(config, &period.samples);
         let next = config.edited(&[Edit::Measured(loads.clone())]).ok()??;
         debug_assert_eq!(next.upkeep().rebalance, Rebalance::Replicas);
         let moves: BTreeMap<_, _> = next.wanted_moves().into_iter().collect();
         let group = |shard| -> &Group { moves.get(&shard).unwrap_or(config.group(shard)) };
-        let before: BTreeMap<_, _> = shares(config, &loads).collect();
-        let mut after = BTreeMap::new();
+        let samples = Vec::from_iter(period.samples.chunks(1).map(|sample| self.loads(config, sample)));
+        let mut effects = BTreeMap::new();
         let (leader, measure, ratio) =
             outliers(config, &loads).into_iter().find(|&(leader, measure, ratio)| {
                 let region = config.region_of(leader);
-                let shares = after
-                    .entry(region)
-                    .or_insert_with(|| Shares::of(config, region, &loads, config.shards().map(group)));
-                let gain = |leader, measure| {
-                    let square = |shares: &Shares| (shares.ratio(leader, measure) - 1.0).powi(2);
-                    f64::from(config.node(leader).weight()) * (square(&before[&region]) - square(shares))
-                };
-                let net_gain: f64 =
-                    shares.leaders().flat_map(|it| Measure::ALL.map(|measure| gain(it, measure))).sum();
-                (ratio - 1.0).abs() - (shares.ratio(leader, measure) - 1.0).abs() >= MIN_IMPROVEMENT
-                    && net_gain >= MIN_NET_GAIN * gain(leader, measure)
+                let (effect, sure_gain) = effects.entry(region).or_insert_with(|| {
+                    let under = |loads| Effect {
+                        before: Shares::of(config, region, loads, config.shards().map(|it| config.group(it))),
+                        after: Shares::of(config, region, loads, config.shards().map(group)),
+                    };
+                    let gains = Vec::from_iter(samples.iter().map(|sample| under(sample).net_gain(config)));
+                    let effect = under(&loads);
+                    let sure_gain = effect.sure_gain(standard_error(&gains), config);
+                    (effect, sure_gain)
+                });
+                (ratio - 1.0).abs() - (effect.after.ratio(leader, measure) - 1.0).abs() >= MIN_IMPROVEMENT
+                    && *sure_gain >= MIN_NET_GAIN * effect.gain(leader, measure, config)
             })?;
         let (name, measure) = (&config.node(leader).name, measure.as_str());
         let reason = format!(
@@ -195,6 +206,40 @@ impl Balance {
         );
         Some(Change { config: next, reason: Some(reason) })
     }
+}
+
+impl Effect {
+    /// How far the moves lower the leader's weighted, squared distance from its share.
+    fn gain(&self, leader: NodeId, measure: Measure, config: &Topology) -> f64 {
+        let square = |shares: &Shares| (shares.ratio(leader, measure) - 1.0).powi(2);
+        f64::from(config.node(leader).weight()) * (square(&self.before) - square(&self.after))
+    }
+
+    fn gain_in(&self, measure: Measure, config: &Topology) -> f64 {
+        self.after.leaders().map(|leader| self.gain(leader, measure, config)).sum()
+    }
+
+    fn net_gain(&self, config: &Topology) -> f64 {
+        Measure::ALL.into_iter().map(|measure| self.gain_in(measure, config)).sum()
+    }
+
+    /// The net gain, without that in misses if it may be chance. So unsteady misses do not keep bytes from being balanced.
+    fn sure_gain(&self, standard_error: f64, config: &Topology) -> f64 {
+        let net_gain = self.net_gain(config);
+        match net_gain >= STANDARD_ERRORS * standard_error {
+            true => net_gain,
+            false => net_gain - self.gain_in(Measure::Misses, config).max(0.0),
+        }
+    }
+}
+
+/// The standard error of the values' mean.
+fn standard_error(values: &[f64]) -> f64 {
+    fail::fail_point!("chance-moves-shards", |_| 0.0);
+    let count = values.len() as f64;
+    let mean = values.iter().sum::<f64>() / count;
+    let squares: f64 = values.iter().map(|value| (value - mean).powi(2)).sum();
+    (squares / (count - 1.0).max(1.0) / count).sqrt()
 }
 
 /// The work of each region's leaders under these loads.

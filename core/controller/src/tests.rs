@@ -453,6 +453,46 @@ fn a_shard_does_not_swing_when_its_move_gains_as_much_in_bytes_as_it_costs_in_mi
     assert_eq!(copies[1], copies[3], "{copies:?}");
 }
 
+/// Six shards cannot be even on four leaders, so every period ends with a search for better places.
+#[test]
+fn chance_differences_between_a_few_misses_rarely_move_a_shard_and_a_real_one_does() {
+    let mut spec = spec(1, 4, 1, 5);
+    spec.controller.balance_after_seconds = Some(5);
+    let mut fleet = Fleet::new(spec);
+    let balancings = |fleet: &mut Fleet, seconds, hot: &[ShardId]| {
+        let is_balanced = |_: &u64| {
+            let chance = |shard| liana_model::mix64(fleet.time + u64::from(shard)) % 13;
+            let rate = |shard| chance(shard) + if hot.contains(&shard) { 30 } else { 0 };
+            fleet.misses_per_second = fleet.config.shards().map(rate).collect();
+            let before = fleet.config.clone();
+            fleet.run(1);
+            fleet.config.upkeep().loads != before.upkeep().loads
+        };
+        (0..seconds).filter(is_balanced).count()
+    };
+    balancings(&mut fleet, 30, &[]);
+    let by_chance = balancings(&mut fleet, 6000, &[]);
+    assert!(by_chance < 20, "shards moved in {by_chance} of 1,000 periods");
+
+    let primary = |fleet: &Fleet, shard| fleet.config.group(shard).voters[0];
+    let mut pairs = (0..6).flat_map(|one| (0..one).map(move |other| [one, other]));
+    let hot = pairs.find(|&[one, other]| primary(&fleet, one) == primary(&fleet, other)).unwrap();
+    balancings(&mut fleet, 20, &hot);
+    assert_ne!(primary(&fleet, hot[0]), primary(&fleet, hot[1]));
+}
+
+#[test]
+fn bytes_are_balanced_however_unsteady_the_misses_are() {
+    let mut fleet = Fleet::new(spec(3, 4, 1, 96));
+    fleet.held_by(0).into_iter().for_each(|shard| fleet.bytes[usize::from(shard)] *= 2);
+    for _ in 0..25 {
+        let rate = |shard| 1 << (liana_model::mix64(fleet.time + u64::from(shard)) % 12);
+        fleet.misses_per_second = fleet.config.shards().map(rate).collect();
+        fleet.run(60);
+    }
+    assert!(fleet.skews()[0] <= 0.2, "{:?}", fleet.skews());
+}
+
 /// See `journal/fleet-trial.md`.
 #[test]
 #[ignore = "a measurement"]

@@ -44,13 +44,14 @@ impl Consensus {
     /// reports only what it has applied, so one that has the arrival in its log is first given the time to win.
     fn voters_lack_last_move(&self) -> bool {
         let placement = self.node.topology.placement(self.shard);
-        let lacks_it =
-            |voter: &NodeId| *voter == self.node.id || self.peer_losses.peers_before_move.contains(voter);
+        fail::fail_point!("move-hides-lost-arrival", placement.is_moving(), |_| false);
+        // While the shard moves, the config does not say which of its holders vote.
+        let may_vote = |holder: &NodeId| placement.is_moving() || placement.target.voters.contains(holder);
+        let lacks_it = |voter| voter == self.node.id || self.peer_losses.peers_before_move.contains(&voter);
         self.is_recovering()
             && !self.includes_last_move(self.raft.last_position())
             && self.raft.election_timer() > LOST_WITHOUT_ELECTION_TICKS
-            && !placement.is_moving()
-            && placement.target.voters.iter().all(lacks_it)
+            && placement.holders().filter(may_vote).all(lacks_it)
     }
 
     fn lacks_intact_majority(&self) -> bool {

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 
 use liana_leader::DiskUsage;
-use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
+use liana_model::cluster::{ClusterSpec, ConfigChanges, Role, Survive, Topology};
 use liana_model::format::Formats;
+use liana_model::slot::SLOTS;
 use liana_model::{NodeId, RegionId};
 
 use super::disk_rollbacks::DiskRollbacks;
@@ -26,6 +27,8 @@ use crate::world::Setup;
 const SETTLED_WITHIN: Micros = 120 * SECOND;
 /// After this time, a config that has been offered has been committed, or never will be.
 const QUIET: Micros = 6 * SECOND;
+/// New sizes or a lost leader can call for a balancing or two. Under steady traffic, more than this many are a swing.
+const MAX_BALANCINGS: u32 = 4;
 
 pub fn setup(random: &mut Random) -> Setup {
     let mut setup = setup::draw(random, |random| {
@@ -150,28 +153,51 @@ fn flap(leader: NodeId, scenario: &mut Scenario) -> Checked {
 }
 
 /// Runs until the config has been `is_done`, with nothing left to move, for a while.
+///
+/// Slots are handed over at a fixed pace, at which all of a region's take longer than [`SETTLED_WITHIN`]. So a config may
+/// come later if it does nothing else, and leaves fewer slots to hand over.
 fn settle(usage: &Arc<DiskUsage>, scenario: &mut Scenario, is_done: impl Fn(&Topology) -> bool) -> Checked {
     report_sizes(usage, scenario)?;
     let began = scenario.cluster.world.now();
-    let (mut epoch, mut quiet_since) = (0, began);
-    while scenario.cluster.world.now() < quiet_since + QUIET {
-        let (config, now) = (scenario.cluster.world.topology(), scenario.cluster.world.now());
-        if std::mem::replace(&mut epoch, config.epoch()) != config.epoch()
-            || !is_done(config)
-            || config.is_changing()
-        {
+    let (mut earlier, mut quiet_since) = (scenario.cluster.world.topology().clone(), began);
+    let mut balancings = 0;
+    loop {
+        let (config, now) = (scenario.cluster.world.topology().clone(), scenario.cluster.world.now());
+        let is_at_rest = is_done(&config) && !config.is_changing();
+        if config.epoch() != earlier.epoch() || !is_at_rest {
             quiet_since = now;
+            check!(
+                now + QUIET <= began + SETTLED_WITHIN
+                    || (is_at_rest && only_hands_over_slots(earlier.changes(), config.changes())),
+                Promise::Repair,
+                "the cluster config has not come to rest: {:?}",
+                config.changes()
+            );
         }
-        check!(
-            now < began + SETTLED_WITHIN,
-            Promise::Repair,
-            "the cluster config is stuck at {:?}",
-            config.changes()
-        );
-        check_survive(config)?;
+        balancings += u32::from(config.upkeep().loads != earlier.upkeep().loads);
+        check!(balancings <= MAX_BALANCINGS, Promise::Repair, "the shards swing: {:?}", config.changes());
+        check_survive(&config)?;
+        if now >= quiet_since + QUIET {
+            let left = slots_to_hand_over(config.changes());
+            check!(left == 0, Promise::Repair, "{left} slots are stuck in {:?}", config.changes().slots);
+            return Ok(());
+        }
+        earlier = config;
         scenario.run_for(250 * MS)?;
     }
-    Ok(())
+}
+
+fn only_hands_over_slots(before: &ConfigChanges, after: &ConfigChanges) -> bool {
+    *after == ConfigChanges { epoch: before.epoch + 1, slots: after.slots.clone(), ..before.clone() }
+        && slots_to_hand_over(after) < slots_to_hand_over(before)
+}
+
+fn slots_to_hand_over(changes: &ConfigChanges) -> usize {
+    let runs = changes.slots.iter().flat_map(|runs| {
+        let ends = runs.iter().skip(1).map(|run| usize::from(run.0)).chain([SLOTS]);
+        runs.iter().zip(ends)
+    });
+    runs.filter(|((_, owner, heir), _)| owner != heir).map(|(run, end)| end - usize::from(run.0)).sum()
 }
 
 fn check_survive(config: &Topology) -> Checked {

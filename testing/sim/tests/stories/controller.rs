@@ -155,3 +155,39 @@ fn a_shard_that_is_redirected_as_it_arrives_keeps_its_old_replica() -> Checked {
     assert!(held_by(cluster.world.topology(), from).contains(&SHARD));
     Ok(())
 }
+
+/// Six shards cannot be even on four leaders, so every period ends with a search for better places.
+#[test]
+fn chance_differences_between_a_few_misses_do_not_swing_a_shard() -> Checked {
+    let mut spec = ClusterSpec { shards: 5, ..ClusterSpec::uniform(1, 4, 1, Survive::Node) };
+    spec.controller.balance_after_seconds = Some(5);
+    let mut cluster = start(spec)?;
+    let mut unread = Vec::from_iter((0..5).map(|shard| cluster.ids_on(shard)));
+    let mut balancings = 0;
+    for second in 0..150 {
+        let before = cluster.world.topology().clone();
+        for (shard, ids) in (0..).zip(&mut unread) {
+            for id in ids.take((liana_model::mix64(5 * second + shard) % 13) as usize) {
+                cluster.read(follower(&cluster), get(id))?;
+            }
+        }
+        cluster.run_for(SECOND)?;
+        balancings +=
+            u32::from(second >= 30 && cluster.world.topology().upkeep().loads != before.upkeep().loads);
+    }
+    assert!(balancings <= 1, "shards moved in {balancings} of 20 periods");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_leader_that_returns_gets_its_votes_back_while_a_change_is_held() -> Checked {
+    let mut cluster = start(ClusterSpec::uniform(4, 1, 1, Survive::Region))?;
+    let votes = |it: &Cluster| it.world.topology().group(SHARD).voters.contains(&NEAR.leader);
+    edit(&mut cluster, &[Edit::Home(1, 2), Edit::Hold])?;
+    cluster.world.kill(NEAR.leader);
+    assert!(votes(&cluster) && cluster.run_until(60 * SECOND, |it| !votes(it))?);
+    cluster.world.start(NEAR.leader)?;
+    assert!(cluster.run_until(120 * SECOND, votes)?, "the defect: it has no vote");
+    Ok(())
+}

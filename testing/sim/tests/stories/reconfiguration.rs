@@ -1,9 +1,11 @@
 //! The promises hold while shards move, and while leaders are replaced or restarted.
 
-use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
+use liana_model::recovery::CopyState;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
 
+use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 /// The paused voter's two former peers have deleted their replicas and started empty ones, which in plain
@@ -76,6 +78,35 @@ fn a_voter_that_was_paused_throughout_a_move_and_one_with_an_old_disk_cannot_rev
     reconfigure(&mut cluster, &[], 30 * SECOND)?;
     cluster.await_healthy()?;
     assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "written abroad");
+    cluster.audit()
+}
+
+/// The only copy that is left still takes a former voter for an intact one, so it sees no loss by itself.
+#[test]
+fn a_lost_shard_is_still_called_lost_once_it_is_told_to_move() -> Checked {
+    let spec = ClusterSpec { shards: 1, ..ClusterSpec::uniform(1, 5, 1, Survive::Node) };
+    let (mut cluster, id) = start_cluster(Setup { spec, ..three_regions() })?;
+    let (stale_voter, follower) = (1, 5);
+    assert_eq!(cluster.world.topology().group(SHARD).voters, [0, stale_voter, 2]);
+    save(&mut cluster, follower, put(id, "before the move"))?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[stale_voter]);
+    reconfigure(&mut cluster, &[Edit::Move { shard: SHARD, from: 2, to: 3 }], 20 * SECOND)?;
+    assert_eq!(cluster.health(2, SHARD), None);
+    [0, 3].into_iter().for_each(|voter| flip_bit_in_object(&mut cluster, voter, id));
+    assert_refuses(&mut cluster, id)?;
+
+    cluster.world.heal()?;
+    reconfigure(&mut cluster, &[Edit::Move { shard: SHARD, from: 0, to: 4 }], 10 * SECOND)?;
+    assert!(cluster.world.topology().placement(SHARD).is_moving());
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = find_copy(&cluster, stale_voter, SHARD, CopyState::Live).unwrap();
+    cluster.recover(SHARD, (stale_voter, copy), &cluster.world.nodes())?;
+    reconfigure(&mut cluster, &[], 20 * SECOND)?;
+    assert!(!cluster.world.topology().is_changing());
+    assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "before the move");
     cluster.audit()
 }
 

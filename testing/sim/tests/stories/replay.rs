@@ -43,6 +43,7 @@ fn seeds_that_once_failed_pass() -> Checked {
         410_019_923,
         430_005_809,
         430_007_423,
+        440_003_753,
         440_011_727,
         440_023_778,
     ]
@@ -74,6 +75,7 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
         151_007_832,
         410_004_186,
         430_005_184,
+        440_008_281,
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
@@ -87,11 +89,4 @@ fn seeds_whose_refusals_have_not_been_traced_pass() {
         let result = simulate(seed, false).map(drop);
         assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
     }
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn seeds_whose_config_does_not_settle_pass() {
-    let results = [simulate(440_003_753, false).map(drop), simulate_damage(440_008_281, false).map(drop)];
-    assert!(results.iter().all(Result::is_ok), "the defect: {results:?}");
 }

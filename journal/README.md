@@ -187,7 +187,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Loading a graph as sorted tables](bulk-loads.md): why the rows go through the log after all, and why the cluster closes.
 - [New ids after a restore](ids-after-a-restore.md): a faster clock, and why no scheme is free of a limit.
 - [Fitting other people's clients, databases and files](clients-databases-and-files.md): tracking that never caches, timeouts on both sides of `liana follow`, and finding a CSV file's header.
-- [UUIDs, text keys and snowflakes](hashed-keys.md): hashed ids, and the records that keep two keys from sharing one.
+- [UUIDs, text keys and snowflakes](hashed-keys.md): hashed ids, and the guards that keep two keys from sharing one, even through a purge.
 - [Trying ordinary networks, clients, databases and files a second time](further-forms.md): what the first fixes had missed.
 - [Following PostgreSQL](following-postgresql.md): resuming after a crash without going back, and ids that do not collide.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.

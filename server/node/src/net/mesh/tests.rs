@@ -34,7 +34,8 @@ impl Link {
         let stream = TcpStream::from(OwnedFd::from(near));
         let socket = Socket::register(stream, None, poll.registry(), Token(LISTENER_TOKEN + 1)).unwrap();
         let connection = Connection::new(socket, Some(leader_id), String::new(), Now::default());
-        mesh.connections.insert(Connection { is_established: true, ..connection });
+        let key = mesh.connections.insert(Connection { is_established: true, ..connection });
+        mesh.by_peer.insert(leader_id, key);
         // A few hundred bytes are then a backlog of several iterations.
         mesh.read_buffer.truncate(16);
         Link { mesh, poll, outgoing: Connections::new(2), leader }

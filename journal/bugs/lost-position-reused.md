@@ -28,6 +28,15 @@ Every node has the same state and gets the same command. Nor can the second run 
 **Cost.** Format 10. Versions run ahead of the clock once a shard makes 312,000 changes a second, or 187,000 after a restore, or 125,000 after a recovery. It was a million.
 After all voters have restarted, a consumer that is behind costs one more row read for each page, and a later position that no change has had gets `TRIMMED`. Each failover adds up to 67 s to a lead that a wrong clock has caused.
 
+## A lost position above the newest change
+
+**How it showed.** On a busy machine, `lost_position_passes_after_recovery.py` once had 2 of 300 positions accepted. When we ended its new writes halfway through the lost versions, the 149 positions above the newest change all got an empty reply, as they did in d155d02d.
+Such a consumer kept what was lost, and lacked the new changes, until a write passed its position. Only then did it get `TRIMMED`.
+
+**Cause.** A position above the watermark counted as lost only if it was also 10 s ahead of the clock, since a nearer one might be from a replica that is ahead. But an idle shard's watermark stands still.
+
+**Fix.** The margin is gone. A current replica reports any such position, and the follower's barrier decides, as it already did beyond the margin. So a consumer that is ahead of its new source can cost one barrier, on a shard that checks positions.
+
 ## A position that no change has had
 
 After an ordinary restart of most voters, such a position gets `TRIMMED`, although nothing is missing (`testing/defects/promises/position_between_changes_is_trimmed_after_restart.py`). No node can tell these two executions apart.

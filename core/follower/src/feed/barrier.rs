@@ -1,9 +1,8 @@
 //! Confirms that a consumer's position belongs to a history that was lost.
 //!
-//! A replica of a recovered shard reports a position as lost if it lies far above the replica's watermark. But versions
-//! follow the primary's clock, so they leap after an outage or a jump of that clock, and the replica may lack only the
-//! entry that leapt. The follower therefore commits a barrier, as for a `FRESH` read, and asks again. A replica that has
-//! reached the barrier has every position that was given out before the command arrived.
+//! A replica of a recovered shard reports a position as lost if it lies above the replica's watermark. But the replica
+//! may only lack the newest entries. The follower therefore commits a barrier, as for a `FRESH` read, and asks again. A
+//! replica that has reached the barrier has every position that was given out before the command arrived.
 
 use liana_model::command::Command;
 use liana_model::{Millis, ShardId, Version};

@@ -28,10 +28,6 @@ use liana_model::{Id, Key, Version, Watermark};
 
 use super::items::Reader;
 
-/// A position that is this far above both a current replica's watermark and its primary's clock is reported as lost. The
-/// versions may just have leapt, so the follower believes that report only after a barrier.
-const MAX_LEAD_US: u64 = 10_000_000;
-
 /// No cluster has had a lower version, so a lower position, such as `1-0`, only means the start.
 const EARLIEST_VERSION: u64 = 1_000_000_000_000_000;
 
@@ -182,13 +178,13 @@ impl FeedView {
         (may_be_lost && !is_known).then_some(after)
     }
 
-    /// Whether a position is lost, if no kept change follows it. One that is slightly above the watermark may have come
-    /// from a replica that is ahead of this one.
+    /// Whether a position is lost, if no kept change follows it. One that is above the watermark may have come from a
+    /// replica that is ahead of this one, so the follower believes that report only after a barrier.
     fn is_lost_past_end(&self, position: FeedId) -> bool {
-        let Watermark { version, wall_us, .. } = self.watermark;
+        let version = self.watermark.version;
         let was_passed = self.info.last < position && position.version < version;
-        let is_far_ahead = position.version > version.max(wall_us).saturating_add(MAX_LEAD_US);
-        was_passed || (is_far_ahead && self.is_current)
+        fail::fail_point!("feed-awaits-lost-position", |_| was_passed);
+        was_passed || (position.version > version && self.is_current)
     }
 
     fn is_at_a_change(&self, reader: &Reader, position: FeedId) -> Result<bool> {

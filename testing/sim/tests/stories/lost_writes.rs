@@ -96,6 +96,19 @@ fn a_lost_write_that_was_ahead_of_the_clock_is_noticed_before_and_after_the_vers
 }
 
 #[test]
+fn an_idle_shard_trims_a_lost_position_before_and_after_the_clock_passes_it() -> Checked {
+    for (skew, wait) in [(12 * SECOND, 0), (12 * SECOND, 20 * SECOND), (FAST, 2 * FAST)] {
+        let (mut cluster, id, [(kept, _), (lost, _)]) = lose_a_write([0, skew])?;
+        let (new, _) = write(&mut cluster, id, "new", "")?;
+        assert!(new < lost);
+        cluster.run_for(wait)?;
+        assert!(is_trimmed(&mut cluster, lost)?, "{skew} {wait}");
+        assert!(!is_trimmed(&mut cluster, kept)? && !is_trimmed(&mut cluster, new)?);
+    }
+    Ok(())
+}
+
+#[test]
 fn the_token_of_a_lost_write_is_refused_after_hundreds_of_restarts() -> Checked {
     let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write([0, 0])?;
     for _ in 0..300 {

@@ -1,5 +1,6 @@
 use std::path::Path;
 
+use parking_lot::Mutex;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DEFAULT_COLUMN_FAMILY_NAME, Error, ErrorKind, Options,
 };
@@ -7,6 +8,9 @@ use rocksdb::{
 use crate::{batched, batched_together, bypass_page_cache, environment};
 
 const KEYS: usize = 3000;
+
+/// [`bypass_page_cache`] affects the whole process, so a test holds this while it depends on that setting.
+pub(super) static PAGE_CACHE_SETTING: Mutex<()> = Mutex::new(());
 
 fn key(number: usize) -> [u8; 8] {
     number.to_be_bytes()
@@ -85,6 +89,7 @@ fn batches_of_any_size_read_what_was_written_with_and_without_the_page_cache() {
     let folder = tempfile::tempdir().unwrap();
     let db = open(folder.path());
     fill(&db);
+    let _setting = PAGE_CACHE_SETTING.lock();
     for (size, bypass) in [(1, true), (32, true), (32, false), (KEYS, true)] {
         bypass_page_cache(bypass);
         let scattered: Vec<_> = (0..KEYS).map(|number| number * 1009 % KEYS).collect();
@@ -104,6 +109,7 @@ fn a_first_pass_of_all_keys_together_never_skips_a_newer_table() {
     let folder = tempfile::tempdir().unwrap();
     let db = open_with(folder.path(), -1, cached_partitions());
     fill(&db);
+    let _setting = PAGE_CACHE_SETTING.lock();
     bypass_page_cache(true);
     let scattered: Vec<_> = (0..KEYS).map(|number| number * 1009 % KEYS).collect();
     for numbers in scattered.chunks(64) {
@@ -124,6 +130,7 @@ fn a_damaged_block_fails_its_own_gets_and_no_others() {
     bytes[200_000] ^= 1;
     std::fs::write(&table, bytes).unwrap();
 
+    let _setting = PAGE_CACHE_SETTING.lock();
     bypass_page_cache(true);
     for get in [get_each, get_together] {
         let mut failures = 0;

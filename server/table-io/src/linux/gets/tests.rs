@@ -1,8 +1,10 @@
 //! Compares the getter's answers with RocksDB's own.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use rand::prelude::*;
@@ -14,6 +16,8 @@ use tempfile::TempDir;
 use super::block::Extent;
 use super::block_index::BlockIndexBuilder;
 use super::*;
+use crate::linux::table::Table;
+use crate::linux::tests::PAGE_CACHE_SETTING;
 
 const KEYS: u32 = 6_000;
 
@@ -162,9 +166,25 @@ impl Drop for SetOnDrop<'_> {
 }
 
 /// Set `LIANA_GETTER_SEEDS` for a longer run.
+/// Keeps a small file in the page cache until the process ends.
+#[allow(unsafe_code)]
+fn lock_in_memory(path: &Path) {
+    let file = fs::File::open(path).unwrap();
+    let length = file.metadata().unwrap().len() as usize;
+    // SAFETY: The kernel chooses an unused address, and nothing reads the mapping.
+    let status = unsafe {
+        let pages = libc::mmap(null_mut(), length, libc::PROT_READ, libc::MAP_SHARED, file.as_raw_fd(), 0);
+        libc::mlock(pages, length)
+    };
+    assert_eq!(status, 0, "{}", std::io::Error::last_os_error());
+}
+
 #[test]
 fn a_get_from_memory_loads_no_summary_visits_each_key_once_and_stops_when_it_is_told_to() {
-    let (store, _) = Store::with_one_table(true, 400);
+    let _setting = PAGE_CACHE_SETTING.lock();
+    crate::bypass_page_cache(false);
+    let (store, table) = Store::with_one_table(true, 400);
+    lock_in_memory(&table);
     let keys: Vec<_> = (0..300).chain(0..20).map(key).collect();
     let visited = |most: usize| {
         let mut visited = Vec::new();
@@ -182,15 +202,14 @@ fn a_get_from_memory_loads_no_summary_visits_each_key_once_and_stops_when_it_is_
     };
     assert_eq!(visited(usize::MAX), []);
     store.get(None, &keys, usize::MAX);
-    // A file system may be unable to say what its cache holds. Only the filter decides keys then, and none that is there.
     let all = visited(usize::MAX);
-    assert!(all == Vec::from_iter(0..keys.len()) || all.iter().all(|at| at % 2 == 1), "{all:?}");
-    // The kernel may evict the pages at any moment, and the visits then end early.
-    let until_stopped = (0..5).map(|_| {
-        store.get(None, &keys, usize::MAX);
-        visited(3).len()
-    });
-    assert_eq!(until_stopped.max(), Some(3));
+    if Table::open(&table).unwrap().read_cached(0, &mut [0]) {
+        assert_eq!(all, Vec::from_iter(0..keys.len()));
+    } else {
+        // This file system cannot say what its cache holds. Only the filter decides keys then, and none that is there.
+        assert!(all.iter().all(|at| at % 2 == 1), "{all:?}");
+    }
+    assert_eq!(visited(3).len(), 3);
 }
 
 #[test]

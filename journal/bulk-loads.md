@@ -67,6 +67,10 @@ shards' close, and so showed the loaded lists of some shards beside the cached, 
   bytes, and a push would not work in RESP2. The follower only compares the client's number, so a client cannot raise the follower's.
 - Our own clients join followers' answers too. Their connections are shared by concurrent batches, so they name the load in each
   `READ`, as its `LOAD` option. The proxy sends a command for every id, so it sets that option once for the connection.
+- A Redis Cluster client names no load, so it still sees a part (`cluster_client_sees_part_of_load.py`). One of its two followers would
+  have to refuse. The one that is cut off cannot tell that from a cut-off region whose other nodes are down, where it must answer.
+  The other cannot tell it from a dead follower, and would refuse for as long. A lease from most of a region's nodes would keep a
+  whole region answering, but it needs new messages, and would take every hit from a lone follower, load or no load.
 
 ## What we got wrong
 

@@ -1,13 +1,14 @@
 """Clients that race to like, block, count and fill a capped list. They retry until a write is decided."""
 
 import asyncio
+from typing import Any
 
 from wire import BROKEN, code, now
 
 FIRST_PAIR = 10**12
 COUNTER, KEEP = 900, 100
 # In seconds.
-TTL = 2
+TTL, LONGER_TTL = 2, 8
 # One block writes to all four: every vote, the newest votes, every vote by `NX`, and their number.
 TALLY = [["RANGE", id, "saw", 0, 10_000] for id in (901, 902, 903, 904)]
 
@@ -95,6 +96,50 @@ class Everyday:
                     "r": reply,
                 }
             )
+
+    async def reviser(self, node: dict[str, Any]) -> None:
+        """Writes to a story before its time is up, and watches it and its link until long after."""
+        while self.is_running:
+            id, began = next(self.new_ids), now()
+            story = ["OBJ.PUT", id, "story", "{}"]
+            await self.decide(node, "story", [*story, "TTL", LONGER_TTL * 1000], ["LINK.ADD", id, "saw", 1])
+            written = now()
+            await asyncio.sleep(self.rng.uniform(0, LONGER_TTL - 0.3))
+            cancelling = [story, [*story, "TTL", 10**8], ["OBJ.DEL", id]]
+            words = self.rng.choice([*cancelling, ["OBJ.UPDATE", id, "{}"], ["OBJ.MERGE", id, "{}"]])
+            await self.decide(
+                node,
+                "revision",
+                words,
+                id=id,
+                began=began,
+                written=written,
+                cancels=words in cancelling,
+                words=words,
+            )
+            await asyncio.sleep(written + LONGER_TTL + 5.1 - now())
+            await self.persist(node, "revised", [["READ", "OBJ", id, "COUNT", id, "saw", "FRESH"]], id=id)
+
+    async def bookkeeper(self, node: dict[str, Any]) -> None:
+        """Mixes all the conditional writes on a list of its own, so each result can be foretold."""
+        rng = self.rng
+
+        def any_write(is_in_block: bool) -> list[Any]:
+            link = [id, "saw", rng.randrange(40)]
+            add = ["LINK.ADD", *link, "TIME", rng.randrange(9), "DATA", self.tag()]
+            delta = rng.choice([0, 1, -1, 5, -5, 2**63 - 1, -(2**63)])
+            if is_in_block and rng.random() < 0.05:
+                return ["LINK.CHECK", *link, rng.choice(["EXISTS", "ABSENT"])]
+            if rng.random() < 0.03:
+                return [*add, *rng.choice([[], ["NX"]]), "KEEP", rng.randrange(1, 20)]
+            return rng.choice([add, [*add, "NX"], ["LINK.INCR", *link, delta]] * 2 + [["LINK.DEL", *link]])
+
+        id = next(self.new_ids)
+        while self.is_running:
+            count = rng.choice([1, 1, 3, 20])
+            commands = [any_write(count > 1) for _ in range(count)]
+            await self.decide(node, "entry", *commands, id=id, words=commands)
+            await self.persist(node, "entry", [["LINK.RANGE", id, "saw", 0, 100, "FRESH"]], id=id)
 
     async def counter(self, node):
         while self.is_running:

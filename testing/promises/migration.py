@@ -38,7 +38,7 @@ FIRST_ID = 901 * 10**12
 class Migration:
     """There is one writer, and each value comes from one sequence, so a row's `n` only rises."""
 
-    def __init__(self, history, plan, cluster):
+    def __init__(self, history, plan, cluster, schema=SCHEMA, rules=MAPPING):
         self.cluster, self.random, self.folder = cluster, random.Random(plan["seed"]), history.parent
         self.events, self.new_ids = Log(history / "migration.jsonl"), itertools.count(5000)
         self.port = cluster.port + 985
@@ -49,9 +49,9 @@ class Migration:
         shutil.chown(self.data, self.user or os.geteuid())
         self.control("init", "-o", "-U postgres -A trust --no-sync")
         self.start_postgres()
-        self.sql(SCHEMA)
+        self.sql(schema)
         mapping = self.folder / "mapping.toml"
-        mapping.write_text(MAPPING)
+        mapping.write_text(rules)
         self.arguments = ["follow", self.url, mapping, "--connect", f"127.0.0.1:{cluster.port}"]
         self.follower = next(node["name"] for node in plan["followers"] if node["client"] == cluster.port)
         self.start_follow()
@@ -109,10 +109,13 @@ class Migration:
             rows = [[FIRST_ID + a, FIRST_ID + b if b else None, n] for a, b, n in rows]
             self.events.note({"k": "tables", "rows": rows, "status": status, "output": output})
         finally:
-            self.events.file.close()
-            self.follow.kill()
-            self.control("stop", "-m", "immediate")
-            shutil.rmtree(self.data)
+            self.close()
+
+    def close(self) -> None:
+        self.events.file.close()
+        self.follow.kill()
+        self.control("stop", "-m", "immediate")
+        shutil.rmtree(self.data)
 
 
 def running(history, plan, cluster):

@@ -1,10 +1,13 @@
 """Hashed keys."""
 
 import json
+from collections.abc import Iterator
+from typing import Any
 
 from collisions import TWINS, key_id
 from falsify import lie
-from judge import check
+from judge import History, check
+from wire import code
 
 
 @check("K1")
@@ -23,3 +26,28 @@ def each_hashed_id_has_one_key(h):
 def let_the_loser_overwrite(h):
     race = next(iter(h.of["collision"]))
     race["winners"] = [twin for twin in TWINS if twin not in race["winners"]]
+
+
+@check("K1 K2")
+def no_rival_gets_the_id_of_a_purged_key(h: History) -> Iterator[Any]:
+    """Outside a fault, the collision must be the reason why it fails."""
+    for event in h.of["rival"]:
+        is_refused = event["status"] and ("both hash" in event["output"] or not event["is_calm"])
+        yield None if is_refused else (event, "rival", event["output"])
+
+
+@lie(no_rival_gets_the_id_of_a_purged_key)
+def let_a_rival_in(h: History) -> None:
+    next(iter(h.of["rival"]))["status"] = 0
+
+
+@check("K1 K2")
+def a_returning_key_keeps_its_object(h: History) -> Iterator[Any]:
+    for owner, read in zip(h.of["owner"], h.of["owner's object"], strict=True):
+        holds = read["r"] and not code(read["r"]) and json.loads(read["r"][2]) == owner["want"]
+        yield None if holds else (read, "object", f"{read['r']}, and not {owner['want']}")
+
+
+@lie(a_returning_key_keeps_its_object)
+def let_the_purge_take_the_new_object(h: History) -> None:
+    next(iter(h.of["owner's object"]))["r"] = None

@@ -1,10 +1,12 @@
 """`NX`, `LINK.CHECK`, `LINK.INCR`, `KEEP` and `TTL`, as the clients of everyday.py use them."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
 
-from everyday import KEEP, TTL
+from everyday import KEEP, LONGER_TTL, TTL
 from falsify import lie
-from judge import LIMIT, Timeline, check
+from judge import LIMIT, History, Timeline, check
 from wire import code
 
 
@@ -112,3 +114,76 @@ def a_story_expires_with_its_links_and_never_early(h):
 def expire_a_story_early(h):
     event = next(iter(h.of["expiry"]))
     event["gone"] = event["t0"] + TTL / 2
+
+
+def revised_stories(h: History) -> list[tuple[Any, Any]]:
+    """Each revision that was surely in time, with the last look at its story."""
+    revisions = {
+        event["id"]: event for event in h.of["revision"] if event["t1"] < event["began"] + LONGER_TTL
+    }
+    return [(revisions[look["id"]], look) for look in h.of["revised"] if look["id"] in revisions]
+
+
+@check("E6")
+def a_put_or_a_delete_cancels_an_expiry_and_an_update_keeps_it(h: History) -> Iterator[Any]:
+    for revision, look in revised_stories(h):
+        story, (_, links) = look["r"]
+        if revision["cancels"]:
+            holds = links == 1 and bool(story) == (revision["words"][0] == "OBJ.PUT")
+        elif h.is_calm(revision["began"], look["t1"]):
+            holds = revision["r"][0] == 1 and not story
+        else:
+            continue
+        yield None if holds else (look, revision["words"][0], f"{revision['words']} left {look['r']}")
+
+
+@lie(a_put_or_a_delete_cancels_an_expiry_and_an_update_keeps_it)
+def purge_a_story_that_was_put_again(h: History) -> None:
+    next(look for revision, look in revised_stories(h) if revision["cancels"])["r"] = [None, [0, 0]]
+
+
+def in_order(links: dict[int, list[Any]]) -> list[list[Any]]:
+    return sorted(([id2, *link] for id2, link in links.items()), key=lambda link: (-link[1], -link[0]))
+
+
+def result_of(words: list[Any], links: dict[int, list[Any]]) -> int | str:
+    """Applies the write to the links, as the contract describes it."""
+    name, _, _, id2, *rest = words
+    exists = id2 in links
+    if name == "LINK.CHECK":
+        return int(exists) if exists == (rest == ["EXISTS"]) else "CONFLICT"
+    if name == "LINK.DEL":
+        return int(links.pop(id2, None) is not None)
+    if name == "LINK.INCR":
+        time, data = links.get(id2, [0, ""])
+        links[id2] = [min(max(time + rest[0], 0), 2**63 - 1), data]
+        return links[id2][0]
+    if not (exists and "NX" in rest):
+        links[id2] = [rest[1], rest[3]]
+        for last, _, _ in in_order(links)[rest[-1] :][-16:] if "KEEP" in rest else ():
+            del links[last]
+    return int(not exists)
+
+
+@check("E1 E3 E4 E7 E8 E9")
+def a_list_with_one_writer_follows_the_contract(h: History) -> Iterator[Any]:
+    lists = defaultdict(dict)
+    for event in h.of["entry"]:
+        links, reply = dict(lists[event["id"]]), event["r"]
+        if "words" in event:
+            want = [result_of(words, links) for words in event["words"]]
+            got = code(reply) or [one[0] for one in (reply if len(want) > 1 else [reply])]
+            if "CONFLICT" in want:
+                want = "CONFLICT"
+            else:
+                lists[event["id"]] = links
+        else:
+            want, got = [len(links), in_order(links)], code(reply) or reply[1:]
+        yield None if got == want else (event, "list", f"{got}, and not {want}: {event.get('words')}")
+
+
+@lie(a_list_with_one_writer_follows_the_contract)
+def refuse_a_block_whose_checks_held(h: History) -> None:
+    next(event for event in h.of["entry"] if "words" in event and not code(event["r"]))["r"] = {
+        "e": "CONFLICT"
+    }

@@ -94,14 +94,16 @@ impl Lifecycle {
 
     /// Saves each new config in the data folder, so that the operator need not update the node's cluster file.
     /// Returns once a config has removed this node, and fails if a config has a format that this program does not know.
-    pub async fn save_configs_until_removed(&self, me: NodeId, folder: &DataFolder) -> Result<()> {
+    pub async fn save_configs_until_removed(&self, me: NodeId, folder: &Arc<DataFolder>) -> Result<()> {
         let mut configs = self.config.subscribe();
         let started_as = configs.borrow().node(me).clone();
         while configs.changed().await.is_ok() {
             let config = configs.borrow_and_update().clone();
             tracing::info!(epoch = config.epoch(), "the cluster config has changed");
             Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
-            if let Err(error) = folder.save_config(&config) {
+            // This thread also serves HTTP, which must not wait for the disk.
+            let (folder, saved) = (folder.clone(), config.clone());
+            if let Err(error) = tokio::task::spawn_blocking(move || folder.save_config(&saved)).await? {
                 tracing::warn!("cannot save the config: {error:#}");
             }
             if !config.node(me).addresses().eq(started_as.addresses()) {

@@ -190,7 +190,7 @@ async fn run_tier(
 /// cuts the shutdown short.
 async fn wait_for_shutdown(
     context: &NodeContext,
-    folder: &DataFolder,
+    folder: &Arc<DataFolder>,
     mut signals: StopSignals,
 ) -> Result<()> {
     tokio::select! {

@@ -422,7 +422,9 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A slow HTTP client keeps the memory for large requests for minutes](bugs/http-slow-bodies.md)
 - [HTTP responses under 256 KiB are charged to no budget](bugs/http-small-responses.md)
 - [An HTTP request passed the limit on strings with the value `data`](bugs/http-value-taken-for-field.md)
+- [Every link waited for a courier whose reads hung](bugs/hung-courier-delays-links.md)
 - [A leader whose disk hung kept its primaries, so their shards took no writes](bugs/hung-disk-keeps-primaries.md)
+- [A slow disk stopped a node's HTTP port whenever the config changed](bugs/hung-disk-stops-http.md)
 - [An idle node did not know that its reads hung, and slow disks moved idle primaries back and forth](bugs/hung-reads-fail-idle-node.md)
 - [The first write to each idle shard failed if its primary's reads hung](bugs/hung-reads-fail-idle-shard.md)
 - [A restored cluster's ids outran the clock, and the next restore handed them out again](bugs/ids-outrun-the-clock.md)

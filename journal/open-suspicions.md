@@ -4,8 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- In [the profile `failing`](../testing/promises/PROMISES.md#the-latest-runs), seed 216405, three writes failed about 18 s after one leader's reads began to hang.
-- In that profile's seed 516010, while every disk stalled, a read over HTTP was answered after 15.8 s. The follower's own files were on the stalled disk too.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.

@@ -127,6 +127,28 @@ fn the_primary_delivers_if_its_courier_keeps_up_with_the_log_but_applies_nothing
     stream(&mut cluster, &[CLIENT_REGION, 0], writes, |_| ())
 }
 
+/// The outbox is empty between the links. Once the courier works again, the primary leaves the rows to it.
+#[test]
+fn only_the_first_link_waits_for_a_courier_that_applies_nothing() -> Checked {
+    let (mut cluster, destination, courier) = courier_apart_from_destination()?;
+    let mut links = links(&cluster, 0, destination);
+    let mut waits = |cluster: &mut Cluster| -> Checked<bool> {
+        cluster.run_for(2 * SECOND)?;
+        let (began, follower) = (cluster.world.now(), follower(cluster, 0));
+        save(cluster, follower, links.next().expect("ids do not run out"))?;
+        Ok(cluster.world.now() - began > SECOND)
+    };
+    for _ in 0..2 {
+        cluster.world.set_latencies(courier, Latencies { read: 20 * SECOND, ..three_regions().latencies });
+        assert_eq!([waits(&mut cluster)?, waits(&mut cluster)?, waits(&mut cluster)?], [true, false, false]);
+        cluster.world.set_latencies(courier, three_regions().latencies);
+        cluster.run_for(30 * SECOND)?;
+        assert!(!waits(&mut cluster)?);
+        cluster.run_for(SECOND)?;
+    }
+    Ok(())
+}
+
 /// A version that only the dead courier was told reaches the client's region from the destination's replica there.
 #[test]
 fn no_link_fails_when_its_courier_dies() -> Checked {

@@ -3,13 +3,13 @@
 **Status: fixed.**
 
 **How it showed.** The simulator's transport caught `Attendance`, `KeepOpen`, `Relay` and `FollowersOf` on connections of format 10.
-The code of d155d02d closes the connection at such a message and dials again, so it misreads nothing.
+A real leader of d155d02d that is sent `KeepOpen` logs "a peer sent a malformed message", closes that connection, and accepts the next.
 
 **Causes.** There were two.
 
 | Seeds | Cause |
 |---|---|
-| 430005809 and 430007423 at eb644e75, and 440011727 at d3a02707 | The sender adopted the new config and wrote the message in one iteration. The server closes its connections to older releases before it sends, but the simulator did so only in the next iteration. |
+| 430005809 and 430007423 at eb644e75, 440011727 at d3a02707, and 450005064 at ed53cd5e | The sender adopted the new config and wrote the message in one iteration. The server closes its connections to older releases before it sends, but the simulator did so only in the next iteration. |
 | 440023778 at d3a02707, and 410001148 at 29eaef6f | The sender had not heard of the finalising, so it was rightly connected to the old node. It passed on what a third node had said in format 11. The server did that too. |
 
 **Fix.** The simulator now closes when the server does. And each connection's buffer records the newest format that its messages need. If the peer lacks that format, the driver closes the connection instead of sending.

@@ -257,17 +257,14 @@ fn a_block_that_a_handover_turns_away_does_not_fail_for_a_later_write_to_another
     Ok(())
 }
 
-/// The write is relayed through the block's shard, which hands over while the write's own shard takes no deliveries.
-#[test]
-#[ignore = "a known issue"]
-fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
+/// Sends the writes that `prepare` registers, at each stage of a move of the first two shards to the third region.
+fn send_while_two_shards_move(format: Format, prepare: fn(&mut Cluster) -> Checked<Vec<usize>>) -> Checked {
     for delay in (0..2000 * MS).step_by(100_000) {
-        let (mut cluster, _) = start_cluster(far_apart())?;
+        let (mut cluster, _) = start_cluster(in_format(format, far_apart()))?;
+        let writes = prepare(&mut cluster)?;
         cluster.clients.allow_failures();
         let mut operator = Operator::new(0, &cluster);
         operator.edits = vec![Edit::Home(0, 2), Edit::Home(1, 2)];
-        let [home, near, _] = ids_in_each_region(&cluster);
-        let writes = register(&mut cluster, [block([put(home, 1), put(near, 1)]), put(near, 2)], false);
         let mut commands = Vec::new();
         for time in (0..4 * SECOND).step_by(10_000) {
             if time == delay {
@@ -282,6 +279,29 @@ fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
         }
     }
     Ok(())
+}
+
+/// The write is relayed through the block's shard, which hands over while the write's own shard takes no deliveries.
+#[test]
+#[ignore = "a known issue"]
+fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
+    send_while_two_shards_move(Format::FLEET, |cluster| {
+        let [home, near, _] = ids_in_each_region(cluster);
+        Ok(register(cluster, [block([put(home, 1), put(near, 1)]), put(near, 2)], false))
+    })
+}
+
+/// The reply needs a trim in the same term, and the other shard's election outlasts the handover's wait for that.
+#[test]
+#[ignore = "a known issue"]
+fn in_format_10_the_retry_of_a_link_is_answered_while_both_of_its_shards_move() -> Checked {
+    send_while_two_shards_move(Format::SAFEGUARDS, |cluster| {
+        let [home, near, _] = ids_in_each_region(cluster);
+        let writes = register(cluster, [link(home, near, 1)], true);
+        let first_attempt = send(cluster, HOME.follower, &writes);
+        assert_eq!(codes(cluster, first_attempt)?, ["ok"]);
+        Ok(writes)
+    })
 }
 
 /// A block of two shards and a merge into its second object, which must take turns.

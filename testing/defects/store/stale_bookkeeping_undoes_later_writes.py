@@ -23,8 +23,14 @@ def restart(p):
     return start(), tables() - before
 
 
+def metric(name: str) -> int:
+    connection = http.client.HTTPConnection("127.0.0.1", PORT + 1, timeout=30)
+    connection.request("GET", "/metrics")
+    return int(re.findall(rf"^{name} (\d+)", connection.getresponse().read().decode(), re.M)[0])
+
+
 def lose_table():
-    "Returns false if a compaction, or purges that finished too soon, have spoilt the set-up."
+    "Returns false if a compaction has spoilt the set-up."
     shutil.rmtree(DATA, ignore_errors=True)
     p = start()
     add_ballast()
@@ -33,7 +39,6 @@ def lose_table():
     c.many(enc("LINK.ADD", user, "likes", post, "TIME", 1) for user, post in PAIRS)
     c.many(enc("LINK.CLEAR", user, "likes") for user in USERS)
     p, _ = restart(p)
-    had_purges = not is_cleared()
     assert until(is_cleared, 40, 0.2), "set-up: the purges do not finish"
     add_ballast()
     # The store's only table gets a new name when it is compacted, soon after the start.
@@ -42,7 +47,7 @@ def lose_table():
     C().many(enc("LINK.ADD", user, "likes", post, "TIME", 2) for user, post in later)
     p, newest = restart(p)
     kill(p)
-    if not had_purges or not len(unfinished) == len(finished) == len(newest) == 1 or tables() != unfinished | finished | newest:
+    if not len(unfinished) == len(finished) == len(newest) == 1 or tables() != unfinished | finished | newest:
         return False
     os.remove(*finished)
     return True
@@ -57,6 +62,10 @@ assert until(lambda: "Lost:" in recover()[1], 20, 0.5), "set-up: nothing is lost
 rc, out = recover("--all", "--accept-loss")
 assert rc == 0, out
 time.sleep(10)
+assert until(lambda: metric("liana_purges_unfinished") == 0, 60, 0.5), "the purges that came back do not finish"
+# Only a purge that has come back deletes anything, and only stale rows. The long lists alone have under a third of those.
+deletes, stale = metric("liana_purge_deletes_total"), len(PAIRS) - len(later)
+assert deletes > stale / 2, f"set-up: only {deletes} of {stale} stale links came back with their purges"
 c = C()
 forward = {(user, post): at for user in USERS for post, at in links(c, user, "likes").items()}
 inverse = {(user, post): at for post in POSTS for user, at in links(c, post, "liked_by").items()}

@@ -37,7 +37,7 @@ for old, new in [("inbox", "archive"), ("archive", "inbox")] * (ROUNDS // 2):
     for client, (owner, ids) in zip(clients, lists):
         client.s.sendall(enc("MULTI") + b"".join(enc("LINK.RETYPE", owner, old, n, new) for n in ids) + enc("EXEC"))
     for client, (_, ids) in zip(clients, lists):
-        [client.read() for _ in range(len(ids) + 2)]
+        print(str([client.read() for _ in range(len(ids) + 2)][-1])[:120], flush=True)
         until("the inverses have arrived", lambda: c("LINK.COUNT", ids[-1], f"in_{new}", "FRESH")[1] == 1)
 peak = mem(leader.pid)
 verdict(peak > MEMORY + MARGIN, f"with --memory {MEMORY}MiB, the blocks took the leader's peak from {before} to {peak} MiB")

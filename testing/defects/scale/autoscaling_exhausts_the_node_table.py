@@ -14,7 +14,8 @@ region = Region(3, 30, 255).boot()
 first = len(region.ports)
 region.add("virginia-follower-31")
 assert region.admin("reconfigure", "remove", "virginia-follower-31")[0] == 0
-assert region.config()["changes"]["removed"] == [first]
+# A follower answers from its own copy of the config, which it gets after the commit.
+assert until(30, lambda: region.config()["changes"]["removed"] == [first])
 for total in (first + 1, 1000, 4000, 16384):
     config = region.config()
     changes = config["changes"]

@@ -150,20 +150,21 @@ fn a_whole_purge_between_a_claim_and_its_write_frees_no_id() {
 #[test]
 fn a_purged_key_cannot_be_read_but_keeps_its_id_through_a_restore_or_an_export() {
     let env = TestEnv::new();
-    let _server = env.serve("");
+    let server = env.serve("");
     let ([first, second], address) = (COLLIDING_USERS, env.address());
     env.run(&import_user(&env, &address, first));
     purge(&mut Client::connect(&address), key_id("user", first));
     env.run(&format!("backup --connect {address} backup"));
     env.run(&format!("export --connect {address} --links liana_key keys.csv"));
     assert!(!fs::read_to_string(env.path("keys.csv")).unwrap().contains(first));
-    for (command, source) in [("restore", "backup"), ("import --links liana_key --no-inverse", "keys.csv")] {
-        let copy = TestEnv::new();
-        let _server = copy.serve("");
-        copy.run(&format!("{command} --connect {} {}", copy.address(), env.path(source).display()));
-        let output = copy.run_failing(&import_user(&copy, &copy.address(), second));
+    drop(server);
+    for command in ["restore backup", "import --links liana_key --no-inverse keys.csv"] {
+        fs::remove_dir_all(env.path("data")).unwrap();
+        let _server = env.serve("");
+        env.run(&format!("{command} --connect {address}"));
+        let output = env.run_failing(&import_user(&env, &address, second));
         assert!(output.contains("a key of 'user' that has no record"), "{output}");
-        copy.run(&(import_user(&copy, &copy.address(), first) + " --bulk"));
-        assert_first_keeps_its_id(&copy);
+        env.run(&(import_user(&env, &address, first) + " --bulk"));
+        assert_first_keeps_its_id(&env);
     }
 }

@@ -165,7 +165,6 @@ impl Drop for SetOnDrop<'_> {
     }
 }
 
-/// Set `LIANA_GETTER_SEEDS` for a longer run.
 /// Keeps a small file in the page cache until the process ends.
 #[allow(unsafe_code)]
 fn lock_in_memory(path: &Path) {
@@ -212,6 +211,7 @@ fn a_get_from_memory_loads_no_summary_visits_each_key_once_and_stops_when_it_is_
     assert_eq!(visited(3).len(), 3);
 }
 
+/// Set `LIANA_GETTER_SEEDS` for a longer run.
 #[test]
 fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
     for seed in 0..std::env::var("LIANA_GETTER_SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {

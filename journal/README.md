@@ -271,6 +271,7 @@ These have ended, since [no node serves in those formats](retired-formats.md).
 - [A write behind a block is refused if both of their shards hand over at once](bugs/relayed-write-expires-in-handover.md)
 - [In format 10, the retry of a link ends in `UNKNOWN` if both of its shards hand over at once](bugs/handover-ends-before-trim.md)
 - [A proxy's client that also reads the feed stays with a follower that is cut off](bugs/proxy-stays-with-cut-off-follower.md)
+- [A deep pipeline that has been held gives up while its region's leader restarts](bugs/held-pipeline-gives-up-in-restart.md)
 
 ### Ended or explained by [the rule for damaged copies](damaged-logs.md) (14)
 

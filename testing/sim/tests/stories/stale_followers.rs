@@ -369,6 +369,27 @@ fn a_deep_pipeline_gives_up_on_a_long_hold_only_if_its_region_has_not_been_cut_o
     Ok(())
 }
 
+/// The reads are held until 2.4 s after the cut. The single one shows that the leader is back in time.
+#[test]
+#[ignore = "a known issue"]
+fn a_deep_pipeline_that_has_been_held_waits_for_a_leader_that_restarts_at_once() -> Checked {
+    let (mut cluster, id) = heal_without_a_majority(STREAM_POLICIES[0], &[HOME.follower, FAR.follower])?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
+    cluster.world.isolate(&FAR.nodes());
+    let (single, deep) = (cluster.connect(FAR.follower), cluster.connect(FAR.follower));
+    let absent = cluster.ids_on(SHARD).find(|&other| other != id).expect("a shard has many ids");
+    let only = cluster.send_read(single, get(absent));
+    cluster.keep_reply(only);
+    let last = send_deep_pipeline(&mut cluster, deep);
+    cluster.run_for(1800 * MS)?;
+    cluster.world.cut_power(FAR.leader);
+    cluster.world.start(FAR.leader)?;
+
+    assert_eq!(data_or_error(cluster.reply(only)?), "nil");
+    assert_eq!(data_or_error(cluster.reply(last)?), "nil", "the defect: the pipeline gave up");
+    Ok(())
+}
+
 #[test]
 fn a_deep_pipeline_does_not_give_up_on_a_replica_that_its_follower_has_not_listened_to() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;

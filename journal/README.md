@@ -272,6 +272,7 @@ These have ended, since [no node serves in those formats](retired-formats.md).
 - [In format 10, the retry of a link ends in `UNKNOWN` if both of its shards hand over at once](bugs/handover-ends-before-trim.md)
 - [A proxy's client that also reads the feed stays with a follower that is cut off](bugs/proxy-stays-with-cut-off-follower.md)
 - [A deep pipeline that has been held gives up while its region's leader restarts](bugs/held-pipeline-gives-up-in-restart.md)
+- [A replica that has committed by itself drops the new entries of a repeated append](bugs/overlapping-append-is-dropped.md)
 
 ### Ended or explained by [the rule for damaged copies](damaged-logs.md) (14)
 

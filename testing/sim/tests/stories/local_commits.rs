@@ -216,3 +216,38 @@ fn a_replica_that_only_a_deposed_primary_has_reached_acknowledges_none_of_its_wr
     cluster.world.heal()?;
     cluster.await_healthy()
 }
+
+/// The far replica commits the term's first writes by itself. The last write comes after the term's first commit, but before
+/// that replica's first acknowledgment, so the primary sends it in one append with those.
+#[test]
+#[ignore = "a known issue"]
+fn a_write_just_after_a_handover_reaches_a_far_region_within_a_second() -> Checked {
+    let mut setup = three_regions();
+    setup.spec.rtt_ms = vec![vec![0.0, 20.0, 400.0], vec![20.0, 0.0, 400.0], vec![400.0, 400.0, 0.0]];
+    let (mut cluster, id) = start_cluster(setup)?;
+    cluster.clients.allow_failures();
+    let began = cluster.world.now();
+    let mut operator = Operator::new(began, &cluster);
+    operator.edits = [Edit::Home(SHARD, 1)].into();
+    let mut elected_at = began;
+    while cluster.world.now() < elected_at + 100 * MS {
+        let now = cluster.world.now();
+        assert!(now < began + 60 * SECOND, "the move never ends");
+        operator.act(&mut cluster)?;
+        send(&mut cluster, 1, put(id, now));
+        cluster.run_for(10 * MS)?;
+        if cluster.world.primary_of(SHARD) != Some(NEAR.leader) {
+            elected_at = cluster.world.now();
+        }
+    }
+    save(&mut cluster, NEAR.follower, put(id, "last"))?;
+
+    let saved_at = cluster.world.now();
+    while data_or_error(cluster.read(FAR.follower, get(id))?) != "last" {
+        assert!(cluster.world.now() < saved_at + 5 * SECOND, "promise 4 is broken");
+        cluster.run_for(10 * MS)?;
+    }
+    let delay = cluster.world.now() - saved_at;
+    assert!(delay < SECOND, "the defect: the write took {delay} µs");
+    Ok(())
+}

@@ -56,6 +56,14 @@ impl Model {
             }
     }
 
+    /// A shard that has just closed still takes deliveries, and the writes that are relayed in those. But it begins no block
+    /// that concerns another shard.
+    pub(super) fn is_block_refused_by_load(&self, shard: ShardId, operation: &Operation) -> bool {
+        let Operation::Block(block) = operation else { return false };
+        self.loads[usize::from(shard)].phase.is_closed()
+            && block.0.iter().any(|write| write.shards(&self.topology) != (shard, None))
+    }
+
     /// Makes the step that an entry asks for, ahead of its commands.
     pub(super) fn advance_load(&mut self, shard: ShardId, commands: &[Command]) {
         let load = &mut self.loads[usize::from(shard)];

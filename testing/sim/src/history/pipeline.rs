@@ -58,7 +58,7 @@ impl Model {
 
     /// Returns false if the shard turns the write away.
     fn write_passed_on(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked<bool> {
-        if !self.is_in_time(shard, &write) {
+        if !self.is_in_time(shard, &write) || self.is_block_refused_by_load(shard, &write.operation) {
             return Ok(false);
         }
         if let Operation::Place(placement) = write.operation {

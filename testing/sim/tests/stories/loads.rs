@@ -12,8 +12,10 @@ use liana_sim::clients::{Read, Reply, TAG};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, Loader, MS, Round, SECOND};
 
+use crate::blocks::{block, ids_in_each_region};
 use crate::damage_fixtures::{find_copy, restart_followers, voter_and_learner, wipe};
 use crate::fixtures::*;
+use crate::pipelines::{codes, register, send};
 
 const FIRST_ID: Id = 100;
 
@@ -275,5 +277,51 @@ fn a_miss_gets_no_answer_from_after_a_load_if_a_hit_behind_it_is_from_before() -
     cluster.run_for(100 * MS)?;
     cluster.world.heal()?;
     assert_eq!([mark(&cluster.reply(miss)?), mark(&cluster.reply(hit)?)], ['?', '-']);
+    Ok(())
+}
+
+/// Sends a load's command to shard 1 alone, as if the other shards' commands were slow.
+fn tell_second_shard(cluster: &mut Cluster, command: &str) -> Checked {
+    let text = format!("SHARD.LOAD 1 1 {command}");
+    let words: Vec<_> = text.split(' ').map(str::as_bytes).collect();
+    let client = cluster.connect(NEAR.follower);
+    let command_id = cluster.clients.admin_command(client, &words, &mut cluster.world);
+    assert_eq!(cluster.reply(command_id)?.code(), None, "{command}");
+    Ok(())
+}
+
+/// The second block is delegated to shard 1. Its retry comes there through an outbox, which a closed shard still drains.
+#[test]
+fn a_block_that_is_relayed_to_a_closed_shard_changes_nothing_and_can_be_retried() -> Checked {
+    let mut first_outcomes = Vec::new();
+    for delay in (0..200 * MS).step_by(20_000) {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        cluster.clients.allow_failures();
+        tell_second_shard(&mut cluster, "BEGIN 7")?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let blocks = [block([put(near, 0), put(home, 0), put(far, 0)]), block([put(home, 1), put(far, 1)])];
+        let writes = register(&mut cluster, blocks, true);
+        let first_attempts = send(&mut cluster, NEAR.follower, &writes);
+        cluster.run_for(10 * MS + delay)?;
+        tell_second_shard(&mut cluster, "CLOSE 0")?;
+        let was_made = codes(&mut cluster, first_attempts)?[1] == "ok";
+        first_outcomes.push(was_made);
+
+        let retry = send(&mut cluster, FAR.follower, &writes[1..]);
+        assert_eq!(codes(&mut cluster, retry)?, ["OVERLOADED"], "after {delay} microseconds");
+        for id in [home, far] {
+            assert_eq!(read_everywhere(&mut cluster, id)?, [if was_made { "1" } else { "0" }; 3]);
+        }
+
+        tell_second_shard(&mut cluster, "ABANDON")?;
+        let retry = send(&mut cluster, FAR.follower, &writes[1..]);
+        assert_eq!(codes(&mut cluster, retry)?, ["ok"]);
+        cluster.run_for(SECOND)?;
+        for id in [home, far] {
+            assert_eq!(read_everywhere(&mut cluster, id)?, ["1"; 3]);
+        }
+        cluster.audit()?;
+    }
+    assert!(first_outcomes.contains(&true) && first_outcomes.contains(&false), "{first_outcomes:?}");
     Ok(())
 }

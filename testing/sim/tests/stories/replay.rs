@@ -46,6 +46,7 @@ fn seeds_that_once_failed_pass() -> Checked {
         440_003_753,
         440_011_727,
         440_023_778,
+        460_004_243,
     ]
     .into_iter()
     .try_for_each(|seed| simulate(seed, false).map(drop))

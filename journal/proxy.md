@@ -21,7 +21,8 @@ No answer is ever discarded, so there is no retry loop, and the table takes 384 
 
 A read demands only what *other* links have shown, since a follower already keeps one link monotonic item by item. The price is precision: after a fallback, a follower refuses by slot and by link, and not by item and by client.
 In a run of the check of the promises with three such faults (`proxy --secure --seed 2`, with `pause_then_cut`, `cut_in_steps` and `restart_follower_in_cut`), that refused 32 of 11,363 reads in cut-off regions.
-In two other runs, 7 and at least 10 such reads instead ran into the proxy's deadline. We have not traced those.
+In two other runs, 7 and at least 10 such reads instead ran into the proxy's deadline. In seed 50831 that was the same refusal, arriving late. The proxy had shown a version that the replica lacked,
+a follower can hold a read that demands one for 4.6 s, and the attempt at a second follower begins a second later.
 
 ## Fresh reads at a cut-off follower
 

@@ -20,4 +20,7 @@ Neither objected to crediting a write that was sent 1,000 s later, so the order 
 
 The 30 runs at 0bda35e1 and c1588989 were judged with the first attempt. The 15 at 8a44cad4 were judged with the second, and again with the checker as it is now, which found nothing more than the mistake in seed 511569.
 
+**What remains.** A single delete has no tagged change. In `power`, seed 62146, a deletion was credited to a delete with `IFVERSION` that had ended in `UNKNOWN` 84 s earlier.
+It is dated 52 ms after a delete without a condition was sent, which ended in `UNKNOWN` too.
+
 **Test.** None. A violation that rests on a deletion after an `UNKNOWN` must still be traced by hand.

@@ -531,6 +531,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A removed user can still write over HTTP](bugs/removed-password-writes-over-http.md)
 - [`liana check --repair` could bring back a link that a client had deleted](bugs/repair-brings-back-deleted-link.md)
 - [`liana check --repair` saved a link from a purge](bugs/repair-saves-purged-link.md)
+- [A former primary showed its uncommitted writes before it found a loss](bugs/replaced-entries-shown-before-the-verdict.md)
 - [A replaced history with a higher id stopped a recovered shard](bugs/replaced-history-stops-shard.md)
 - [A shard that forked by one empty entry hung, and was not called lost](bugs/empty-entry-hides-a-loss.md)
 - [A lost shard was no longer called lost once it was told to move](bugs/move-hides-lost-shard.md)

@@ -45,6 +45,7 @@ A pass reads the cursors of the shards that ask, so a cold start slows as their 
 ## What we had wrong
 
 - **The primary's verdict is not enough.** Its peers can apply the first entry before they hear that verdict, and would serve the fork meanwhile. So it sends them the evidence first (the planted defect *cursor-not-shared-with-peers*).
+- **The first entry is not always the first to be applied.** A former primary's [uncommitted entries come before it](bugs/replaced-entries-shown-before-the-verdict.md).
 - **A sole voter answers reads without an election.** With another leader down, it held the evidence, could commit nothing, and served on. It now refuses as soon as it is shown a position beyond its log. Until the first answer comes, it still answers reads that are not `FRESH`.
 - **We suspected that probes miss a cursor which only a learner has kept.** In the story they find it, once the destination is recovered. They [miss it only if that disk was away](bugs/cursor-consulted-only-by-delivery.md) when the destination's old voters answered.
 

@@ -223,9 +223,14 @@ impl Consensus {
             self.begin_recovering();
         }
         if standing.diverged && !former.diverged {
-            self.raft.step_down();
-            self.update_role();
+            self.step_down();
         }
+    }
+
+    /// Becomes a secondary that knows of no primary, and keeps the term.
+    pub fn step_down(&mut self) {
+        self.raft.step_down();
+        self.update_role();
     }
 
     /// The other members of the group.

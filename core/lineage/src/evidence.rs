@@ -35,6 +35,8 @@ pub struct CursorAhead {
 
 struct UnreachedPosition {
     position: ShardPosition,
+    /// This replica's own term when it heard of the position.
+    heard_in: u64,
     /// The first entry that this replica proposed in its latest term as the primary, after it had heard of the
     /// position. The position was committed by then, so it must come before that entry. This holds even if the lost
     /// writes had higher terms and versions.
@@ -48,7 +50,7 @@ impl LossEvidence {
         fail::fail_point!("quarantined-copy-not-evidence", |_| LossEvidence::default());
         let mut evidence = LossEvidence::default();
         if let Some(position) = quarantined {
-            evidence.add_unreached(position);
+            evidence.add_unreached(position, 0);
         }
         evidence
     }
@@ -86,13 +88,19 @@ impl LossEvidence {
         self.unreached.values().map(|unreached| unreached.position)
     }
 
-    pub fn add_unreached(&mut self, position: ShardPosition) {
+    /// The same positions, each with this replica's term when it heard of it.
+    pub fn unreached_with_terms_of_hearing(&self) -> impl Iterator<Item = (ShardPosition, u64)> {
+        self.unreached.values().map(|unreached| (unreached.position, unreached.heard_in))
+    }
+
+    pub fn add_unreached(&mut self, position: ShardPosition, heard_in: u64) {
         let is_wanted = match self.unreached.get(&position.nonce) {
             Some(kept) => kept.position.version < position.version,
             None => self.unreached.len() < MAX_UNREACHED,
         };
         if is_wanted {
-            self.unreached.insert(position.nonce, UnreachedPosition { position, must_precede: None });
+            self.unreached
+                .insert(position.nonce, UnreachedPosition { position, heard_in, must_precede: None });
         }
     }
 
@@ -117,7 +125,7 @@ impl LossEvidence {
     ) -> bool {
         self.cursor_ahead.take_if(|cursor| cursor.next_entry.term < applied.term);
         let mut has_diverged = self.cursor_ahead.is_some_and(|cursor| cursor.next_entry <= applied);
-        self.unreached.retain(|_, UnreachedPosition { position, must_precede }| {
+        self.unreached.retain(|_, UnreachedPosition { position, must_precede, .. }| {
             let relation = relation_to(position);
             let is_overdue =
                 must_precede.is_some_and(|entry| entry.term == applied.term && entry.index <= applied.index);

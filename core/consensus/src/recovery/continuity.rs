@@ -1,5 +1,7 @@
 //! Notices the restarts after which a group must [ask the other shards](super::inquiry) what they have seen of it.
 
+use liana_model::NodeId;
+
 use super::unheard::Inquiry;
 use crate::Consensus;
 
@@ -7,6 +9,18 @@ impl Consensus {
     /// Rises whenever what has been heard of the other shards' cursors stops counting.
     pub fn restarts_of_voters(&self) -> u64 {
         self.continuity.restarts
+    }
+
+    /// Whether this member is a primary that may owe its election, or its next commit, to peers that have forgotten a term.
+    pub fn may_lead_by_old_disks(&self) -> bool {
+        let Some(primary) = &self.as_primary else { return false };
+        let needs_restarted = self.needs_restarted_voters(|voter| primary.recovering_peers.contains(voter));
+        (self.applied().term < primary.term || needs_restarted) && !self.is_sole_voter()
+    }
+
+    /// Whether the voters that have kept running are no majority.
+    pub(super) fn needs_restarted_voters(&self, has_restarted: impl Fn(NodeId) -> bool) -> bool {
+        !self.members().is_quorum(|voter| !has_restarted(voter) && !self.is_excused(voter))
     }
 
     /// In format 10, whether every shard has answered a probe since the last such restart.

@@ -49,8 +49,7 @@ impl Consensus {
     /// Must be called on each tick.
     pub(crate) fn step_down_if_excused(&mut self) {
         if self.is_excused(self.node.id) && self.raft.role() != Role::Secondary {
-            self.raft.step_down();
-            self.update_role();
+            self.step_down();
         }
     }
 }

@@ -82,7 +82,7 @@ impl Consensus {
     pub(crate) fn awaits_cursors(&self, has_restarted: impl Fn(NodeId) -> bool) -> bool {
         fail::fail_point!("election-before-cursors", |_| false);
         let is_awaited = |it: &UnheardLeader| it.contact != Contact::OutOfReach && !it.is_asked_again;
-        !self.members().is_quorum(|voter| !has_restarted(voter) && !self.is_excused(voter))
+        self.needs_restarted_voters(has_restarted)
             && self.makes_inquiries()
             && self.continuity.inquiry.as_ref().is_none_or(|unheard| unheard.values().any(is_awaited))
     }

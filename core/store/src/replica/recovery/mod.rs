@@ -13,7 +13,7 @@
 //! [`liana_consensus::recovery`] keeps such a replica from doing harm in its group. The rest is here:
 //!
 //! - [`restart`]: when a restarted replica may answer reads.
-//! - [`loss`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
+//! - [`loss`], [`cursors`], [`quarantined`] and [`replaced`]: how replicas find out that their shard is lost.
 //! - [`forks`]: when a branch that former voters have written is such a loss.
 //! - [`siblings`]: why two recoveries that knew nothing of each other are one too.
 //!
@@ -24,6 +24,7 @@ mod forks;
 mod loss;
 pub mod probes;
 pub mod quarantined;
+mod replaced;
 mod restart;
 pub mod siblings;
 

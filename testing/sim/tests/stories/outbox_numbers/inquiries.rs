@@ -112,6 +112,87 @@ fn a_primary_whose_peers_went_back_to_old_disks_commits_nothing_before_it_has_th
     assert_refuses_without_a_fork(cluster, *source)
 }
 
+/// Peers that lag get the new term's first entries together, so the primary commits them all before it reaches its verdict.
+#[test]
+fn peers_on_older_disks_have_the_cursor_before_they_apply_the_first_entry() -> Checked {
+    // The evidence must come between two heartbeats in some run.
+    for read in [500, 600, 1500, 1600, 1700, 1800] {
+        let mut groups = Groups::new(Format::FLEET)?;
+        let (primary, link, far) = (groups.primary(), groups.link(0), groups.voters(groups.destination));
+        let peers = Vec::from_iter(groups.voters(groups.source).into_iter().filter(|&it| it != primary));
+        let Groups { cluster, follower, source, .. } = &mut groups;
+        let id = cluster.ids_on(*source).next().unwrap();
+        let mut old_disks = back_up(cluster, &peers);
+        save(cluster, *follower, put(id, "on one old disk"))?;
+        old_disks.extend(back_up(cluster, &[primary]));
+        save(cluster, *follower, link)?;
+
+        cluster.clients.allow_failures();
+        cluster.world.kill(*follower);
+        set_read_latency(cluster, &far, read * MS);
+        restore_old_disks(cluster, old_disks)?;
+        cluster.world.start(*follower)?;
+        cluster.run_for(10 * SECOND)?;
+        assert_refuses_without_a_fork(cluster, *source)?;
+    }
+    Ok(())
+}
+
+/// The lost term had replaced those writes. They come before the entry that decides, and take several flushes to apply.
+#[test]
+fn a_former_primary_that_has_heard_a_cursor_shows_none_of_its_uncommitted_writes() -> Checked {
+    [false, true].into_iter().try_for_each(lose_term_that_replaced_writes)
+}
+
+/// A primary that is paused keeps its term, and any other is elected again.
+fn lose_term_that_replaced_writes(is_paused: bool) -> Checked {
+    let mut groups = Groups::new(Format::FLEET)?;
+    let (primary, link, far) = (groups.primary(), groups.link(0), groups.voters(groups.destination));
+    let peers = Vec::from_iter(groups.voters(groups.source).into_iter().filter(|&it| it != primary));
+    let Groups { cluster, follower, source, .. } = &mut groups;
+    let ids = Vec::from_iter(cluster.ids_on(*source).take(40));
+    cluster.clients.allow_failures();
+    let old_disks = back_up(cluster, &peers);
+    cluster.world.isolate(&[primary, *follower]);
+    for &id in &ids {
+        let write = cluster.model.registry.register(put(id, format!("{id:9000}")), false).unwrap();
+        let client = cluster.connect(*follower);
+        cluster.send_write(client, write, None);
+        cluster.run_for(5 * MS)?;
+    }
+    if is_paused {
+        cluster.world.pause(primary);
+    }
+    cluster.world.kill(*follower);
+    cluster.world.reconnect_all();
+    cluster.world.isolate(&[primary]);
+    cluster.world.break_all_connections(primary);
+    cluster.world.start(*follower)?;
+    cluster.run_for(5 * SECOND)?;
+    save(cluster, *follower, link)?;
+
+    // The follower has time to open a stream from the former primary, before the cursor arrives.
+    cluster.world.kill(*follower);
+    set_read_latency(cluster, &far, 3 * SECOND);
+    restore_old_disks(cluster, old_disks)?;
+    cluster.world.start(*follower)?;
+    cluster.world.reconnect_all();
+    cluster.world.resume(primary);
+    cluster.run_for(2 * SECOND)?;
+    let (client, end) = (cluster.connect(*follower), cluster.world.now() + 8 * SECOND);
+    let mut reads = Vec::new();
+    while cluster.world.now() < end && !cluster.lost_shards(&[primary]).contains(source) {
+        let read = cluster.send_read(client, get(ids[0]));
+        reads.push(cluster.keep_reply(read));
+        cluster.run_for(MS / 5)?;
+    }
+    for read in reads {
+        let answer = data_or_error(cluster.reply(read)?);
+        assert!(matches!(&*answer, "nil" | "UNAVAILABLE"), "a client has read {}", answer.trim());
+    }
+    assert_refuses_without_a_fork(cluster, *source)
+}
+
 /// The destination stays without a majority, so it never applies the delivery again.
 #[test]
 fn a_delivery_that_a_power_cut_has_left_unapplied_shows_the_loss() -> Checked {

@@ -2,10 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../docs/known-issues.md) or a fix.
 
-## Wrong answers
-
-- If the catalog's primary is paused while its peers go back to old disks, it [may show its uncommitted entries](bugs/replaced-entries-shown-before-the-verdict.md) for a moment before it refuses.
-
 ## Refusals and delays
 
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.

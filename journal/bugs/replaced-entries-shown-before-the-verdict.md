@@ -12,7 +12,9 @@ For 0.4 ms of simulated time, a client read a write that the true history never 
 
 **Fix.** A primary [judges its log](../../core/store/src/replica/recovery/replaced.rs) before it can commit it. If a reported term is missing there, it has diverged, provided that it heard of the term before it campaigned. If it heard later, it steps down.
 So such a loss may take a further election to show. The rule leaves alone a sole voter, whose entries nobody replaces, and an established primary that has a majority without its restarted peers.
-The catalog makes no inquiry, so a primary of the catalog that was only paused may still commit on the very acknowledgment that shows the last restart. It then refuses at its next entry, as before. No run has shown that case.
+
+The catalog makes no inquiry, so we feared that its paused primary would commit on the very acknowledgment that shows the last restart. A story of that case fails without the new rule, and passes with it at six timings, for this reason.
+The voters that elected the lost term's primary lacked the replaced entries, and are a majority. On a new connection the primary probes from the end of its log, so each of them shows its restart in a rejection or a heartbeat's response, before it can acknowledge.
 
 | Other option | Why not |
 |---|---|

@@ -193,6 +193,54 @@ fn lose_term_that_replaced_writes(is_paused: bool) -> Checked {
     assert_refuses_without_a_fork(cluster, *source)
 }
 
+/// The catalog makes no inquiry, so its primary must step down before its restarted peers have all acknowledged.
+#[test]
+fn a_paused_primary_of_the_catalog_that_has_heard_a_follower_acknowledges_no_replaced_definition() -> Checked
+{
+    [100, 200, 300, 400, 600, 900].into_iter().try_for_each(|ms| lose_term_of_catalog(ms * MS))
+}
+
+fn lose_term_of_catalog(delay: Micros) -> Checked {
+    let spec = ClusterSpec { format: Format::FLEET, ..ClusterSpec::uniform(1, 3, 2, Survive::Node) };
+    let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
+    let catalog = cluster.world.topology().catalog_shard();
+    let (primary, followers) =
+        (cluster.world.primary_of(catalog).unwrap(), cluster.world.tier(Role::Follower));
+    let (writer, witness) = (followers[0], followers[1]);
+    let peers = Vec::from_iter(cluster.world.tier(Role::Leader).into_iter().filter(|&it| it != primary));
+    let define = |name: &str| Operation::Define { name: name.into(), inverse: None };
+    cluster.clients.allow_failures();
+    let old_disks = back_up(&cluster, &peers);
+    cluster.world.isolate(&[primary, writer]);
+    let write = cluster.model.registry.register(define("replaced"), false).unwrap();
+    let client = cluster.connect(writer);
+    let command = cluster.send_write(client, write, None);
+    cluster.keep_reply(command);
+    // These take more than one flush to apply.
+    for number in 0..200 {
+        let write = cluster.model.registry.register(define(&format!("type_{number:027}")), false).unwrap();
+        let client = cluster.connect(writer);
+        cluster.send_write(client, write, None);
+        cluster.run_for(MS)?;
+    }
+    cluster.world.pause(primary);
+    cluster.world.pause(writer);
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, witness, define("lost"))?;
+
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.run_for(delay)?;
+    cluster.world.reconnect_all();
+    cluster.world.resume(primary);
+    cluster.world.resume(writer);
+    let reply = cluster.reply(command)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(reply.code().is_some(), "the definition was acknowledged");
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&catalog));
+    assert!(!cluster.model.data_loss.forked.contains_key(&catalog), "the catalog has shown a fork");
+    Ok(())
+}
+
 /// The destination stays without a majority, so it never applies the delivery again.
 #[test]
 fn a_delivery_that_a_power_cut_has_left_unapplied_shows_the_loss() -> Checked {

@@ -7,6 +7,9 @@
 **Cause.** To stay behind the block, the write is relayed through the outbox of the block's shard. Such a write [lasts only while its sender's client waits for it](../lost-blocks.md), or else a recovered shard could decide it twice. So a new primary delivers those that it inherits as expired.
 The old primary goes on delivering them, and usually arrives first. Here the write's own shard was handing over too, and took none of its first three attempts. The successor's delivery then came 0.1 s before the fourth.
 
+We first thought that this needs distant regions. But seed 460021685, at 13c6edfe and at ed53cd5e, showed it between regions 22 ms apart, in format 10. The block's shard handed over within its region, while the write's shard began a new era.
+That shard took neither of the old primary's first two attempts, and the successor's delivery came 39 ms before the third.
+
 **Attempts.** None. These were considered.
 
 | Option | Why not |

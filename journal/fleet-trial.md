@@ -27,6 +27,40 @@ Most late renders of the first two runs had one of two causes.
 - **Declaring 40 seats in about twelve seconds,** with one command and one config each, made about 1% of renders late meanwhile. We did not find out whether the commands or the configs cost more.
 - **`--may-stop` counts voters, and not a region's copies.** It let a dead leader's neighbour stop, so both local copies of some shards were down, and their misses left the region. That made about 35 renders late in three seconds.
 
+## The whole trial
+
+Both runs had `LENGTH=600` and their data on tmpfs, and both failed. The first shared its 32 cores with tests. The second had an idle machine, where the search found twice the rate, so the trial kept 27 cores busy on average.
+Its search ran apart, and gave `RATE`.
+
+| On time in the worst region; the step's seconds | d3a02707, at 75,600 renders/s | ed53cd5e, at 158,700 |
+|---|---|---|
+| Nothing changes, and every node runs d155d02d. | 97.96%; 12 | 99.33%; 12 |
+| Every leader is upgraded. | 99.84%; 352 | 99.76%; 413 |
+| Every follower is upgraded. | 97.13%; 103 | 99.74%; 44 |
+| The upgrade is finalised, and seats are declared. | 97.55%; 23 | 99.44%; 17 |
+| The followers are halved. | 99.82%; 33 | 99.99%; 31 |
+| A leader dies. | 99.69%; 21 | 99.96%; 22 |
+| Three more die, and nine restart. | 99.60%; 64 | 99.98%; 58 |
+| Five leaders are added. | 99.44%; 35 | 97.58%; 36 |
+| The followers are doubled. | 99.40%; 37 | 99.96%; 40 |
+| The whole run | **99.28%**; 680 | **99.75%**; 673 |
+| From an acknowledgment to the feed's consumer: median, p99 and longest, s | 0.42, **40**, 55 | 0.11, **1.7**, 6.3 |
+| `liana check` | No differences | Stopped, at the run's 855th second |
+
+**The steps outlast `LENGTH` even on an idle machine,** and its default is 540. `liana verify` then ends while half of the followers are away, and reports an unfinished recording.
+
+**Were the servers or the consumers behind?** We expected that a hot shard outran the consumer that reads 50 entries at a time. The second run's history does not bear that out.
+These ages count from a change's version, and include the times of faults.
+
+| Reader | Median, p99 and longest, s | Shards with a change older than 2 s, of 240 |
+|---|---|---|
+| All shards, with `COUNT 10000` | 0.35, 3.8, 14 | 19 |
+| All shards, with `COUNT 50` | 0.35, 2.6, 18 | 26 |
+| The next change of one shard at a time, at one follower in Virginia | 0.20, 0.42, 0.61 | 0 |
+
+Both consumers fell behind in the same two half minutes, from 120 s and from 240 s, when leaders were restarting and the followers still ran d155d02d. After the upgrade, each half minute's p90 was at most 0.3 s.
+The consumers read different followers, so that points to the servers during restarts, and not to a consumer that is too slow. It is not proof: the two share a process, and the third reader saw no delay, though it ignored reads that got no entry. The cause is untraced.
+
 ## Three ways in which shards did swing
 
 **A shard's size depended on its leader.** It was that of the largest replica. So one leader that was behind with its compactions moved shards in every region, and each move changed the sizes again.

@@ -23,7 +23,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.
 - On [lossy links](lossy-links.md) and an overloaded machine, reads were up to 17 s stale.
-- In [the fleet's trial](../docs/benchmarks.md#a-fleets-routine), 45% of the changes took over a second to reach `liana verify`, and up to 55 s. Whether the servers or that consumer were behind is unknown.
+- In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
+- With [one of a region's two followers killed](../docs/benchmarks.md#a-killed-follower), 92% to 94% of renders are on time, where older builds kept 99% or more at similar rates. The builds have not been compared on one machine.
 - `liana dev` cannot resume after a node has been added by hand.
 
 ## Gaps in the tests

@@ -25,7 +25,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - On [lossy links](lossy-links.md) and an overloaded machine, reads were up to 17 s stale.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 - With [one of a region's two followers killed](../docs/benchmarks.md#a-killed-follower), 92% to 94% of renders are on time, where older builds kept 99% or more at similar rates. The builds have not been compared on one machine.
-- `liana dev` cannot resume after a node has been added by hand.
 
 ## Gaps in the tests
 

@@ -3,6 +3,7 @@
 **Status: open.** The test is `pipelines::in_format_10_the_retry_of_a_link_is_answered_while_both_of_its_shards_move`.
 
 **How it shows.** In seed 450003209, at ed53cd5e, the voters of a cluster in format 10 changed, between regions 200 ms apart and with no fault. The retry of a `LINK.DEL` got `UNKNOWN` after 1.5 s.
+Seed 460031789, at 13c6edfe, showed the same for the retry of a `LINK.ADD`, after 1.7 s, with round trips of about 210 ms.
 
 **Cause.** In format 10, such a reply [waits until its outbox row is trimmed in the same term](../unfinalised-safety.md), and a handover waits for that for at most a second.
 The inverse's shard was holding an election too, and refused the delivery at first. So the second passed, and the term ended.

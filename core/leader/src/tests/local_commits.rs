@@ -56,3 +56,17 @@ fn a_report_from_another_branch_of_the_source_acknowledges_nothing() {
         assert_eq!(cluster.take_outcome(FOLLOWER).is_some(), acknowledges);
     }
 }
+
+#[test]
+fn a_report_about_a_shard_that_does_not_exist_is_ignored() {
+    let mut cluster = Cluster::three_regions();
+    let position = cluster.replica(LEADER, 0).position();
+    let delivered =
+        Delivered { through: 0, watermark: 1, versions: Vec::new(), needs_data: false, bare_move: None };
+    let report = Report { position, is_from_sender: true, outcome: ReportedOutcome::Delivered(delivered) };
+    let request = OutboxRequest { source: 0, attempt: 0, probe_round: None }.encode();
+    let outcome = Outcome::Reported(Box::new(report));
+    cluster.send(SECONDARY, LEADER, Message::Outcome { shard: 200, origin: LEADER, request, outcome });
+    cluster.propose(FOLLOWER, LEADER, put(cluster.an_id(), "later"));
+    assert!(matches!(cluster.take_outcome(FOLLOWER), Some(Outcome::Done(_))));
+}

@@ -337,4 +337,20 @@ mod tests {
         });
         assert_eq!(is_usable, [true, false]);
     }
+
+    #[test]
+    fn an_identity_that_is_cut_short_anywhere_is_restored_from_its_copy() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 3, 1, Survive::Node)).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        DataFolder::claim(folder.path(), &topology, 0, false).unwrap();
+        for file in identity::FILES.map(|name| folder.path().join(name)) {
+            let whole = fs::read(&file).unwrap();
+            for length in 0..whole.len() - 1 {
+                fs::write(&file, &whole[..length]).unwrap();
+                Identity::check_format(folder.path()).unwrap();
+                DataFolder::claim(folder.path(), &topology, 0, false).unwrap();
+                assert_eq!(fs::read(&file).unwrap(), whole);
+            }
+        }
+    }
 }

@@ -125,7 +125,8 @@ impl Identity {
 
     /// Returns the format that a file names, even if another release wrote it and its other fields are unknown to this one.
     fn format_in(file: &Path) -> Option<Format> {
-        let table: toml::Table = bad_sectors::read_text(file)?.parse().ok()?;
+        // Only whole lines count, since a number that is cut short is another number.
+        let table: toml::Table = bad_sectors::read_text(file)?.rsplit_once('\n')?.0.parse().ok()?;
         let named: Format = table.get("format")?.clone().try_into().ok()?;
         let Ok(identity) = table.try_into::<Identity>() else { return Some(named) };
         // If the checksum is right for another number, then the number itself was damaged.

@@ -45,6 +45,9 @@ pub struct OutboxRequest {
 }
 
 impl OutboxRequest {
+    /// Stands for the attempt in an outcome that a successor has [passed on](Router::pass_to_predecessor).
+    pub const PASSED_ON: u16 = u16::MAX;
+
     pub fn encode(self) -> u64 {
         u64::from(self.probe_round.map_or(0, NonZeroU32::get)) << u32::BITS
             | u64::from(self.attempt) << ShardId::BITS
@@ -270,7 +273,8 @@ impl Router {
     /// the delivery. A destination gives a row's result only to the delivery that applies it, and both nodes deliver.
     pub fn pass_to_predecessor(&mut self, (source, shard): (ShardId, ShardId), outcome: Outcome, now: Now) {
         if let Some(origin) = self.store.replica(source).and_then(|replica| replica.predecessor(now)) {
-            let request = OutboxRequest { source, attempt: 0, probe_round: None }.encode();
+            let request =
+                OutboxRequest { source, attempt: OutboxRequest::PASSED_ON, probe_round: None }.encode();
             self.connections.send(origin, &Message::Outcome { shard, origin, request, outcome });
         }
     }

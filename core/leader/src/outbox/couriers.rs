@@ -41,9 +41,12 @@ impl Reports {
     }
 
     /// Whether another replica may wait for the outcomes of this one's deliveries. A courier's may come after the cluster has
-    /// stopped using couriers.
-    pub fn may_be_wanted(&self, source: ShardId, router: &Router) -> bool {
-        router.topology.format() >= Format::FLEET
+    /// stopped using couriers. An outcome that the successor has passed on would only be passed on again.
+    pub fn may_be_wanted(&self, source: ShardId, attempt: u16, router: &Router) -> bool {
+        let is_own = attempt != OutboxRequest::PASSED_ON;
+        fail::fail_point!("passed-outcome-reported-back", !is_own, |_| true);
+        is_own
+            && router.topology.format() >= Format::FLEET
             && (self.primary_changed_at.contains_key(&source)
                 || router.store.replica(source).is_some_and(|replica| !replica.is_primary()))
     }

@@ -1,8 +1,9 @@
 //! Each region commits, delivers and answers for itself, and the primary makes up for any replica that cannot.
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
-use liana_model::command::{LinkEdit, Operation};
+use liana_model::command::{LinkEdit, Operation, Outcome};
 use liana_model::{Id, NodeId, RegionId, ShardId};
+use liana_protocol::peer::Message;
 use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, Operator, SECOND};
@@ -146,6 +147,27 @@ fn only_the_first_link_waits_for_a_courier_that_applies_nothing() -> Checked {
         assert!(!waits(&mut cluster)?);
         cluster.run_for(SECOND)?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_receipt_is_passed_to_a_former_primary_only_once() -> Checked {
+    let mut cluster = five_regions(1, 1)?;
+    let home = replica_in(&cluster, 0, 0);
+    cluster.world.kill(home);
+    cluster.run_for(8 * SECOND)?;
+    cluster.world.start(home)?;
+    assert!(cluster.run_until(60 * SECOND, |it| it.world.primary_of(0) == Some(home))?);
+    cluster.run_for(300 * MS)?;
+    cluster.world.take_captured();
+    let puts = [0, 1].map(|shard| put(cluster.ids_on(shard).next().expect("ids do not run out"), "post"));
+    let follower = follower(&cluster, 0);
+    save(&mut cluster, follower, block(puts))?;
+    cluster.run_for(5 * SECOND)?;
+    let receipts = cluster.world.take_captured().into_iter().filter(|(from, _, message)| {
+        *from == home && matches!(message, Message::Outcome { outcome: Outcome::PartApplied { .. }, .. })
+    });
+    assert_eq!(receipts.count(), 1);
     Ok(())
 }
 

@@ -624,3 +624,5 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A node that was rolled back during the finalising was sent messages that it could not decode](bugs/new-messages-reach-rolled-back-node.md)
 - [A proxy refused a part of a pipeline after a bulk load](bugs/proxy-refuses-pipeline-after-load.md)
 - [A node whose clock is past the certificates' expiry can make no new connection](bugs/wrong-clock-stops-new-connections.md)
+- [After a handover, each receipt of a block bounced between two leaders](bugs/receipts-bounce-after-a-handover.md)
+- [An identity file that was cut short named format 1](bugs/cut-identity-names-format-1.md)

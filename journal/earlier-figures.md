@@ -554,3 +554,35 @@ The last series gave **70,600, 72,200 and 64,400** links/s, beside 80,500, 68,80
 | From a purge of 74,000 links to the end of its undo | 10.2, 11.2 and 10.7 s |
 
 So a restore reaches only **about 60%** of a bulk load's rate. The target is the same rate.
+
+## The disk benchmark at 123f6232
+
+| Three runs of each, on 8 cores | Renders/s/core | Renders/s | A render's p99, ms | The disk's own limit, in thousands of reads a second |
+|---|---|---|---|---|
+| 123f6232 | 45,385, 45,147, 45,330 | 91,900, 112,000, 102,000 | 35, 48, 44 | 187, 185, 163 |
+| d155d02d | 22,632, 25,153, 20,792 | 83,500, 102,000, 84,200 | 46, 48, 47 | 171, 197, 171 |
+| Redis and PostgreSQL | 3,622, 3,669, 3,447 | 16,600, 17,800, 16,400 | 36, 34, 33 | |
+
+| 123f6232 against | Target for each core | By medians | Our worst run against its best | Renders/s, by medians |
+|---|---|---|---|---|
+| d155d02d | 2 | 2.00 | **1.79** | 1.21 |
+| Redis and PostgreSQL | 10 | 12.5 | 12.3 | 6.1 |
+
+All ran with `PEAK_FLAGS="--budget 62 --warm-up 18 --seconds 5" taskset -c 0-7` and 123f6232's load generator. The two builds alternated, with no steal, and no node was killed.
+Redis and PostgreSQL had three searches in a row after one load, between the first pair and the second, with 20 s of steal in all. Our highest rate is [bound by the disk](misses-on-the-worker.md#the-result).
+
+`FLOOD=300 make bench-disk` offers twice the highest rate for five minutes. In three runs with the default memory, no node was killed. The last two, at 4657adf, finished 141% and 134% of the highest rate on time, and were 99.9% on time again within 2 s.
+There is little slack: with followers of 228 MiB, **one was killed** for lack of memory.
+
+## At 59ea7688, on a starved host
+
+`make bench` ran with the full search, and 59ea7688's load generator for both builds. From the second pair on, the host took about a quarter of the cores. One failed trial caps a search, so those pairs say little about either build.
+
+| Three alternating runs of each | Renders/s/core | Renders/s | Steal |
+|---|---|---|---|
+| 59ea7688 | 50,250, 25,315, 8,391 | 463,000, 192,000, 65,700 | 40, 1,192, 1,595 |
+| d155d02d | 32,894, 4,076, 14,510 | 464,000, 30,400, 131,000 | 53, 1,145, 1,056 |
+
+The ratio is **1.74** by medians, **1.53** in the first pair, and **0.26** for the worst run against the best.
+
+`ROWS=follower-stall make bench-stalls` then gave **98.6%**, 99.999% and **78.2%** on time, at 300,000 renders/s. The host took 189 core-seconds during its search and its three runs, but we did not record when.

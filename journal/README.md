@@ -537,6 +537,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A lost shard was no longer called lost once it was told to move](bugs/move-hides-lost-shard.md)
 - [Chance differences in the misses moved shards back and forth](bugs/chance-swings-shards.md)
 - [The simulator misjudged when the controller had come to rest](bugs/trial-misjudges-rest.md)
+- [The simulator took a cursor from before a recovery for evidence of a later loss](bugs/model-compares-indexes-across-histories.md)
 - [The simulator's model executed a block that a closed shard refuses](bugs/model-executes-block-on-closed-shard.md)
 - [The replay of a salvaged copy's log discarded readable rows, and undid a deletion](bugs/replay-discards-salvaged-rows.md)
 - [A copy that its log could restore was listed as empty](bugs/replayable-copy-listed-as-empty.md)

@@ -33,12 +33,18 @@ impl Model {
 
     /// The shards whose cursors have seen an entry that the forked shard `from` has lost.
     pub fn cursors_showing_loss(&self, from: ShardId) -> impl Iterator<Item = ShardId> {
-        let lost_index = self.data_loss.forked.get(&from).copied().unwrap_or(u64::MAX);
-        self.outboxes.range((from, 0)..=(from, ShardId::MAX)).filter_map(move |(&(_, to), outbox)| {
-            let seen =
-                outbox.source.filter(|_| !outbox.source_may_be_fork && !self.data_loss.may_show_fork(to))?;
-            let is_of_present_history = !self.former.contains_key(&(from, seen.history));
-            (is_of_present_history && seen.entry.index >= lost_index).then_some(to)
+        let destinations = self.outboxes.range((from, 0)..=(from, ShardId::MAX)).map(|(&(_, to), _)| to);
+        destinations
+            .filter(move |&to| self.has_cursor_seen_loss(from, to) && !self.data_loss.may_show_fork(to))
+    }
+
+    /// Whether the cursor that `to` keeps for `from` has seen an entry that `from` has lost in a fork. Each history
+    /// numbers its entries anew, so an index from before a recovery says nothing of the entries after it.
+    fn has_cursor_seen_loss(&self, from: ShardId, to: ShardId) -> bool {
+        let Some(&lost_index) = self.data_loss.forked.get(&from) else { return false };
+        let outbox = self.outboxes.get(&(from, to)).filter(|outbox| !outbox.source_may_be_fork);
+        outbox.and_then(|outbox| outbox.source).is_some_and(|seen| {
+            !self.former.contains_key(&(from, seen.history)) && seen.entry.index >= lost_index
         })
     }
 
@@ -81,13 +87,12 @@ impl Model {
         sent: Vec<OutboxWrite>,
         lineage: Option<Lineage>,
     ) -> Checked {
+        if lineage.is_some() && self.has_cursor_seen_loss(from, to) {
+            self.data_loss.shown_by_cursor.entry(from).or_insert(self.now);
+        }
         let outbox = self.outboxes.entry((from, to)).or_default();
         let mut goes_back = false;
         if let (Some(lineage), Some(earlier)) = (&lineage, outbox.source) {
-            let lost_index = self.data_loss.forked.get(&from);
-            if !outbox.source_may_be_fork && lost_index.is_some_and(|&index| earlier.entry.index >= index) {
-                self.data_loss.shown_by_cursor.entry(from).or_insert(self.now);
-            }
             if !lineage.follows(&earlier) {
                 return Ok(());
             }

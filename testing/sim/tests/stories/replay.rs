@@ -77,6 +77,7 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
         410_004_186,
         430_005_184,
         440_008_281,
+        460_046_168,
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))

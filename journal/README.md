@@ -149,6 +149,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Simulating disk damage and data loss](simulated-damage.md): how to check a cluster that has lost data, and the bugs that this found.
 - [The seeds that were run after the fixes](seeds-after-the-fixes.md): their ranges and commits, and the cause of each failure.
 - [The long checks of format 11](seeds-of-format-11.md): new seeds, the model checker, the disk trials and the reproductions.
+- [Upgrades, old data, installs and two cores](release-checks.md): what a release of format 11 was tried with, and the runs that failed.
 - [Trials of file damage and power cuts on real processes](damage-trials.md): a checker that knows no file format, what it found, and why the earlier tests missed so much.
 - [Model checking our changes to Raft](model-checking.md): a model of one shard, the bugs that it found, and what fails without each rule.
 - [`liana verify`: checking the promises from the clients' side](history-checker.md): how it checks every read, and the planted defects that it caught and missed.

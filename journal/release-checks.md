@@ -1,0 +1,39 @@
+# Upgrades, old data, installs and two cores
+
+These checks of format 11 ran on one machine of 32 cores, which other work kept at a load average of 40 to 490.
+
+## Upgrades and installs
+
+| Check | Commit | Result |
+|---|---|---|
+| `make upgrade-trial` | 59ea7688 once, and 13c6edfe twice | It passed, with no failed render and no wrong answer. Of 7,200 writes, 40 to 70 failed. |
+| The same | 2acc6a22 | **The first run failed.** A second, unchanged and beside a run of 13c6edfe, passed with 59 failed writes against 54. |
+| Folders and backups of formats 8, 9, 10 and 11 | 2acc6a22 | Each old program loaded 102,404 rows into a server and into three regions, took a backup, and was killed. The exports were equal after opening, after finalising, and after a restore. An old token and an old `ONCE` key still worked. |
+| d155d02d's tests of its Rust, Python, TypeScript and cluster clients, its examples and its tutorial | 2acc6a22 | All passed against the new server. |
+| `make demo` in a new clone, with an earlier build's `target` | 13c6edfe | Every render was on time and right. |
+| The archive, the unpacked Debian package, and `cargo install --git` | 13c6edfe | Each rendered 40,000 feeds in five regions, all on time and right. The wheel, the npm package, and the Python and Rust clients from git ran their examples. |
+
+In the failed run, the steps took 231 s and so outlasted the load of 120 s. No render failed or was wrong, but 2,289 writes failed, the median write took 1.6 s, and the history was not judged.
+The disk was shared, and another test's nodes logged syncs of 0.5 to 2.8 s in that minute. That is probably why, but the trial's own logs were not kept.
+
+The old programs were 156c48c6 with the feature `previous-format`, a2adec98, d155d02d and ed53cd5e.
+
+## The tests on two cores
+
+These ran at ed53cd5e, with priority over the machine's other work.
+
+| Step | Minutes | Result |
+|---|---|---|
+| `cargo test` | 70 | 1,853 passed. One failed because other work had filled the disk, as its error said, and it passed once there was room. |
+| `step-protocols` | 5 | It passed, once Prometheus had been installed. |
+| `step-clients`, `step-history`, `step-disks`, `step-known-issues` | 5, 2, 2, 7 | They passed. |
+| `step-without-proofs` | Stopped after 25 | The stories passed. Of 129 process tests, 86 had passed, and **one had failed**. |
+| The lints, `step-seeds`, `step-assertions`, `step-dependencies` | | Not run. None depends on real time. |
+
+`a_standalone_server_grows_to_four_regions_and_is_then_retired` failed in that same minute of slow syncs. Its `liana verify` was still reading back when the harness's 60 s ran out, of which its load takes 25.
+So `while_verifying` depends on the disk's speed. The test was neither changed nor run again, and it had passed under `cargo test`.
+
+## Dead code
+
+A search by name misses a function that shares its name with another. So we marked all 5,578 public functions and constants as deprecated, and collected the compiler's warnings.
+Only 22 had no use: 15 stand-ins for systems other than Linux, and seven methods of the Rust client. Six of those now have a test, and `without_gathering` has none.

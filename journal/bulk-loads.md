@@ -67,10 +67,22 @@ shards' close, and so showed the loaded lists of some shards beside the cached, 
   bytes, and a push would not work in RESP2. The follower only compares the client's number, so a client cannot raise the follower's.
 - Our own clients join followers' answers too. Their connections are shared by concurrent batches, so they name the load in each
   `READ`, as its `LOAD` option. The proxy sends a command for every id, so it sets that option once for the connection.
-- A Redis Cluster client names no load, so it still sees a part (`cluster_client_sees_part_of_load.py`). One of its two followers would
+- A Redis Cluster client names no load, so it still saw a part (`cluster_client_sees_part_of_load.py`). One of its two followers would
   have to refuse. The one that is cut off cannot tell that from a cut-off region whose other nodes are down, where it must answer.
   The other cannot tell it from a dead follower, and would refuse for as long. A lease from most of a region's nodes would keep a
   whole region answering, but it needs new messages, and would take every hit from a lone follower, load or no load.
+
+We had only weighed making followers refuse. **Now the load refuses** (`tools/data/src/bulk/confirm.rs`), which needs no new message and no lease.
+After the close, the tool reads one id of each shard at every follower, and demands the close's own refusal. It also demands that each leader's
+report shows its replicas closed, since a follower could later fall back to one that is behind. Otherwise it abandons the load.
+
+- The price is that one dead node stops a load, after about 15 seconds in which clients are refused. `--ignore-absent` skips the check, and brings
+  the wrong answer back (`cluster_client_sees_part_of_forced_load.py`).
+- A cluster with one follower is not asked. No other follower can differ from it, and a standalone server's listed address may be out of reach.
+- A report shows that the close is applied, not that it is synced. A replica that loses it, in a power loss or on an old disk, might serve a follower
+  that is cut off with it. No test has that case.
+- Neither answer names the load, so a node that is still closed for an earlier one passes. It refuses reads until it catches up.
+- Each follower is asked about every shard. We have not measured that on a large cluster.
 
 ## What we got wrong
 

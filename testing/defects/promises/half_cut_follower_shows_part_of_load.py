@@ -14,7 +14,9 @@ with open(f"{TMP}/saw.csv", "w") as file:
 for target in ("a-leader-2", "b", "c"):
     must("cut", target, "a-follower-1")
     must("cut", "a-follower-1", target)
-status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
+status, output = admin(
+    "import", "--bulk", "--ignore-absent", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1
+)
 assert status == 0, output
 counts = [reply[1] for reply in pipeline(client, reads) if not isinstance(reply, Err)]
 verdict(

@@ -14,7 +14,9 @@ assert {reply[1] for reply in pipeline(C(), reads) + pipeline(client, reads)} ==
 with open(f"{TMP}/saw.csv", "w") as file:
     file.write("id1,id2\n" + "".join(f"{id},1\n" for id in ids))
 must("isolate", "a-follower-1")
-status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
+status, output = admin(
+    "import", "--bulk", "--ignore-absent", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1
+)
 assert status == 0, output
 errors = [reply for reply in pipeline(client, reads) if isinstance(reply, Err)]
 verdict(bool(errors), f"{len(errors)} of {len(reads)} reads failed: {set(errors)}")

@@ -14,7 +14,9 @@ assert {reply[1] for reply in pipeline(C(), reads) + pipeline(client, reads)} ==
 with open(f"{TMP}/saw.csv", "w") as file:
     file.write("id1,id2\n" + "".join(f"{id},1\n" for id in ids))
 must("isolate", "a-follower-1")
-status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
+status, output = admin(
+    "import", "--bulk", "--ignore-absent", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1
+)
 assert status == 0, output
 # The proxy learns of the load during this pipeline, so the load may appear in its course, but only once.
 first = [reply[1] for reply in pipeline(client, reads) if not isinstance(reply, Err)]

@@ -14,7 +14,9 @@ pipeline(C(), [("LINK.COUNT", id, "saw") for id in ids])
 with open(f"{TMP}/saw.csv", "w") as file:
     file.write("id1,id2\n" + "".join(f"{id},1\n" for id in ids))
 must("isolate", "a-follower-1")
-status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
+status, output = admin(
+    "import", "--bulk", "--ignore-absent", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1
+)
 assert status == 0, output
 counts = [answer.count for answer in graph.session().read(*reads)]
 verdict(set(counts) != {1}, f"{counts.count(1)} lists have their link, and {counts.count(0)} lack it")

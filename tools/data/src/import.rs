@@ -14,7 +14,7 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
-use crate::bulk::{self, BulkArgs, KeySorter, Sorter};
+use crate::bulk::{self, BulkArgs, ConfirmArgs, KeySorter, Sorter};
 use crate::cluster::{Cluster, ConditionArgs, InFlightArgs, KeyRegistry, Loader, Overwrite};
 use crate::files::{Columns, Dialect, Lines, NumberedRow, Reader};
 use crate::progress::Progress;
@@ -53,6 +53,8 @@ pub struct Args {
     end_bulk: bool,
     #[command(flatten)]
     sorting: BulkArgs,
+    #[command(flatten)]
+    confirm: ConfirmArgs,
     #[command(flatten)]
     conditions: ConditionArgs,
     #[command(flatten)]
@@ -262,7 +264,8 @@ async fn load_in_bulk(
     }
     let sorted = sorter.finish().context("nothing was imported")?;
     progress.bar.finish_and_clear();
-    bulk::load(cluster, sorted, args.in_flight, async || Ok(())).await?;
+    let confirm = async || args.confirm.confirm_close(cluster, &args.connect).await;
+    bulk::load(cluster, sorted, args.in_flight, async || Ok(()), confirm).await?;
     println!("Imported {} {} {}", HumanCount(rows), args.row_type, progress.finish());
     Ok(())
 }

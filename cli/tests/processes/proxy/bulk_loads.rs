@@ -10,7 +10,10 @@ fn load_without_second_follower(env: &TestEnv, cluster: &DevCluster, (id1, id2):
     harness::Client::connect(second).call::<(u64, u64)>(&format!("LINK.COUNT {id1} likes"));
     cluster.fault("isolate a-follower-2");
     std::fs::write(env.path("likes.csv"), format!("id1,id2\n{id1},{id2}\n")).unwrap();
-    env.run(&format!("import --bulk --links likes --inverse liked_by likes.csv --connect {}", env.address()));
+    env.run(&format!(
+        "import --bulk --ignore-absent --links likes --inverse liked_by likes.csv --connect {}",
+        env.address()
+    ));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::folder::{BackupFolder, Manifest};
 use super::place::Place;
 use super::source::Source;
 use super::time::Time;
-use crate::bulk::{self, BulkArgs, Sorter};
+use crate::bulk::{self, BulkArgs, ConfirmArgs, Sorter};
 use crate::cluster::{Cluster, InFlightArgs, Page};
 use crate::files::{Lines, json};
 use crate::progress::Progress;
@@ -32,11 +32,13 @@ pub struct Args {
     #[command(flatten)]
     sorting: BulkArgs,
     #[command(flatten)]
+    confirm: ConfirmArgs,
+    #[command(flatten)]
     connect: ConnectArgs,
 }
 
 /// Verifies the backup, checks that the cluster is empty or holds part of the same backup, and loads it.
-pub fn run(Args { place, until, in_flight, sorting, connect }: Args) -> Result<()> {
+pub fn run(Args { place, until, in_flight, sorting, confirm, connect }: Args) -> Result<()> {
     let Source { folder, manifest, temporary: _kept } = Source::open(&place, until, &sorting)?;
     let contents =
         format!("{} objects and {} links", HumanCount(manifest.objects), HumanCount(manifest.links));
@@ -57,7 +59,9 @@ pub fn run(Args { place, until, in_flight, sorting, connect }: Args) -> Result<(
         };
         let sorted = sort.await.context("the restore has not begun")?;
         progress.bar.finish_and_clear();
-        bulk::load(cluster, sorted, in_flight, async || reserve_old_ids(cluster, &manifest).await).await?;
+        let reserve = async || reserve_old_ids(cluster, &manifest).await;
+        let confirm = async || confirm.confirm_close(cluster, &connect).await;
+        bulk::load(cluster, sorted, in_flight, reserve, confirm).await?;
         println!("Restored {contents} {}", progress.finish());
         Ok(())
     })

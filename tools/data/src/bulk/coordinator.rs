@@ -52,12 +52,13 @@ pub fn check_link_types(defined: &[LinkType], wanted: &BTreeMap<String, Option<S
 }
 
 /// Adds the rows to the cluster, or finishes an interrupted load of the same rows. It defines their link types.
-/// `before_close` is for other changes that must precede the rows.
+/// `before_close` is for other changes that must precede the rows. If it or `after_close` fails, the load is abandoned.
 pub async fn load(
     cluster: &Cluster,
     sorted: Sorted,
     in_flight: InFlightArgs,
     before_close: impl AsyncFnOnce() -> Result<()>,
+    after_close: impl AsyncFnOnce() -> Result<()>,
 ) -> Result<()> {
     let statuses = Statuses::read(cluster).await?;
     let number = match statuses.unfinished() {
@@ -76,7 +77,7 @@ pub async fn load(
         }
     };
     let load = Load { cluster, number };
-    let staged = match unless_interrupted(load.prepare(sorted, in_flight, before_close)).await {
+    let staged = match unless_interrupted(load.prepare(sorted, in_flight, before_close, after_close)).await {
         Ok(staged) => staged,
         Err(error) => {
             eprintln!("Abandoning the load");
@@ -129,6 +130,7 @@ impl Load<'_> {
         sorted: Sorted,
         in_flight: InFlightArgs,
         before_close: impl AsyncFnOnce() -> Result<()>,
+        after_close: impl AsyncFnOnce() -> Result<()>,
     ) -> Result<Vec<Staged>> {
         let Sorted { types, fingerprint, runs } = sorted;
         let begin = async |shard| self.order(shard, ("BEGIN", fingerprint)).await;
@@ -146,6 +148,7 @@ impl Load<'_> {
         for _ in 0..=DRAINS {
             self.cluster.on_every_shard(&close).await?;
         }
+        after_close().await?;
         let progress = progress_of(&staged);
         let check = async |shard| {
             let mut steps = Steps::of(shard, &staged, &progress);

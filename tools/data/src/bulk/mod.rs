@@ -3,8 +3,9 @@
 //! 1. A [`Sorter`] takes all the rows, adds each link's inverse, and writes sorted [`runs`] to temporary files. The cluster is
 //!    not touched before it has seen the whole input.
 //! 2. [`staging`] merges the runs shard by shard, and sends the chunks.
-//! 3. [`coordinator`] has the shards check and ingest those, or abandon them.
+//! 3. [`coordinator`] has the shards check and ingest those, or abandon them. It goes on only if all nodes [`confirm`] the close.
 
+mod confirm;
 mod coordinator;
 mod keys;
 mod runs;
@@ -14,6 +15,7 @@ mod status;
 
 use std::path::PathBuf;
 
+pub use self::confirm::ConfirmArgs;
 pub use self::coordinator::{check_cluster, check_link_types, end_interrupted, load};
 pub use self::keys::KeySorter;
 pub use self::sorter::Sorter;

@@ -32,6 +32,16 @@ pub struct Cluster {
     load_clients: Vec<Client>,
 }
 
+/// A node, as `TOPOLOGY` lists it.
+pub struct Node {
+    /// The node's name in the cluster config.
+    pub name: String,
+    /// The address for clients, which only a follower has.
+    pub client: Option<String>,
+    /// The address of the node's health report.
+    pub http: String,
+}
+
 /// A snapshot of a shard at one log index, which includes every write acknowledged before the view was opened.
 #[derive(Clone, Copy)]
 pub struct ReadView {
@@ -137,10 +147,20 @@ impl Cluster {
 
     /// Returns every link type, including one that was defined a moment ago in another region.
     pub async fn link_types(&self) -> Result<Vec<LinkType>> {
+        rows(self.ask_catalog("LINK.TYPES").await?, |(name, inverse)| Ok(LinkType { name, inverse }))
+    }
+
+    /// Returns every node of the latest cluster config.
+    pub async fn nodes(&self) -> Result<Vec<Node>> {
+        let node =
+            |(name, _role, _region, client, http): (_, Value, Value, _, _)| Ok(Node { name, client, http });
+        rows(self.ask_catalog("TOPOLOGY").await?, node)
+    }
+
+    async fn ask_catalog(&self, command: &str) -> Result<Vec<Value>> {
         // A follower answers this empty write only once it has caught up with the catalog.
         let catch_up = cmd("SHARD.RESERVE").arg(self.shards.end).arg(0).take();
-        let types = self.client.call_after(&catch_up, &cmd("LINK.TYPES")).await?;
-        rows(types, |(name, inverse)| Ok(LinkType { name, inverse }))
+        Ok(self.client.call_after(&catch_up, &cmd(command)).await?)
     }
 
     /// Makes every replica of the shard take a snapshot at the same log index.

@@ -59,6 +59,17 @@ The first step of the misses was then timed alone, on three busy cores at loads 
 
 There is no expected failure, since no placement failed reliably. The next step is to alternate both builds on an idle machine, and then beside a constant load.
 
+### Others, at 2acc6a22
+
+No script was changed.
+
+- `noisy_neighbour.py` allows 5% of another client's misses to take over 100 ms. It failed in four of six runs, at loads of about 230 to 400, with up to 11% late beside the merges and 23% beside the crawler. No read was refused.
+  Four of the runs were made beside 13c6edfe while the load fell from 320 to 170. 2acc6a22 failed in the first two, and 13c6edfe in the first.
+- `accept_stalls_others.py` found stalls near connection 788 in all three of its servers, at a load over 200. The table of open files does not double there, and stalls were frequent everywhere. It held in a second run.
+- `maxage_after_pause_is_stale.py` gave no verdict in two runs, because it could not pause the follower in the middle of an iteration. The follower had nearly always read all 500 sockets before the script ran again, as had that of 13c6edfe. A copy that keeps the two on different cores held.
+- `stale_bookkeeping_undoes_later_writes.py` gave no verdict once, because no purge came back. They may have finished before the kill, which was not checked. It held in a second run.
+- Five scripts of restored and retired regions timed out in their set-up while the load rose to 600. The nodes' logs were not kept. Each held in a second run, at about 230.
+
 ## Gaps in the tests
 
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.

@@ -83,6 +83,9 @@ report shows its replicas closed, since a follower could later fall back to one 
   that is cut off with it. No test has that case.
 - Neither answer names the load, so a node that is still closed for an earlier one passes. It refuses reads until it catches up.
 - Each follower is asked about every shard. We have not measured that on a large cluster.
+- The load asks the nodes that `TOPOLOGY` lists, and we had overlooked that a seat which is cut off leaves that list after about 14 s, and goes on serving
+  (`cluster_client_sees_part_of_load_at_seat.py`). Two remedies are unbuilt. To ask every seat of the config is one rule, but an autoscaled cluster would always need the flag.
+  To excuse a seat that refuses the connection, or whose name does not resolve, would spare most such clusters, but a firewall or a failing resolver looks the same.
 
 ## What we got wrong
 

@@ -10,8 +10,8 @@ These checks of format 11 ran on one machine of 32 cores, which other work kept 
 | The same | 2acc6a22 | **The first run failed.** A second, unchanged and beside a run of 13c6edfe, passed with 59 failed writes against 54. |
 | Folders and backups of formats 8, 9, 10 and 11 | 2acc6a22 | Each old program loaded 102,404 rows into a server and into three regions, took a backup, and was killed. The exports were equal after opening, after finalising, and after a restore. An old token and an old `ONCE` key still worked. |
 | d155d02d's tests of its Rust, Python, TypeScript and cluster clients, its examples and its tutorial | 2acc6a22 | All passed against the new server. |
-| `make demo` in a new clone, with an earlier build's `target` | 13c6edfe | Every render was on time and right. |
-| The archive, the unpacked Debian package, and `cargo install --git` | 13c6edfe | Each rendered 40,000 feeds in five regions, all on time and right. The wheel, the npm package, and the Python and Rust clients from git ran their examples. |
+| `make demo` in a new clone, with an earlier build's `target` | 2acc6a22 | Every render was on time and right. |
+| The archive, the unpacked Debian package, and `cargo install --git` | 2acc6a22 | Each rendered 40,000 feeds in five regions, all on time and right. The wheel, the npm package, and the Python and Rust clients from git ran their examples. To save time, that install linked a RocksDB that was already built. At 13c6edfe it passed with its own. |
 
 In the failed run, the steps took 231 s and so outlasted the load of 120 s. No render failed or was wrong, but 2,289 writes failed, the median write took 1.6 s, and the history was not judged.
 The disk was shared, and another test's nodes logged syncs of 0.5 to 2.8 s in that minute. That is probably why, but the trial's own logs were not kept.

@@ -555,6 +555,22 @@ The last series gave **70,600, 72,200 and 64,400** links/s, beside 80,500, 68,80
 
 So a restore reaches only **about 60%** of a bulk load's rate. The target is the same rate.
 
+## The feed benchmark at 123f6232
+
+| Three alternating runs of each | Renders/s/core | Renders/s | A render's p99, ms | Resident MiB, median | Steal |
+|---|---|---|---|---|---|
+| 123f6232 | 59,910, 51,717, 53,108 | 692,000, 664,000, 680,000 | 43, 48, 45 | 2,626 | 1, 1, 2 |
+| d155d02d | 33,578, 31,662, 34,121 | 527,000, 493,000, 522,000 | 39, 39, 35 | 3,025 | 1, 15, 1 |
+| Version 1 | 45,699, 50,603, 46,042 | 532,000, 651,000, 597,000 | 27, 28, 28 | 3,950 | 11, 6, 5 |
+
+By medians, a core serves **1.58 times** as many renders as at d155d02d, and the target is 2.2. The worst run against the best gives 1.52. Against version 1, the medians give 1.15.
+
+The first two rows used the full search and 123f6232's load generator, with `GENERATORS=4`, which is now the default on 32 cores. It omits the words `LOAD n` that our clients add to each `READ`, since d155d02d lacks them.
+Version 1 used its own generator, with two threads for each region, and `PEAK_FLAGS="--budget 66 --warm-up 14 --seconds 5"`.
+
+Those runs loaded **80,700, 79,000 and 78,500** links/s, and version 1's loaded 72,300, 69,600 and 73,200.
+With one follower at a time stalled, 29eaef6f had 99.998%, 99.997% and 99.998% on time, at 335,000 renders/s.
+
 ## The disk benchmark at 123f6232
 
 | Three runs of each, on 8 cores | Renders/s/core | Renders/s | A render's p99, ms | The disk's own limit, in thousands of reads a second |

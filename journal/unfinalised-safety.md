@@ -26,3 +26,4 @@ The third rule replaces the holder's clock, and the time at which each entry was
 ## What is left
 
 A leader that still runs the earlier release has that release's bugs: it answers no inquiry, follows any later history, and trusts its clock. No rule on another node can change what it answers.
+So [no node connects to that release any more](bugs/old-release-loses-writes-in-upgrade.md), and the rules above are gone with format 10.

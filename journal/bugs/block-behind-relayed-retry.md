@@ -1,6 +1,6 @@
 # A block behind the retry of a delegated block is refused between distant regions
 
-**Status: open.**
+**Status: it showed only in format 10, [which is retired](old-release-loses-writes-in-upgrade.md).** Its story passes in format 11 at the same distance. Greater distances are untried.
 
 **How it showed.** At d587dc31, damage seed 151006176 broke promise 6. With round trips of 226 to 279 ms, a block got `OVERLOADED` behind a single earlier block, long after the last fault.
 In damage seed 173019795, at c1588989, a single write to the retried block's link was refused in the same way, before any fault.

@@ -1,6 +1,6 @@
 # The retry of a block that its delegate has placed is refused between distant regions
 
-**Status: open.**
+**Status: it showed only in format 10, [which is retired](old-release-loses-writes-in-upgrade.md).** Its story passes in format 11 at the same distance. Greater distances are untried.
 
 **How it showed.** The story of [the fix that lets a delegate place new ids](delegated-block-keeps-its-key-shards.md) fails with 280 ms between all regions. A lone retry gets `OVERLOADED` in an idle cluster. It passes with 230 ms.
 

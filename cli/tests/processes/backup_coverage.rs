@@ -251,8 +251,8 @@ fn no_other_user_can_read_a_backup_in_a_folder_that_existed() {
 
 /// The release of format 10 reads only manifests of format 1.
 #[test]
-fn only_the_backup_of_a_cluster_in_format_10_has_that_releases_manifest() {
-    for (flags, format) in [("--format 10", 1), ("--format 11", 2), ("", 2)] {
+fn no_backup_has_the_manifest_of_format_10s_release() {
+    for (flags, format) in [("--format 11", 2), ("", 2)] {
         let env = TestEnv::new();
         let _dev = DevCluster::start(&env, &["a"], 0, &format!("--followers 1 --survive nothing {flags}"));
         env.run(&format!("backup copy --connect {}", env.address()));

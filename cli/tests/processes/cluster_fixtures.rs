@@ -6,12 +6,15 @@
 //! With the folders come a backup, and each acknowledged command with its reply. `scripts/write-fixture.sh` makes one.
 
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use liana_model::cluster::ClusterSpec;
+use liana_model::cluster::Topology;
 use liana_model::format::{Format, Formats};
 use redis::Value;
 use rustix::process::Signal;
@@ -153,6 +156,9 @@ fn a_cluster_of_every_frozen_format_that_was_killed_under_load_opens_whole() {
         }
         let mut cluster = fixture.start(Path::new(env!("CARGO_BIN_EXE_liana")));
         assert_eq!(fixture.folder_format("c-leader-1"), format.migrated());
+        if format.is_retired() {
+            assert_old_releases_are_refused(&fixture.env);
+        }
 
         let mut db = fixture.client("a");
         let shard = celebritys_shard(&mut db);
@@ -176,6 +182,22 @@ fn a_cluster_of_every_frozen_format_that_was_killed_under_load_opens_whole() {
         let (_server, mut restored) = restored_copy(&fixture.env, "backup");
         assert_eq!(restored.data(CELEBRITY).unwrap(), "famous");
         assert_eq!(count(&mut restored, CELEBRITY, "fans"), FANS);
+    }
+}
+
+/// The first has bugs that lose writes. The second knows format 11, but has been left out of the migration.
+fn assert_old_releases_are_refused(env: &TestEnv) {
+    let spec = toml::from_str(&fs::read_to_string(env.path("dev/cluster.toml")).unwrap()).unwrap();
+    let config = Topology::new(spec).unwrap();
+    let leader = config.node(config.find_node("a-leader-1").unwrap());
+    for (formats, name) in [("10-10", "b-leader-1"), ("10-11", "c-leader-1")] {
+        let mut old_node = TcpStream::connect(leader.peer_listen.as_ref().unwrap()).unwrap();
+        let (id, fingerprint) = (&config.spec().id, config.fingerprint());
+        writeln!(old_node, "LIANA/{formats} {id} {name} a-leader-1 {fingerprint:016x}").unwrap();
+        eventually("the refusal is logged", || {
+            let log = fs::read_to_string(env.path("dev/a-leader-1/log")).unwrap();
+            log.contains(&format!("run a newer release on {name}"))
+        });
     }
 }
 

@@ -60,10 +60,9 @@ fn a_seat_is_a_member_only_while_its_follower_runs_and_is_taken_again_after_a_si
 }
 
 #[test]
-fn only_a_follower_can_be_a_seat_and_only_from_format_11_on() {
+fn only_a_follower_can_be_a_seat() {
     let env = TestEnv::new();
     let init = "init --insecure --survive nothing --leader eu=a --follower eu=b --seat eu=c";
-    assert!(env.run_failing(&format!("{init} --format 10")).contains("seats need format 11"));
     env.run(init);
     let file = std::fs::read_to_string(env.path("cluster.toml")).unwrap();
     std::fs::write(

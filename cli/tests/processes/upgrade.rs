@@ -19,7 +19,7 @@ fn folder_format(dev: &DevCluster, node: &str) -> i64 {
 #[test]
 fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, "--followers 1 --format 10");
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, "--followers 1 --format 11");
     let formats = || dev.cluster.nodes.iter().map(|node| folder_format(&dev, &node.name)).collect::<Vec<_>>();
     let finalize = format!("upgrade finalize --connect {}", env.address());
     let status = format!("upgrade status --connect {}", env.address());
@@ -37,15 +37,14 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
             dev.log("a-leader-1").contains(&format!("run a newer release on {name}"))
         });
     };
-    // This node knows format 10, but has been left out of a migration.
-    assert_refuses_peer("9-10", "c-follower-1", "10-12");
+    assert_refuses_peer("10-10", "c-follower-1", "11-12");
 
     dev.fault("kill c-follower-1");
     assert!(env.run_failing(&finalize).contains("node c-follower-1: no answer"));
     dev.fault("start c-follower-1");
     dev.await_ready("c-follower-1");
     env.run(&format!("{finalize} --dry-run"));
-    assert_eq!(formats(), [10; 6]);
+    assert_eq!(formats(), [11; 6]);
 
     assert!(env.run(&finalize).contains("All 6 nodes and 13 shards use format 12"));
     eventually("every folder records the format", || formats() == [12; 6]);
@@ -64,7 +63,7 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
 #[test]
 fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_is_newer() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 10");
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 11");
     env.run(&format!("upgrade finalize --connect {}", env.address()));
     let saved = || fs::read_to_string(dev.data_folder("a-leader-1").join("shape.toml")).unwrap_or_default();
     eventually("the leader has saved the config", || saved().contains("format = 12"));
@@ -78,28 +77,6 @@ fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_i
     let arguments = format!("--cluster {} --node a-leader-1 --data {}", file.display(), data.display());
     let _leader = env.spawn(&format!("serve {arguments}"));
     dev.client("a").write_with_retries("OBJ.PUT 1 user alice");
-}
-
-#[test]
-fn the_writes_of_format_11_are_refused_until_it_is_finalised() {
-    let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 10");
-    let mut db = dev.client("a");
-    db.call::<()>("LINK.DEFINE saw");
-    let writes = [
-        "LINK.ADD 1 saw 2 NX",
-        "OBJ.PUT 1 story a TTL 9",
-        "OBJ.ADD story a TTL 9",
-        "LINK.ADD 1 saw 2 KEEP 1",
-        "LINK.INCR 1 saw 2 1",
-        "LINK.CHECK 1 saw 2 EXISTS",
-    ];
-    for write in writes {
-        let error = db.try_call::<redis::Value>(write).unwrap_err().to_string();
-        assert!(error.contains("needs format 11; see liana upgrade finalize"), "{error}");
-    }
-    env.run(&format!("upgrade finalize --connect {}", env.address()));
-    eventually("the writes are made", || db.block::<redis::Value>(writes).is_ok());
 }
 
 #[test]

@@ -13,7 +13,7 @@ impl Consensus {
     pub fn note_applied(&mut self, entry: LogPosition, members: Option<&Members>) -> Result<()> {
         self.applied = entry;
         let former = members.map(|members| std::mem::replace(&mut self.members, members.clone()));
-        self.doubt_probes_of_large_group();
+        self.doubt_inquiry_of_large_group();
         former.map_or(Ok(()), |former| self.members_changed(&former))
     }
 

@@ -47,8 +47,6 @@ pub struct PrimaryState {
     pub catch_up_windows: BTreeMap<NodeId, CatchUpWindow>,
     pub rounds: HeartbeatRounds,
     pub handover: Option<Handover>,
-    /// Whether the owner had replies that await a trim, at the last tick.
-    pub(crate) awaits_trim: bool,
     /// The voters that did not take over when this node was stopping, probably because theirs are stopping too.
     pub unwilling_successors: Vec<NodeId>,
     pub snapshots: SnapshotOrders,

@@ -1,10 +1,9 @@
 //! Begins and ends a term as the primary, and tells how the other members are doing in it.
 
-use liana_model::{NodeId, Now};
+use liana_model::NodeId;
 
 use crate::Consensus;
 use crate::primary::PrimaryState;
-use crate::timeouts::PREDECESSOR_ANSWERS_FOR;
 
 impl Consensus {
     /// The present term, if this member is its primary.
@@ -25,12 +24,6 @@ impl Consensus {
         self.as_primary =
             Some(PrimaryState::new(term, term_nonce(self.boot_nonce, term), self.raft.last_index()));
         self.note_elected(term);
-    }
-
-    /// Whether this replica has been the primary for so long that no follower still waits for an earlier one to answer.
-    pub fn has_outlasted_predecessors(&self, now: Now) -> bool {
-        let began = self.as_primary.as_ref().and_then(|primary| primary.first_entry_at);
-        began.is_some_and(|at| now.since(at) >= PREDECESSOR_ANSWERS_FOR)
     }
 
     /// Whether this replica is the primary, and streams its log to the peer, which is about a second behind at most.

@@ -18,7 +18,7 @@
 //! by joint consensus, with a majority. An old replica is deleted only once the shard has arrived. So a false suspicion
 //! costs copying and no data. The controller has no means to recover a shard or to trust a disk, and it removes no node.
 //!
-//! `liana reconfigure` drives the same [`Reconciler`] through a follower, which is how format 10 finishes a change.
+//! `liana reconfigure` drives the same [`Reconciler`] through a follower, if the controller leaves a change unfinished.
 
 mod absences;
 mod balance;

@@ -86,7 +86,7 @@ pub fn missing_connections(reports: &[(&Member, &Report)]) -> Option<String> {
     line("these leaders cannot connect to each other; see their logs", "pair", &Vec::from_iter(pairs))
 }
 
-/// The controller neither begins a change that was recorded with `--no-wait`, nor removes a leader. Format 10 has no controller.
+/// The controller neither begins a change that was recorded with `--no-wait`, nor removes a leader.
 pub fn unfinished_change(reports: &[(&Member, &Report)]) -> Option<String> {
     let warning = "a change of the cluster is unfinished; unless `liana reconfigure` is running, \
         run `liana reconfigure resume`";

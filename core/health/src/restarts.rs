@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::ShardId;
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 
 use crate::problems::{line, name_shards};
 use crate::report::{Condition, Member, Report};
@@ -21,8 +20,7 @@ pub fn problems(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Vec<S
     let answers = |name: &String| reports.iter().any(|(member, _)| member.name == *name);
     let is_running_follower =
         |name: &&String| reports.iter().any(|(it, _)| it.name == **name && it.role == Role::Follower);
-    let mut absent =
-        sorted(waiting().filter(|it| it.format >= Format::FLEET).flat_map(|it| &it.elections.awaited));
+    let mut absent = sorted(waiting().flat_map(|it| &it.elections.awaited));
     absent.retain(|name| !answers(name));
     let excuse = format!(
         "down, and awaited by voters that have restarted; start it, or if it is gone for good, run `liana reconfigure excuse {}`",

@@ -35,7 +35,7 @@ pub struct Status {
     pub damage: DamageReport,
     /// The releases that the nodes run, and the format that they use.
     pub upgrade: UpgradeStatus,
-    /// What the controller is doing. There is none in format 10, or while the catalog has no primary.
+    /// What the controller is doing. There is none while the catalog has no primary.
     pub controller: Option<ControllerReport>,
     /// The figures of all nodes together.
     pub total: Figures,

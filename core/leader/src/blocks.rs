@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 
 use crate::block_progress::{BlockProgress, CollectionId, PartId};
 use crate::forwarding::Router;
-use crate::outbox::{HeldSince, OutboxSender, Row, Waiter};
+use crate::outbox::{OutboxSender, Row, Waiter};
 use crate::recipient::Recipient;
 use crate::timeouts::OUTBOX_REPLY_EXPIRY;
 
@@ -78,7 +78,7 @@ impl BlockCollector {
     pub fn begin(
         &mut self,
         new: NewCollection,
-        since: HeldSince,
+        since: Millis,
         outbox: &mut OutboxSender,
         router: &mut Router,
         now: Now,
@@ -108,16 +108,8 @@ impl BlockCollector {
             .extend(parts.iter().map(|&(participant, sequence)| ((shard, participant, sequence), id)));
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();
-        let collection = Collection {
-            shard,
-            recipients,
-            part_sequence,
-            receipt,
-            reply,
-            parts,
-            missing,
-            since: since.applied,
-        };
+        let collection =
+            Collection { shard, recipients, part_sequence, receipt, reply, parts, missing, since };
         self.collections.insert(id, collection);
         for (index, result) in writes {
             match result {

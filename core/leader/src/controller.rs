@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use liana_controller::{Controller, Inputs, Orders};
 use liana_health::ControllerReport;
 use liana_model::command::{Command, Operation};
-use liana_model::format::Format;
 use liana_model::once::Write;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Message, SurveyAnswer};
@@ -72,10 +71,7 @@ impl ControllerHost {
     pub fn tick(&mut self, router: &Router, now: Now) {
         let config = &router.topology;
         let catalog = router.store.replica(config.catalog_shard());
-        if !self.is_enabled
-            || config.format() < Format::FLEET
-            || !catalog.is_some_and(|it| has_majority(it, now))
-        {
+        if !self.is_enabled || !catalog.is_some_and(|it| has_majority(it, now)) {
             self.report = None;
             if self.led_at.take_if(|&mut at| now.since(at) > KEPT_WITHOUT_MAJORITY).is_some() {
                 (self.controller, self.answers) = Default::default();

@@ -13,14 +13,13 @@
 use std::collections::BTreeSet;
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::format::Format;
 use liana_model::{Map, NodeId, RegionId, mix64};
 
 /// One leader's view of the standing connections.
 pub struct Overlay {
     me: NodeId,
     neighbours: BTreeSet<NodeId>,
-    /// Each leader's place in its region's grid. Format 10 has no relays, and so no grids.
+    /// Each leader's place in its region's grid.
     places: Map<NodeId, Place>,
     standing: BTreeSet<NodeId>,
 }
@@ -34,7 +33,7 @@ impl Overlay {
     pub fn new(me: NodeId, topology: &Topology) -> Overlay {
         let neighbours = neighbours_of(me, topology);
         let (mut places, mut standing) = (Map::default(), neighbours.clone());
-        let regions = if topology.format() >= Format::FLEET { topology.regions().len() } else { 0 };
+        let regions = topology.regions().len();
         for (cell, leaders) in (0..regions as RegionId).flat_map(|it| topology.cells(it).iter().enumerate()) {
             let place = |&leader| (leader, Place { cell, counterparts: topology.counterparts(leader) });
             places.extend(leaders.iter().map(place));

@@ -80,7 +80,7 @@ impl TermTable {
     /// Must be called before a copy that is at `own` applies the first entry of a later term.
     pub fn end_term(&self, own: ShardPosition, format: Format, batch: &mut WriteBatch) {
         fail::fail_point!("old-terms-forgotten", |_| ());
-        if !format.is_retired() {
+        if !format.has_old_rules() {
             let began_after = self.failover_log.last_end_before(Version::MAX).unwrap_or(0);
             let ended = EndedTerm { last_entry: own.entry, nonce: own.nonce, began_after };
             batch.save(Space::Graph, self.prefix.ended_term(own.version, own.entry.term), &ended);
@@ -90,7 +90,7 @@ impl TermTable {
     /// Must be called before a copy that is at `own` applies the entry.
     pub fn note_entry(&mut self, own: ShardPosition, entry: &ProposedEntry, batch: &mut WriteBatch) {
         assert!(entry.first_version >= own.version, "versions never fall");
-        if !entry.format.is_retired() {
+        if !entry.format.has_old_rules() {
             self.note_versions(own.version, entry, batch);
         }
         if entry.nonce != own.nonce {

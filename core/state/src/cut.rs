@@ -60,7 +60,7 @@ impl StateMachine {
                 _ => None,
             },
         };
-        let is_in_force = !(self.applied.has_old_rules() && payload.format.is_retired());
+        let is_in_force = !(self.applied.has_old_rules() && payload.format.has_old_rules());
         payload.commands.iter().filter_map(number_in).max().filter(|&it| is_in_force && it > self.cut.number)
     }
 

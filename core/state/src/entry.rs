@@ -98,12 +98,6 @@ pub struct PendingInverse {
 }
 
 impl PendingInverse {
-    /// Whether the reply depends on a move, which a later primary could send without its link.
-    pub fn may_await_move(&self) -> bool {
-        fail::fail_point!("untrimmed-move-acknowledged", |_| false);
-        !self.is_whole_row || self.may_be_retried_retype()
-    }
-
     /// A retry waits for an empty inverse write, which does not name its link.
     pub fn may_be_retried_retype(&self) -> bool {
         self.write.assignments.is_empty() && self.receipt.result == 1

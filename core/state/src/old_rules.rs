@@ -21,6 +21,6 @@ use super::AppliedState;
 impl AppliedState {
     /// Whether no entry so far has had format 10 or a later one.
     pub(super) fn has_old_rules(&self) -> bool {
-        self.format.is_retired()
+        self.format.has_old_rules()
     }
 }

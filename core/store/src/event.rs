@@ -43,8 +43,6 @@ pub struct Applied {
     pub kind: CommandKind,
     /// The result may still have to wait for an inverse write.
     pub result: CommandResult,
-    /// The term of the command's entry, if the reply depends on a move that has been committed in format 10.
-    pub old_format_term: Option<u64>,
 }
 
 /// The commands that the outbox's senders must tell apart.
@@ -73,7 +71,7 @@ impl Applied {
     /// The outcome of a proposal that this replica has not applied.
     pub(crate) fn not_applied(reply_to: ReplyAddress, outcome: Outcome) -> Applied {
         let asker = Some(Asker::Proposer(reply_to));
-        Applied { asker, kind: CommandKind::Other, result: outcome.into(), old_format_term: None }
+        Applied { asker, kind: CommandKind::Other, result: outcome.into() }
     }
 }
 

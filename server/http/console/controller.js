@@ -13,7 +13,7 @@ const OUTLOOKS = {
 };
 
 export function showController({ controller, regions }) {
-  if (!controller) return show(byId("controller"), note("No controller runs. It needs format 11, and a catalog with a majority."));
+  if (!controller) return show(byId("controller"), note("No controller runs. It needs a catalog with a majority."));
   const { away, busiest, decisions } = controller;
   const absence = ({ node, seconds, replicas, outlook }) => [node, `${seconds} s`, String(replicas), pill(...OUTLOOKS[outlook])];
   const share = (region, measure) => {

@@ -22,8 +22,6 @@ pub struct Workload {
     pub has_undecided_commands: bool,
     /// Some committed commands cannot be answered until other shards have done their part.
     pub awaits_other_shards: bool,
-    /// Some of those can be answered only if a further entry of this term is committed.
-    pub awaits_trim: bool,
     /// The next committed entry could be applied without waiting for the disk.
     pub can_apply: bool,
 }
@@ -121,16 +119,14 @@ impl Consensus {
         self.is_handing_over() && !self.must_finish_replies()
     }
 
-    /// Only this node can answer the writes that it accepted. It can still do so after the handover, unless it is stopping,
-    /// or they await a trim.
+    /// Only this node can answer the writes that it accepted. It can still do so after the handover, unless it is stopping.
     fn must_finish_replies(&self) -> bool {
-        self.node.is_stopping || self.as_primary.as_ref().is_some_and(|primary| primary.awaits_trim)
+        self.node.is_stopping
     }
 
     /// The primary first applies the commands that it has accepted, unless it is stalled.
     pub(crate) fn continue_handover(&mut self, workload: Workload, now: Now) {
-        let Some(primary) = &mut self.as_primary else { return };
-        primary.awaits_trim = workload.awaits_trim;
+        let Some(primary) = &self.as_primary else { return };
         let Some(Handover { successor, began, told_at }) = primary.handover else { return };
         let new_era = self.era_to_begin().filter(|_| successor == self.node.id);
         let has_fallen_behind =

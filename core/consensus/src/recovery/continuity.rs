@@ -23,16 +23,6 @@ impl Consensus {
         !self.members().is_quorum(|voter| !has_restarted(voter) && !self.is_excused(voter))
     }
 
-    /// In format 10, whether every shard has answered a probe since the last such restart.
-    pub fn are_cursors_probed(&self) -> bool {
-        self.continuity.is_probed
-    }
-
-    /// Every shard has answered the probes that began in this term, and at this count of restarts.
-    pub fn note_cursors_probed(&mut self, term: u64, restarts: u64) {
-        self.continuity.is_probed |= self.raft.term() == term && self.continuity.restarts == restarts;
-    }
-
     /// Whether an operator began the history from this member, and no other can have begun without it since.
     pub fn is_history_unbroken(&self) -> bool {
         self.continuity.is_unbroken
@@ -40,7 +30,6 @@ impl Consensus {
 
     /// The cluster is new, so nothing has seen any of the shard.
     pub fn note_bootstrapped(&mut self) {
-        self.continuity.is_probed = true;
         self.continuity.inquiry = Some(Inquiry::new());
         self.continuity.roll_call.is_cluster_new = true;
     }
@@ -51,7 +40,7 @@ impl Consensus {
     }
 
     /// The config names other voters, with which a later history could begin without this replica.
-    /// A learner sees no elections, so it does not know whether the voters that it succeeds have had probes to finish.
+    /// A learner sees no elections, so it does not know whether the voters that it succeeds have had an inquiry to finish.
     pub(crate) fn note_other_voters(&mut self, was_voter: bool) {
         if !was_voter {
             self.continuity.forget_answers();
@@ -69,9 +58,9 @@ impl Consensus {
     }
 
     /// If a majority of three voters restarts without an election, only the primary is left, and it notices that. Of more,
-    /// another may have been away with the primary, and may succeed it before its probes are finished.
-    pub(crate) fn doubt_probes_of_large_group(&mut self) {
-        let has_asked = self.continuity.is_probed || self.continuity.inquiry.is_some();
+    /// another may have been away with the primary, and may succeed it before its inquiry is finished.
+    pub(crate) fn doubt_inquiry_of_large_group(&mut self) {
+        let has_asked = self.continuity.inquiry.is_some();
         let follows_another = self.primary().is_some() && !self.is_primary();
         if has_asked && follows_another && self.members().all_voters().count() > 3 {
             self.continuity.forget_answers();

@@ -9,11 +9,9 @@
 //!    has answered. The first entry then turns a position that the shard lacks into a verdict, before any
 //!    client sees that entry.
 //!
-//! Which leaders must be in reach is a matter for [`super::outsiders`]. A leader whose program does not know
-//! [`Format::FLEET`] cannot be asked, and counts as out of reach.
+//! Which leaders must be in reach is a matter for [`super::outsiders`].
 
 use liana_model::cluster::{Role as Tier, Topology};
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
@@ -49,7 +47,7 @@ impl Consensus {
         });
         let (mut due, mut has_lost_contact) = (Vec::new(), false);
         for (&leader, UnheardLeader { contact, .. }) in unheard {
-            if leader != node.id && !(connections.knows(leader, Format::FLEET) && connections.keep(leader)) {
+            if leader != node.id && !(connections.is_up(leader) && connections.keep(leader)) {
                 has_lost_contact |= std::mem::replace(contact, Contact::OutOfReach) != Contact::OutOfReach;
             } else if !matches!(contact, Contact::Asked(_)) {
                 *contact = Contact::Asked(now.steady);

@@ -18,8 +18,6 @@ pub struct Continuity {
     /// It is `None` until the leaders are first asked after such a restart.
     pub(super) inquiry: Option<Inquiry>,
     pub(super) roll_call: RollCall,
-    /// In format 10, which has no inquiries: no such restart is known since every shard has answered a probe.
-    pub(super) is_probed: bool,
     /// An operator began the history from this replica, and there has been no such restart since, nor a change of voters.
     pub(super) is_unbroken: bool,
 }
@@ -34,7 +32,6 @@ impl Continuity {
     pub(super) fn forget_answers(&mut self) {
         self.restarts += 1;
         self.inquiry = None;
-        self.is_probed = false;
         fail::fail_point!("roll-call-outlasts-restart", |_| ());
         self.roll_call = RollCall::default();
     }

@@ -1,6 +1,5 @@
 //! Answers the commands about the connection and the cluster, none of which needs a leader.
 
-use liana_model::format::Format;
 use liana_model::{Id, ShardId};
 use liana_protocol::resp::{ClientAttribute, Code, Control, Error, NO_CLIENT_CACHING, Protocol, Reply};
 
@@ -94,9 +93,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
     let survive = spec.survive.as_str();
     let cells = Some(view.topology().most_cells()).filter(|&cells| cells > 1);
     let cells = cells.map_or(String::new(), |cells| format!("\r\ncells:{cells}"));
-    // Clients take this field to mean that every follower knows the `LOAD` option.
-    let load = (spec.format >= Format::FLEET).then(|| view.shared.bulk_loads.needed_after(0));
-    let load = load.map_or(String::new(), |load| format!("\r\nbulk_load:{load}"));
+    let load = view.shared.bulk_loads.needed_after(0);
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("redis_version:{REDIS_VERSION}\r\nredis_mode:{mode}"),
@@ -104,7 +101,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
-        format!("shards:{}\r\ncopies:{}{cells}{load}", spec.shards, spec.copies),
+        format!("shards:{}\r\ncopies:{}{cells}\r\nbulk_load:{load}", spec.shards, spec.copies),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
             view.total(Gauge::CacheBytes),

@@ -11,7 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::Topology;
-use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
@@ -24,8 +23,6 @@ use super::{HeartbeatRequests, Source};
 pub struct LocalLeaders {
     /// The follower stays connected to these, so that its own shards need not wait for a connection.
     cell: Vec<NodeId>,
-    /// Before format 11, a connection alone shows that a follower is working.
-    takes_attendance: bool,
     /// The leaders that are vouched for, each with the directory's number, and the time since which that has stood.
     vouched: BTreeMap<NodeId, (u64, Millis)>,
     /// The leaders of other cells that some shard has had to ask since the last review.
@@ -41,7 +38,6 @@ impl LocalLeaders {
 
     pub fn reconfigure(&mut self, topology: &Topology, me: NodeId) {
         self.cell = topology.leaders_of_follower(me).to_vec();
-        self.takes_attendance = topology.format() >= Format::FLEET;
     }
 
     /// The leaders of the follower's cell.
@@ -50,7 +46,7 @@ impl LocalLeaders {
     }
 
     pub fn takes_attendance(&self, leader: NodeId) -> bool {
-        self.takes_attendance && self.cell.contains(&leader)
+        self.cell.contains(&leader)
     }
 
     /// Must be called on every tick, so that a broken connection is dialled again well before the next heartbeat is due.

@@ -7,7 +7,7 @@ use liana_store::{Applied, Asker, CommandKind, CommandResult, Event, ReplyAddres
 
 use super::Leader;
 use crate::blocks::NewCollection;
-use crate::outbox::{HeldSince, Row, Waiter};
+use crate::outbox::{Row, Waiter};
 use crate::recipient::Recipient;
 use crate::streams::SendContext;
 
@@ -66,8 +66,8 @@ impl Leader {
     }
 
     fn reply_or_hold(&mut self, shard: ShardId, command: Applied, now: Now) {
-        let Applied { asker, kind, result, old_format_term } = command;
-        let since = HeldSince { old_format_term, applied: now.steady };
+        let Applied { asker, kind, result } = command;
+        let since = now.steady;
         let recipient = asker.map(|asker| match asker {
             Asker::Proposer(reply_to) => Recipient::Proposer(reply_to),
             Asker::Follower { origin, request } => Recipient::Follower { origin, request },

@@ -9,7 +9,6 @@
 //! through that position, so that the numbers mean the same rows to both.
 
 use liana_model::command::{Outcome, Report, ReportedOutcome};
-use liana_model::format::Format;
 use liana_model::history::Relation;
 use liana_model::{Map, Millis, NodeId, Now, ShardId};
 use liana_store::Replica;
@@ -46,7 +45,6 @@ impl Reports {
         let is_own = attempt != OutboxRequest::PASSED_ON;
         fail::fail_point!("passed-outcome-reported-back", !is_own, |_| true);
         is_own
-            && router.topology.format() >= Format::FLEET
             && (self.primary_changed_at.contains_key(&source)
                 || router.store.replica(source).is_some_and(|replica| !replica.is_primary()))
     }

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{CursorAnswer, CursorInquiry, CursorQuestion, Message, SeenCursor};
@@ -149,7 +148,7 @@ impl Router {
     pub fn send_to_leader(&mut self, leader: NodeId, message: Message) {
         if leader == self.me {
             self.local.push(message);
-        } else if self.connections.knows(leader, Format::FLEET) {
+        } else if self.connections.is_up(leader) {
             self.connections.send(leader, &message);
         }
     }

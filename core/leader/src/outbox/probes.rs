@@ -4,9 +4,6 @@
 //! it would any delivery. A primary probes the few cursors that [an inquiry](super::inquiries) has left in doubt: those of a
 //! fork, of a history that it may have replaced, or without a position.
 //!
-//! In format 10 a leader may run a release that answers no inquiry, so there is a probe for each pair of shards. That is why
-//! probes are paced, and why the shard serves meanwhile.
-//!
 //! The catalog's shard has no outbox. What the other shards know of its lost history is the link types that they have
 //! stored, so after a recovery its probes ask for the highest of those.
 
@@ -25,7 +22,7 @@ use crate::timeouts::OUTBOX_RESEND;
 
 const PROBES_PER_TICK: usize = 64;
 /// A destination's probes cost an entry in its log, and so packets to all of its replicas. After a cold start every leader
-/// probes, while the elections need the network. So the leaders share this many destinations in a tick.
+/// may probe, while the elections need the network. So the leaders share this many destinations in a tick.
 const DESTINATIONS_PER_TICK: usize = 32;
 /// A worker's share shrinks no further in a larger cluster, which has more machines to carry the packets.
 const MAX_SHARES: usize = 128;
@@ -177,8 +174,6 @@ impl Progress {
         if source == router.topology.catalog_shard() {
             // If this is refused or lost, the probes begin again.
             _ = router.store.propose(source, Some(self.term), None, Command::ReserveTypes(self.highest_type));
-        } else {
-            router.store.note_cursors_probed(source, self.term, self.restarts);
         }
     }
 }

@@ -34,7 +34,7 @@ fn count_friends(cluster: &mut Cluster, id: Id) -> u64 {
 
 /// The clusters in which the primary's deliveries cross the network, where a test can lose them.
 fn without_couriers() -> impl Iterator<Item = Cluster> {
-    let kinds = [(Format::SAFEGUARDS, Survive::Region), (Format::FLEET, Survive::Nothing)];
+    let kinds = [(Format::FLEET, Survive::Nothing), (Format::STRICT, Survive::Nothing)];
     kinds.into_iter().map(|(format, survive)| {
         Cluster::start(ClusterSpec { format, ..ClusterSpec::uniform(3, 1, 2, survive) })
     })

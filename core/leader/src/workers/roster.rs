@@ -9,8 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
-use liana_model::cluster::{Role, Topology};
-use liana_model::format::Format;
+use liana_model::cluster::Topology;
 use liana_model::owners::Attendees;
 use liana_protocol::peer::{Connections, Message};
 
@@ -68,21 +67,13 @@ impl Roster {
     }
 
     /// Must be called whenever a connection has come up or gone down.
-    pub fn connection_changed(&mut self, peer: NodeId, topology: &Topology, connections: &mut Connections) {
+    pub fn connection_changed(&mut self, peer: NodeId, connections: &mut Connections) {
         self.has_changed |= self.members.remove(&peer).is_some();
         self.withdraw(peer, connections);
-        let is_local_follower =
-            topology.node(peer).role == Role::Follower && topology.distance(self.me, peer) == 0;
-        if topology.format() < Format::FLEET && is_local_follower && connections.is_up(peer) {
-            self.note_attendance(peer, true, connections);
-        }
     }
 
     pub fn tick(&mut self, topology: &Topology, connections: &mut Connections) {
         self.ticks += 1;
-        if topology.format() < Format::FLEET {
-            self.members.values_mut().for_each(|heard_in| *heard_in = self.ticks);
-        }
         self.expire(connections);
         let list = || Message::Followers(self.members.keys().copied().collect());
         let has_changed = std::mem::take(&mut self.has_changed);

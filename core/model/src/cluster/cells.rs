@@ -7,7 +7,8 @@
 //! A cell is only a preference. Any node can serve anything, and whatever crosses cells merely costs a connection.
 //!
 //! Each config records the cells of the one before it, and `arrange` fits in the leaders that have come or gone since. So
-//! no leader changes its cell, unless that cell is split or dissolved. Before [`Format::FLEET`], a region is one cell.
+//! no leader changes its cell, unless that cell is split or dissolved. In a [migrated](Format::migrated) cluster,
+//! a region is one cell until the next upgrade is finalised, since its first placement was made without cells.
 
 use std::cmp::Reverse;
 
@@ -162,7 +163,7 @@ mod tests {
         assert_eq!(sizes(&old), [80]);
         assert!(
             after(&old, &[Edit::Remove(3)]).changes().cells.is_empty(),
-            "the previous release knows no cells"
+            "the single cell would outlast the finalising"
         );
         assert_eq!(sizes(&old.finalized(Format::FLEET).unwrap()), [8; 10]);
     }

@@ -51,9 +51,9 @@ pub enum Edit {
     Unpin(ShardId),
     /// Changes the controller's settings.
     Policy(Policy),
-    /// Keeps the moves of an operator's changes from beginning. Format 10 has no controller, and ignores this.
+    /// Keeps the moves of an operator's changes from beginning.
     Hold,
-    /// Lets those moves begin, this many at once, and evens out the leaders' work. Format 10 ignores this too.
+    /// Lets those moves begin, this many at once, and evens out the leaders' work.
     Resume(u16),
     /// Records that a leader has been away since this Unix time.
     Away(NodeId, Millis),
@@ -93,7 +93,7 @@ impl Topology {
         draft.check_shared_processes()?;
         let is_resumed = edits.iter().any(|edit| matches!(edit, Edit::Resume(_)));
         let calls_for_balance = edits.iter().any(|edit| edit.calls_for_balance(self));
-        if self.format() < Format::FLEET || !calls_for_balance || !(is_resumed || draft.differs_from(self)) {
+        if !calls_for_balance || !(is_resumed || draft.differs_from(self)) {
             return self.successor(draft);
         }
         let mut balanced = draft.clone();
@@ -116,7 +116,7 @@ impl Topology {
     /// Returns the next config, which finalises an upgrade to the format. The caller must have checked that every node
     /// knows that format.
     pub fn finalized(&self, format: Format) -> Result<Topology, InvalidCluster> {
-        let changes = Some(self.next_changes(self.changes().clone(), format));
+        let changes = Some(self.next_changes(self.changes().clone()));
         let next = Topology::new(ClusterSpec { format, changes, ..self.spec().clone() })?;
         self.check_successor(&next)?;
         Ok(next)
@@ -169,14 +169,12 @@ impl Topology {
     }
 
     /// Gives the changes the next epoch, and records what this config has only computed, so that the next one starts from it.
-    fn next_changes(&self, mut changes: ConfigChanges, next_format: Format) -> ConfigChanges {
+    fn next_changes(&self, mut changes: ConfigChanges) -> ConfigChanges {
         changes.epoch += 1;
-        if self.format() >= Format::FLEET {
+        if self.spec().format >= Format::FLEET {
             changes.cells.clone_from(&self.cells);
         }
-        if next_format >= Format::FLEET {
-            owners::carry_over(self, &mut changes);
-        }
+        owners::carry_over(self, &mut changes);
         changes
     }
 
@@ -187,7 +185,7 @@ impl Topology {
         if spec == *self.spec() && changes == *self.changes() {
             return Ok(None);
         }
-        let changes = Some(self.next_changes(changes, self.format()));
+        let changes = Some(self.next_changes(changes));
         let next = Topology::new(ClusterSpec { changes, ..spec })?;
         self.check_successor(&next)?;
         Ok(Some(next))
@@ -237,7 +235,7 @@ impl Draft {
             Edit::Move { shard, from, to } => self.move_replica(shard, from, to, before)?,
             Edit::Unpin(shard) => self.changes.upkeep.pinned.retain(|&(pinned, _)| pinned != shard),
             Edit::Policy(policy) => self.spec.controller = policy,
-            Edit::Hold => self.changes.upkeep.is_held = before.format() >= Format::FLEET,
+            Edit::Hold => self.changes.upkeep.is_held = true,
             Edit::Resume(_) => self.changes.upkeep.is_held = false,
             Edit::Away(node, since) if !self.changes.upkeep.is_away(node) => {
                 let absence = Absence { node, since, is_overdue: false, has_missed_balancing: false };

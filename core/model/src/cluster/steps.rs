@@ -13,7 +13,6 @@ use super::topology::Topology;
 use super::upkeep::Rebalance;
 use super::voter_changes::Arrival;
 use super::votes;
-use crate::format::Format;
 use crate::{NodeId, ShardId};
 
 /// Passing a vote copies nothing, so it need not wait for a turn among the moves. But it takes an election, and when a whole
@@ -58,10 +57,7 @@ impl Topology {
 
     /// Whether some of those steps are none that the controller takes. An event loop must not call this either.
     pub fn awaits_operator(&self) -> bool {
-        match self.format() {
-            format if format < Format::FLEET => self.is_changing(),
-            _ => self.upkeep().is_held || !self.changes().leaving.is_empty(),
-        }
+        self.upkeep().is_held || !self.changes().leaving.is_empty()
     }
 
     /// Returns the next config of a reconfiguration, or `None` if there is nothing to do for now. That has the
@@ -161,7 +157,6 @@ impl Topology {
     fn means_of_balance(&self) -> Rebalance {
         match self.spec().controller.balancing_paused {
             true => Rebalance::No,
-            false if self.format() < Format::FLEET => Rebalance::Replicas,
             false => self.upkeep().rebalance,
         }
     }

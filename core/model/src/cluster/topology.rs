@@ -187,9 +187,9 @@ impl Topology {
     }
 
     /// Whether the replicas of each region commit, deliver and answer writes without waiting to hear from the primary. That gains
-    /// only if a majority lies across regions, and its messages are new in [`Format::FLEET`].
+    /// only if a majority lies across regions.
     pub fn regions_commit_locally(&self) -> bool {
-        self.spec.survive == Survive::Region && self.format() >= Format::FLEET
+        self.spec.survive == Survive::Region
     }
 
     /// Every shard, including the catalog.

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
-use crate::format::Format;
 use crate::{Millis, NodeId, RegionId, ShardId};
 
 const DEFAULT_REPAIR_AFTER_SECONDS: u32 = 300;
@@ -161,12 +160,6 @@ impl ClusterSpec {
     pub(super) fn validate_upkeep(&self) -> Result<(), InvalidCluster> {
         let none = Upkeep::default();
         let upkeep = self.changes.as_ref().map_or(&none, |changes| &changes.upkeep);
-        let has_weights = self.nodes.iter().any(|node| node.weight.is_some());
-        require!(
-            self.format >= Format::FLEET || (*upkeep == none && is_default(&self.controller) && !has_weights),
-            "this needs format {}; see: liana upgrade status",
-            Format::FLEET
-        );
         let delays = [self.controller.repair_after_seconds, self.controller.balance_after_seconds];
         require!(
             delays.into_iter().flatten().all(|seconds| seconds >= MIN_DELAY_SECONDS),

@@ -7,7 +7,6 @@ use super::changes::{ConfigChanges, Placement};
 use super::failure_domains::FailureDomains;
 use super::owners::SlotRun;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
-use crate::format::Format;
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
@@ -82,7 +81,7 @@ impl ClusterSpec {
     }
 
     fn validate_nodes(&self) -> Result<(), InvalidCluster> {
-        let most = if self.format >= Format::FLEET { 2 * USUAL_MAX_NODES } else { USUAL_MAX_NODES };
+        let most = 2 * USUAL_MAX_NODES;
         require!(self.nodes.len() <= most, "a cluster has at most {most} nodes");
         distinct_names("node", self.nodes.iter().map(|node| &node.name))?;
         let mut listening = BTreeMap::<&String, &NodeSpec>::new();
@@ -93,10 +92,6 @@ impl ClusterSpec {
             require!(
                 !node.seat || node.role == Role::Follower,
                 "{name} is a leader, and only a follower can be a seat"
-            );
-            require!(
-                !node.seat || self.format >= Format::FLEET,
-                "seats need format 11; first run: liana upgrade finalize"
             );
             if let Some(zone) = &node.zone {
                 require!(
@@ -170,7 +165,6 @@ impl ClusterSpec {
             && (1..=self.regions.len()).contains(&changes.first_regions)
             && changes.follower_changes.len() <= 2 * self.nodes.len()
             && changes.cells.iter().flatten().flatten().all(|&id| in_cells.insert(id))
-            && (self.format >= Format::FLEET || (changes.cells.is_empty() && changes.slots.is_empty()))
             && changes.slots.len() <= self.regions.len()
             && self
                 .regions

@@ -99,7 +99,7 @@ impl Write {
     /// Whether a shard of this format must turn the write away, because its follower has yet to hear of that format. The
     /// shard could not tell whether another follower has made the write.
     pub fn lacks_key_hash(&self, format: Format) -> bool {
-        !format.is_retired() && self.once.is_some_and(|once| once.key_hash.is_none())
+        !format.has_old_rules() && self.once.is_some_and(|once| once.key_hash.is_none())
     }
 }
 

@@ -139,7 +139,6 @@ impl Connections {
     /// This fails only for a peer that was rolled back during the finalising. A node that has not heard of the finalising is
     /// still connected to it, and may pass on what other nodes say in the new format.
     pub fn fits_format(&self, peer: NodeId, format: Format) -> bool {
-        fail::fail_point!("new-message-passed-to-old-release", |_| true);
         self.connections.get(usize::from(peer)).is_none_or(|connection| connection.format_written <= format)
     }
 
@@ -345,6 +344,7 @@ impl Connections {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peer::{CursorQuestion, FollowerQuestion};
 
     const PEERS: NodeId = 32;
     const MIB: usize = 1 << 20;
@@ -378,14 +378,16 @@ mod tests {
     #[test]
     fn a_workers_message_of_a_newer_format_counts_against_only_its_own_connection() {
         let (mut worker, mut node) = (connected(), connected());
-        worker.send(1, &Message::KeepOpen);
+        let question = CursorQuestion { source: 0, history: Default::default(), round: 0 };
+        let question = FollowerQuestion { asker: 0, follower: 1, question };
+        worker.send(1, &Message::FollowerQuestion(question));
         worker.broadcast(1..3, &Message::Ping);
         worker.take_outgoing().into_iter().for_each(|outgoing| node.forward(outgoing));
-        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::SAFEGUARDS)), [false, true]);
-        assert!(node.fits_format(1, Format::FLEET));
+        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::FLEET)), [false, true]);
+        assert!(node.fits_format(1, Format::STRICT));
 
         node.set_connected(1, true);
-        assert!(node.fits_format(1, Format::SAFEGUARDS));
+        assert!(node.fits_format(1, Format::FLEET));
     }
 
     #[test]

@@ -15,7 +15,6 @@ use std::sync::Arc;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::format::Format;
 
 use super::config_delta::ConfigDelta;
 use super::connections::Connections;
@@ -50,7 +49,7 @@ impl Gossip {
 
     /// Keeps a config that is being replaced. The first cluster files may differ in their addresses, so they are no base for a delta.
     pub fn remember(&mut self, topology: &Arc<Topology>) {
-        if topology.epoch() > 0 && topology.format() >= Format::FLEET {
+        if topology.epoch() > 0 {
             self.earlier.insert(topology.epoch(), topology.clone());
         }
         if self.earlier.len() > EARLIER_CONFIGS {

@@ -1,4 +1,4 @@
-//! The handshake. Each end opens a connection with the line `LIANA/10-11 cluster from to fingerprint`.
+//! The handshake. Each end opens a connection with the line `LIANA/11-12 cluster from to fingerprint`.
 //!
 //! The line catches the mistakes of operators: a wrong address, another cluster's node, or a differing cluster file.
 //! Its numbers are the [formats](liana_model::format) that the sender may speak: from the one that its cluster uses to
@@ -91,7 +91,7 @@ impl Hello {
         let theirs = offered_formats(&line).ok_or(FOREIGN)?;
         let ours = spoken_formats(topology);
         let sender = words.get(2).unwrap_or(&"the peer");
-        let format = agree(ours, theirs).ok_or_else(|| explain_disagreement(sender, theirs, ours))?;
+        let format = agree(topology, theirs).ok_or_else(|| explain_disagreement(sender, theirs, ours))?;
         let [_, cluster, from, to, fingerprint] = words[..] else { return Err(FOREIGN.into()) };
         if cluster != topology.spec().id {
             return Err(format!("{from} belongs to another cluster, {cluster}"));
@@ -111,7 +111,7 @@ impl Hello {
         let mut words = line.split(' ').skip(1);
         let is_our_cluster = words.next()? == topology.spec().id;
         let peer = topology.find_node(words.next()?)?;
-        let shares_no_format = agree(spoken_formats(topology), offered_formats(line)?).is_none();
+        let shares_no_format = agree(topology, offered_formats(line)?).is_none();
         (is_our_cluster && shares_no_format).then(|| self.line(topology, peer))
     }
 }
@@ -124,9 +124,11 @@ fn offered_formats(line: &str) -> Option<Formats> {
     Formats::parse(line.split(' ').next()?.strip_prefix(PROTOCOL)?)
 }
 
-/// A node that knows format 10, but still serves in a retired one, must not take part in a migrated cluster.
-fn agree(ours: Formats, theirs: Formats) -> Option<Format> {
-    ours.agree(theirs).filter(|_| !theirs.oldest.is_retired())
+/// A node that still serves in a retired format must not take part in a migrated cluster. If the upgrade was finalised instead,
+/// that node has merely started from the first cluster file.
+fn agree(topology: &Topology, theirs: Formats) -> Option<Format> {
+    let has_missed_migration = theirs.oldest.is_retired() && topology.spec().format.is_retired();
+    spoken_formats(topology).agree(theirs).filter(|_| !has_missed_migration)
 }
 
 fn explain_disagreement(peer: &str, theirs: Formats, ours: Formats) -> String {

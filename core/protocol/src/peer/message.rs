@@ -373,33 +373,8 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::CursorInquiry(_)
-            | Message::CursorAnswer(_)
-            | Message::ConfigQuestion(_)
-            | Message::ConfigAnswer { .. }
-            | Message::Relay(_)
-            | Message::KeepOpen
-            | Message::CatalogWord { .. }
-            | Message::FullDisks(_)
-            | Message::ConfigDelta(_)
-            | Message::Attendance { .. }
-            | Message::FollowersOf { .. }
-            | Message::Survey(_)
-            | Message::SurveyAnswer(_)
-            | Message::FeedRows { .. }
-            | Message::DeliveryWatch(_)
-            | Message::Stream { event: StreamEvent::Loading | StreamEvent::Loaded(_), .. }
-            | Message::Outcome {
-                outcome: Outcome::Delivered(_) | Outcome::CheckFailed(_) | Outcome::Reported(_),
-                ..
-            }
-            | Message::Group {
-                message:
-                    GroupMessage::HistoryRefused(_) | GroupMessage::Synced(_) | GroupMessage::Forwarded(_),
-                ..
-            } => Format::FLEET,
             Message::FollowerQuestion(_) | Message::FollowerAnswer(_) => Format::STRICT,
-            _ => Format::SAFEGUARDS,
+            _ => Format::FLEET,
         }
     }
 }

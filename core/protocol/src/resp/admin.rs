@@ -3,7 +3,7 @@
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Fence, Operation};
 use liana_model::feed::FeedId;
-use liana_model::format::{Format, Formats};
+use liana_model::format::Formats;
 use liana_model::load::{Load, LoadCommand, chunk};
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{Key, NodeId, ShardId};
@@ -137,9 +137,6 @@ pub(super) fn changes(arguments: &mut Arguments) -> Parsed<ScanRequest> {
     let shard = shard(arguments)?;
     let after = FeedId::parse(arguments.word("the position")?, u64::MAX);
     let after = after.ok_or_else(|| invalid("the position must be VERSION or VERSION-SEQUENCE"))?;
-    if arguments.topology.format() < Format::FLEET {
-        return Err(invalid("SHARD.CHANGES needs format 11; run `liana upgrade finalize`"));
-    }
     arguments.end().map(|()| ScanRequest::Changes(shard, after))
 }
 

@@ -82,7 +82,7 @@ fn count_changes(rows: &ReadableRows, state: &StateMachine, tail: &[LogEntry]) -
     Ok(state.feed_info().entries_added + state.config_epoch() + uncounted as u64)
 }
 
-/// A shard that has gone back to old disks is probed by every other shard that has restarted with it.
+/// A shard that has gone back to old disks may be probed by the other shards that have restarted with it.
 fn may_change_graph(command: &Command) -> bool {
     match command {
         Command::Write(_) | Command::Pipelined(..) | Command::PurgeSteps(_) | Command::Expire(_) => true,

@@ -11,7 +11,6 @@
 
 use liana_consensus::timeouts::TICKS_PER_HEARTBEAT;
 use liana_model::command::{Command, Refusal};
-use liana_model::format::Format;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
@@ -53,13 +52,12 @@ impl Store {
     /// Must be called on each heartbeat tick.
     pub(super) fn spread_full_disks(&mut self, connections: &mut Connections) {
         fail::fail_point!("full-disk-not-passed-on", |_| ());
-        let has_format = self.topology().format() >= Format::FLEET;
         let space = &mut self.disk_space;
         space.rumours.values_mut().for_each(|age| *age += TICKS_PER_HEARTBEAT);
         space.rumours.retain(|_, age| *age < RUMOUR_TICKS);
         let own = space.is_nearly_full.then_some((self.node.id, 0));
         let leaders = Vec::from_iter(space.rumours.iter().map(|(&leader, &age)| (leader, age)).chain(own));
-        if has_format && self.shards.worker() == 0 && !leaders.is_empty() {
+        if self.shards.worker() == 0 && !leaders.is_empty() {
             connections.broadcast(space.peers.keys().copied(), &Message::FullDisks(leaders));
         }
     }
@@ -118,7 +116,7 @@ impl Store {
     /// have room.
     fn check_other_voters(&mut self, voters: &[NodeId]) -> Result<(), Refusal> {
         let full_voter = voters.iter().find(|&&voter| self.is_nearly_full(voter) == Some(true));
-        if full_voter.is_none() && self.topology().format() >= Format::FLEET {
+        if full_voter.is_none() {
             return Ok(());
         }
         let mut with_room = 0;

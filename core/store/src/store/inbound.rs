@@ -2,7 +2,6 @@
 
 use liana_engine::Result;
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
@@ -30,7 +29,6 @@ impl Store {
             match self.hear_of_history(shard, history, term)? {
                 HistoryVerdict::Accept => {}
                 HistoryVerdict::Wait => return Ok(()),
-                HistoryVerdict::Refuse if !connections.knows(from, Format::FLEET) => return Ok(()),
                 HistoryVerdict::Refuse => {
                     self.replicas[&shard].consensus().send(
                         from,

@@ -9,9 +9,4 @@ impl Store {
     pub fn note_cursor_probed(&mut self, shard: ShardId, destination: ShardId) {
         self.replicas.entry(shard).and_modify(|replica| replica.note_cursor_probed(destination));
     }
-
-    /// Every shard has answered the probes that the primary of `term` began after so many `restarts`, and none has shown a loss.
-    pub fn note_cursors_probed(&mut self, shard: ShardId, term: u64, restarts: u64) {
-        self.replicas.entry(shard).and_modify(|replica| replica.note_cursors_probed(term, restarts));
-    }
 }

@@ -20,11 +20,8 @@ use serde::Deserialize;
 
 use super::data_folder::{CHECKSUM_LINE, has_checksum, with_checksum};
 
-/// Turns a line that is new in format 11 into a comment for the program of format 10. That takes a record with an unknown
-/// key for damaged, and would start from its cluster file. Later formats need no such mark; see [`ConfigRecord::check_format`].
+/// The release of format 11 has saved the lines that were new in that format behind this mark.
 const MARK: &str = "#11 ";
-const MARKED_KEYS: [&str; 5] = ["cell_size", "weight", "seat", "cells", "slots"];
-const MARKED_TABLES: [&str; 2] = ["controller", "changes.upkeep"];
 
 /// The two files outside the data folder from which a node can learn a config when it starts.
 #[derive(Clone)]
@@ -103,25 +100,11 @@ impl ConfigRecord {
         ensure!(self.is_chosen || is_one_volume, "the cluster file is on another volume than its folder");
         let new = self.latest.with_extension("tmp");
         let mut file = File::create(&new)?;
-        file.write_all(with_checksum(&marked(&toml::to_string(config.spec())?)).as_bytes())?;
+        file.write_all(with_checksum(&toml::to_string(config.spec())?).as_bytes())?;
         file.sync_all()?;
         fs::rename(new, &self.latest)?;
         Ok(folder.sync_all()?)
     }
-}
-
-/// Puts the [`MARK`] before each line that needs it. `toml::to_string` writes every key with its value on one line.
-fn marked(toml: &str) -> String {
-    let mut is_in_new_table = false;
-    let parts = toml.split_inclusive('\n').flat_map(|line| {
-        if line.starts_with('[') {
-            is_in_new_table =
-                MARKED_TABLES.iter().any(|table| line.trim_start_matches('[').starts_with(table));
-        }
-        let is_new_key = line.split_once(" = ").is_some_and(|(key, _)| MARKED_KEYS.contains(&key));
-        [if is_in_new_table || is_new_key { MARK } else { "" }, line]
-    });
-    parts.collect()
 }
 
 /// Reads a cluster file, or a saved config.
@@ -138,29 +121,10 @@ pub fn read_cluster_file(file: &Path) -> Result<Topology> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
 
-    use liana_model::cluster::{ClusterSpec, Edit, Loads, NodeSpec, Policy, Role, Survive};
+    use liana_model::cluster::{ClusterSpec, Edit, Loads, Policy, Survive};
 
     use super::*;
-
-    /// Every key that the program of format 10 accepts in a config.
-    const KEYS_OF_FORMAT_10: &str = "id format survive shards copies regions planned_regions rtt_ms node name role region \
-        zone host peer peer_listen client cluster_client http changes epoch first_nodes first_regions leaving removed turnover \
-        drained joining retired unplanned_key_shards shard home target first voters learners from arrived term index \
-        voter_changes era version";
-
-    fn unknown_keys(value: &toml::Value) -> BTreeSet<String> {
-        match value {
-            toml::Value::Table(table) => {
-                let unknown =
-                    table.keys().filter(|key| KEYS_OF_FORMAT_10.split(' ').all(|known| known != *key));
-                unknown.cloned().chain(table.values().flat_map(unknown_keys)).collect()
-            }
-            toml::Value::Array(values) => values.iter().flat_map(unknown_keys).collect(),
-            _ => BTreeSet::new(),
-        }
-    }
 
     fn first_spec(format: Format) -> ClusterSpec {
         ClusterSpec { shards: 30, format, ..ClusterSpec::uniform(3, 13, 3, Survive::Region) }
@@ -172,17 +136,8 @@ mod tests {
         ConfigRecord::locate(&file, None, "leader", &folder.join("data")).unwrap().unwrap()
     }
 
-    /// Saves the config, and returns the text of its record.
-    fn assert_both_programs_read(record: &ConfigRecord, config: &Topology) -> String {
-        record.update(config).unwrap();
-        assert_eq!(record.saved().unwrap().spec(), config.spec());
-        let text = fs::read_to_string(&record.latest).unwrap();
-        assert_eq!(unknown_keys(&toml::from_str(&text).unwrap()), BTreeSet::new());
-        text
-    }
-
     #[test]
-    fn a_record_of_format_11_loses_nothing_and_shows_the_previous_program_no_unknown_key() {
+    fn a_record_loses_nothing_whether_or_not_its_lines_are_marked() {
         let mut spec = ClusterSpec { cell_size: Some(4), ..first_spec(Format::FLEET) };
         (spec.nodes[0].weight, spec.nodes[15].seat) = (Some(50), true);
         let folder = tempfile::tempdir().unwrap();
@@ -194,31 +149,13 @@ mod tests {
             Edit::Measured(Loads { bytes: vec![1; 31], misses: Vec::new() }),
         ];
         let config = Topology::new(spec).unwrap().edited(&edits).unwrap().unwrap();
-        assert!(assert_both_programs_read(&record, &config).contains("\nformat = 11\n"));
-    }
+        record.update(&config).unwrap();
+        assert_eq!(record.saved().unwrap().spec(), config.spec());
 
-    #[test]
-    fn no_change_in_format_10_adds_anything_that_the_previous_program_does_not_know() {
-        let (folder, spec) = (tempfile::tempdir().unwrap(), first_spec(Format::SAFEGUARDS));
-        let record = record_in(folder.path(), &spec);
-        let add = |role, name: &str| {
-            Edit::Add(NodeSpec::new(name.into(), role, "r0", format!("{name}:1"), format!("{name}:2")))
-        };
-        let mut config = Topology::new(spec).unwrap();
-        let (leader, follower) = (add(Role::Leader, "leader"), add(Role::Follower, "follower"));
-        for edit in [leader, follower, Edit::Remove(0), Edit::Remove(13), Edit::Drain(1), Edit::Copies(2)] {
-            let mut next = config.edited(&[edit, Edit::Hold, Edit::Resume(8)]).unwrap();
-            while let Some(step) = next {
-                assert!(!assert_both_programs_read(&record, &step).contains(MARK));
-                next =
-                    step.next_step(&step.moving().map(|it| (it, Default::default())).collect(), usize::MAX);
-                config = step;
-            }
-        }
-        let finalized = config.finalized(Format::FLEET).unwrap();
-        assert!(
-            Topology::new(ClusterSpec { format: Format::SAFEGUARDS, ..finalized.spec().clone() }).is_err()
-        );
+        let marked = toml::to_string(config.spec()).unwrap().replace("\nweight", "\n#11 weight");
+        assert!(marked.contains(MARK));
+        fs::write(&record.latest, with_checksum(&marked)).unwrap();
+        assert_eq!(record.saved().unwrap().spec(), config.spec());
     }
 
     #[test]

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
-use liana_model::format::Format;
 use liana_security::Keyring;
 
 use super::process::{self, Origin, Tier};
@@ -34,12 +33,6 @@ pub fn serve_node(file: &Path, name: &str, record: Option<&Path>, options: Optio
     // The file may name a format that the cluster has left long ago, and that this release no longer knows.
     let topology = newest_config(from_file, saved);
     DataFolder::check(&options.data, &topology, me)?;
-    // No edit sets this key, so only a file can bring it into the configs, which the previous release could then not read.
-    ensure!(
-        topology.spec().cell_size.is_none() || topology.format() >= Format::FLEET,
-        "cell_size needs format 11; remove it from {}",
-        file.display()
-    );
     serve_config(topology, me, options, record, reload)
 }
 

@@ -51,7 +51,7 @@ pub(super) fn max_mark_bytes(commands: &[Command], format: Format) -> u64 {
     };
     let of_strict = if format >= Format::STRICT { commands.iter().map(max_strict_marks).sum() } else { 0 };
     match commands.iter().map(of_command).sum::<u64>() + MAX_MARK_OVERHEAD * of_strict {
-        bytes @ 1.. if format >= Format::FLEET => MAX_MARK_OVERHEAD + bytes,
+        bytes @ 1.. => MAX_MARK_OVERHEAD + bytes,
         _ => 0,
     }
 }

@@ -5,7 +5,6 @@ use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 
@@ -68,7 +67,7 @@ impl CommandGenerator {
 
     pub fn write(&mut self, model: &Model) -> Operation {
         match self.random.in_range(..16) {
-            0 => match self.ttl(model) {
+            0 => match self.ttl() {
                 Some(ttl) => Operation::AddWithTtl { kind: "user".into(), data: self.data(), ttl },
                 None => Operation::Add { kind: "user".into(), data: self.data() },
             },
@@ -99,7 +98,6 @@ impl CommandGenerator {
             last = Some(operation.clone());
             let Some(mut write) = BlockWrite::new(operation) else { continue };
             if let BlockWrite::Link { edit, .. } = &mut write
-                && model.first_format() >= Format::FLEET
                 && self.random.one_in(8)
             {
                 *edit = LinkEdit::Check { exists: self.random.one_in(2) };
@@ -195,7 +193,7 @@ impl CommandGenerator {
             0 => ObjectEdit::Delete,
             1 => ObjectEdit::Update(self.data()),
             2 => ObjectEdit::Merge(self.data()),
-            _ => match self.ttl(model) {
+            _ => match self.ttl() {
                 Some(ttl) => {
                     ObjectEdit::PutWithTtl { kind: "post".into(), data: self.data(), keep_type: false, ttl }
                 }
@@ -213,9 +211,7 @@ impl CommandGenerator {
         let edit = match self.random.in_range(..8) {
             0..=1 => LinkEdit::Delete,
             2..=3 if may_retype => LinkEdit::Retype(new),
-            4..=5 if model.first_format() >= Format::FLEET => {
-                self.add_with_options_or_increment(id1, kind, model)
-            }
+            4..=5 => self.add_with_options_or_increment(id1, kind, model),
             _ => self.add_link(),
         };
         Operation::Link { id1, kind, id2, edit }
@@ -249,8 +245,8 @@ impl CommandGenerator {
         }
     }
 
-    fn ttl(&mut self, model: &Model) -> Option<u64> {
-        let expires = self.has_ttls && model.first_format() >= Format::FLEET && self.random.one_in(3);
+    fn ttl(&mut self) -> Option<u64> {
+        let expires = self.has_ttls && self.random.one_in(3);
         expires.then(|| 1 + self.random.skewed(2000))
     }
 

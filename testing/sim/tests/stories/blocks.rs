@@ -51,8 +51,8 @@ fn complete_block_without_its_primary(format: Format) -> Checked {
     cluster.world.block_packets(&[HOME.leader], &[NEAR.leader, FAR.leader, NEAR.follower]);
     cluster.world.pause(HOME.leader);
     cluster.world.resume(FAR.leader);
-    // In format 11, the client's own region sees the last part arrive.
-    assert_eq!(cluster.reply(first_attempt)?.code(), (format < Format::FLEET).then_some("UNKNOWN"));
+    // The client's own region sees the last part arrive.
+    assert_eq!(cluster.reply(first_attempt)?.code(), None);
     cluster.run_for(5 * SECOND)?;
     assert_eq!(fresh_data(&mut cluster, ids)?, ["block"; 3]);
 
@@ -151,8 +151,7 @@ fn a_pipeline_of_blocks_that_meets_two_handovers_is_not_shed() -> Checked {
 /// with little time left, and then meets a handover.
 #[test]
 fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded() -> Checked {
-    // A block takes half as long in format 11.
-    let formats = [(Format::SAFEGUARDS, 30), (Format::FLEET, 80)];
+    let formats = [(Format::FLEET, 80), (Format::STRICT, 80)];
     for (delay, (format, blocks)) in (2000..2800).step_by(100).flat_map(|delay| formats.map(|it| (delay, it)))
     {
         let (mut cluster, _) = start_cluster(in_format(format, three_regions()))?;
@@ -202,14 +201,12 @@ fn send_pipeline(cluster: &mut Cluster, follower: NodeId, operations: Vec<Operat
 }
 
 /// The merge waits over a second for the block, and then for a change of primary whose vote takes that long to sync.
-/// In format 11 a block takes so long only on slow disks, which are fast again by the time of the failover.
+/// A block takes so long only on slow disks, which are fast again by the time of the failover.
 fn merge_behind_a_block_in_a_failover(format: Format, sync: Micros) -> Checked<Reply> {
     let (mut cluster, _) = start_cluster(in_format(format, far_apart()))?;
     let (usual, leaders) = (far_apart().latencies, [HOME.leader, NEAR.leader, FAR.leader]);
-    if format >= Format::FLEET {
-        let slow = Latencies { sync: 400 * MS, ..usual };
-        leaders.into_iter().for_each(|leader| cluster.world.set_latencies(leader, slow));
-    }
+    let slow = Latencies { sync: 400 * MS, ..usual };
+    leaders.into_iter().for_each(|leader| cluster.world.set_latencies(leader, slow));
     let sent_at = cluster.world.now();
     let [home, near, _] = ids_in_each_region(&cluster);
     let merge =
@@ -224,13 +221,6 @@ fn merge_behind_a_block_in_a_failover(format: Format, sync: Micros) -> Checked<R
     let waited = cluster.world.now() - sent_at;
     assert!((SECOND..1500 * MS).contains(&waited), "set-up: the block took {waited} us");
     cluster.reply(commands[1])
-}
-
-#[test]
-fn a_write_that_has_waited_for_a_block_still_outlasts_an_ordinary_failover() -> Checked {
-    let reply = merge_behind_a_block_in_a_failover(Format::SAFEGUARDS, far_apart().latencies.sync)?;
-    assert_eq!(reply.code(), None);
-    Ok(())
 }
 
 #[test]
@@ -499,12 +489,7 @@ fn a_former_primary_that_applied_a_retype_late_does_not_acknowledge_it_to_a_susp
 #[test]
 fn a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no_one_sided_retype() -> Checked
 {
-    retype_across_short_suspensions(Format::FLEET, true)
-}
-
-#[test]
-fn in_format_10_a_former_primary_that_was_briefly_suspended_acknowledges_no_one_sided_retype() -> Checked {
-    retype_across_short_suspensions(Format::SAFEGUARDS, true)
+    in_each_format(|format| retype_across_short_suspensions(format, true))
 }
 
 /// A slow disk makes the primary apply a retype only after its handover. The follower's steady clock then stops three

@@ -77,7 +77,7 @@ fn no_replica_that_catches_up_from_a_peer_hides_the_writes_that_the_voters_have_
 
 #[test]
 fn the_messages_of_a_catch_up_are_sent_in_every_format() -> Checked {
-    for format in [Formats::KNOWN.oldest, Formats::PREVIOUS.newest, Formats::KNOWN.newest] {
+    for format in [Formats::PREVIOUS.newest, Formats::KNOWN.newest] {
         let mut setup = three_regions();
         setup.spec.format = format;
         let (mut cluster, id) = start_cluster(setup)?;

@@ -271,7 +271,7 @@ fn dollar_divides_the_changes_at_its_command_whichever_way_the_primarys_clock_is
 /// Until its next round of questions, a follower believes a clock that has jumped ahead.
 #[test]
 fn dollar_divides_the_changes_at_its_command_although_the_followers_clock_has_just_jumped_ahead() -> Checked {
-    for format in [Format::SAFEGUARDS, Format::FLEET] {
+    for format in [Format::FLEET, Format::STRICT] {
         let mut setup = three_regions();
         setup.spec.format = format;
         let (mut cluster, id) = start_cluster(setup)?;

@@ -193,7 +193,7 @@ fn a_damaged_copy_without_a_position_or_a_feed_is_kept() -> Checked {
 #[test]
 fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
     // The second copy of the position shows the loss, so no feed is needed.
-    for (format, skew) in [Format::SAFEGUARDS, Format::FLEET].map(|it| [(it, 0), (it, -100)]).concat() {
+    for (format, skew) in [Format::FLEET, Format::STRICT].map(|it| [(it, 0), (it, -100)]).concat() {
         let mut setup = three_regions();
         setup.spec.format = format;
         setup.leader.store.feed.age = 0;
@@ -226,7 +226,7 @@ fn a_damaged_copy_without_either_position_is_kept_and_its_feed_exposes_old_disks
 #[test]
 fn a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied() -> Checked {
     for (format, loses_position) in
-        [Format::SAFEGUARDS, Format::FLEET].map(|it| [(it, false), (it, true)]).concat()
+        [Format::FLEET, Format::STRICT].map(|it| [(it, false), (it, true)]).concat()
     {
         let mut setup = three_regions();
         setup.spec.format = format;

@@ -3,8 +3,6 @@
 
 mod inquiries;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::format::Format;
@@ -137,7 +135,7 @@ impl Story {
 #[test]
 fn a_cursor_shows_that_its_source_has_gone_back_to_an_old_disk_and_links_work_after_the_recovery() -> Checked
 {
-    for format in [Format::SAFEGUARDS, Format::FLEET] {
+    for format in [Format::FLEET, Format::STRICT] {
         let mut story = Story::new(format)?;
         story.save_links(story.destination, 2)?;
         story.roll_back(|story| story.save_links(story.destination, 10))?;
@@ -178,8 +176,7 @@ fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked
 
 #[test]
 fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
-    for (format, is_away) in [Format::SAFEGUARDS, Format::FLEET].map(|it| [(it, false), (it, true)]).concat()
-    {
+    for (format, is_away) in [Format::FLEET, Format::STRICT].map(|it| [(it, false), (it, true)]).concat() {
         let mut story = Story::new(format)?;
         story.roll_back(|story| {
             story.save_links(story.destination, 3)?;
@@ -225,7 +222,7 @@ fn a_fork_acknowledges_no_link_for_a_cursor_that_it_cannot_reach() -> Checked {
 
 #[test]
 fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
+    let mut story = Story::new(Format::FLEET)?;
     story.save_links(story.neighbour, 3)?;
     let id = story.id();
     let Story { mut cluster, source_leader, other_leader, .. } = story;
@@ -238,44 +235,6 @@ fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Che
     save(&mut cluster, FOLLOWER, Operation::Purge(PurgeTarget { id, kind: None }))?;
     cluster.run_for(5 * SECOND)?;
     assert_eq!(cluster.model.doomed_links(), 0);
-    Ok(())
-}
-
-/// Each destination costs an entry in its log, and the elections of a large cluster fail if all of them come at once.
-#[test]
-fn after_a_cold_start_each_of_many_leaders_probes_few_shards_at_a_time_and_all_in_the_end() -> Checked {
-    let spec = ClusterSpec {
-        format: Format::SAFEGUARDS,
-        shards: 40,
-        ..ClusterSpec::uniform(1, 40, 1, Survive::Node)
-    };
-    let mut cluster = Cluster::ready(Setup { spec, ..single_server() })?;
-    let leaders = cluster.world.tier(Role::Leader);
-    leaders.iter().for_each(|&leader| cluster.world.kill(leader));
-    leaders.iter().try_for_each(|&leader| cluster.world.start(leader))?;
-    let must_probe = |cluster: &Cluster| {
-        let mut replicas = leaders.iter().flat_map(|&it| cluster.world.store(it).unwrap().replicas());
-        let catalog = cluster.world.topology().catalog_shard();
-        replicas.any(|it| it.shard() != catalog && it.is_primary() && it.must_probe_cursors())
-    };
-
-    cluster.world.take_captured();
-    let mut most = 0;
-    for _ in 0..30 {
-        cluster.run_for(SECOND)?;
-        let mut probed = BTreeMap::<NodeId, BTreeSet<ShardId>>::new();
-        for (from, _, message) in cluster.world.take_captured() {
-            if let Message::Propose(proposal) = message
-                && proposal.origin == from
-                && leaders.contains(&from)
-            {
-                probed.entry(from).or_default().insert(proposal.shard);
-            }
-        }
-        most = probed.values().map(BTreeSet::len).fold(most, usize::max);
-    }
-    assert!((1..=10).contains(&most), "a leader probed {most} shards in a second");
-    assert!(!must_probe(&cluster));
     Ok(())
 }
 
@@ -348,14 +307,14 @@ impl Groups {
 
 /// The other voters go back to disks from the primary's own term, so it carries on without an election.
 #[test]
-fn a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_probes_the_cursors() -> Checked {
-    pause_primary_while_peers_go_back(Groups::new(Format::SAFEGUARDS)?, &[])
+fn a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_asks_for_the_cursors() -> Checked {
+    pause_primary_while_peers_go_back(Groups::new(Format::FLEET)?, &[])
 }
 
 /// The destination has answered before the pause, and its answer says nothing of what happened since.
 #[test]
-fn a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unfinished() -> Checked {
-    let mut groups = Groups::new(Format::SAFEGUARDS)?;
+fn a_paused_primary_begins_its_inquiry_again_if_an_absent_leader_had_kept_it_unfinished() -> Checked {
+    let mut groups = Groups::new(Format::FLEET)?;
     let (voters, far) = (groups.voters(groups.source), groups.voters(groups.destination));
     let world = &mut groups.cluster.world;
     let mut absent = world.tier(Role::Leader).to_vec();
@@ -366,77 +325,8 @@ fn a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unf
     groups.cluster.clients.allow_failures();
     groups.cluster.run_for(15 * SECOND)?;
     let store = groups.cluster.world.store(groups.primary()).unwrap();
-    assert!(store.replica(groups.source).unwrap().must_probe_cursors());
+    assert!(!store.replica(groups.source).unwrap().has_heard_cursors_of(absent[0]));
     pause_primary_while_peers_go_back(groups, &absent)
-}
-
-/// The peers could have had a term of their own between their two restarts, and the destination is not asked after that.
-#[test]
-fn an_answer_to_a_probe_from_before_the_voters_restarted_again_does_not_count() -> Checked {
-    let mut groups = Groups::new(Format::SAFEGUARDS)?;
-    let (primary, source, far) = (groups.primary(), groups.source, groups.voters(groups.destination));
-    let has_probed = |cluster: &Cluster| {
-        cluster
-            .world
-            .store(primary)
-            .and_then(|it| it.replica(source))
-            .is_some_and(|it| !it.must_probe_cursors())
-    };
-    // These probes open the connections.
-    groups.restart_peers()?;
-    assert!(groups.cluster.run_until(8 * SECOND, has_probed)?);
-    groups.cluster.run_for(SECOND)?;
-
-    groups.restart_peers()?;
-    groups.cluster.world.block_packets(&far, &[primary]);
-    groups.cluster.run_for(600 * MS)?;
-    groups.cluster.world.block_packets(&[primary], &far);
-    groups.restart_peers()?;
-    let cluster = &mut groups.cluster;
-    cluster.run_for(200 * MS)?;
-    cluster.world.reconnect(&far, &[primary]);
-    let has_answer = |cluster: &Cluster| {
-        let replica = cluster.world.store(primary).and_then(|it| it.replica(source));
-        has_probed(cluster) || replica.is_some_and(|it| it.has_probed(groups.destination))
-    };
-    assert!(!cluster.run_until(8 * SECOND, has_answer)?);
-
-    cluster.world.reconnect_all();
-    assert!(cluster.run_until(15 * SECOND, has_probed)?);
-    assert_eq!(groups.primary(), primary);
-    Ok(())
-}
-
-/// The learner has run since the cluster was new, so no restart of its own gives it a reason.
-#[test]
-fn a_learner_that_becomes_the_voter_takes_over_the_unfinished_probes() -> Checked {
-    let mut setup = Setup::standard(3, Survive::Nothing);
-    setup.spec.format = Format::SAFEGUARDS;
-    let (mut cluster, _) = start_cluster(setup)?;
-    let must_probe = |cluster: &Cluster, node| {
-        cluster.world.store(node).and_then(|it| it.replica(SHARD)).is_some_and(|it| it.must_probe_cursors())
-    };
-    cluster.clients.allow_failures();
-    cluster.world.waive_outsiders();
-    [HOME.leader, FAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
-    cluster.world.start(HOME.leader)?;
-    cluster.run_for(5 * SECOND)?;
-    assert!(must_probe(&cluster, HOME.leader));
-
-    reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
-    assert_eq!(cluster.world.primary_of(SHARD), Some(NEAR.leader));
-    assert!(must_probe(&cluster, NEAR.leader));
-    cluster.world.start(FAR.leader)?;
-    assert!(cluster.run_until(10 * SECOND, |cluster| !must_probe(cluster, NEAR.leader))?);
-    Ok(())
-}
-
-/// The three could have had a term of their own, and the primary may die before it has probed.
-#[test]
-fn a_fifth_voter_must_probe_once_three_others_have_restarted_without_an_election() -> Checked {
-    let (cluster, fifth) = restart_three_of_five_voters(Format::SAFEGUARDS)?;
-    assert!(cluster.world.store(fifth).unwrap().replica(SHARD).unwrap().must_probe_cursors());
-    Ok(())
 }
 
 /// Returns the voter that has neither restarted nor is the primary.
@@ -454,28 +344,6 @@ fn restart_three_of_five_voters(format: Format) -> Checked<(Cluster, NodeId)> {
     cluster.run_for(5 * SECOND)?;
     assert_eq!(cluster.world.primary_of(SHARD), Some(primary));
     Ok((cluster, fifth))
-}
-
-/// `liana recover` ranks the branches of a shard by their changes.
-#[test]
-fn a_probe_at_the_end_of_a_log_does_not_count_as_a_change() -> Checked {
-    let mut groups = Groups::new(Format::SAFEGUARDS)?;
-    let destination = groups.destination;
-    let primary = groups.cluster.world.primary_of(destination).unwrap();
-    let changes = |groups: &Groups| groups.cluster.world.copies(primary, destination).unwrap()[0].changes;
-    let before = changes(&groups);
-    groups.restart_peers()?;
-    groups.cluster.run_for(8 * SECOND)?;
-
-    groups.restart_peers()?;
-    let latencies = Latencies { sync: 5 * SECOND, ..groups.cluster.world.setup().latencies };
-    for peer in groups.voters(destination).into_iter().filter(|&voter| voter != primary) {
-        groups.cluster.world.set_latencies(peer, latencies);
-    }
-    groups.cluster.run_for(2 * SECOND)?;
-    assert!(groups.cluster.world.copies(primary, destination).unwrap()[0].unapplied > 0);
-    assert_eq!(changes(&groups), before);
-    Ok(())
 }
 
 /// The `absent` leaders start again at the end.
@@ -508,8 +376,7 @@ fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Check
     // A handover is asked for on a heartbeat tick, so it comes in time for only one of the three ticks on which the pause may begin.
     let mut staged = 0;
     for (ticks, delay) in (0..3).flat_map(|ticks| (0..200).step_by(20).map(move |delay| (ticks, delay))) {
-        let mut groups =
-            Groups::with(Format::SAFEGUARDS, Setup { notices_lost_time: false, ..single_server() })?;
+        let mut groups = Groups::with(Format::FLEET, Setup { notices_lost_time: false, ..single_server() })?;
         groups.cluster.run_for(ticks * 100 * MS)?;
         let (preferred, far) = (groups.primary(), groups.voters(groups.destination));
         groups.cluster.clients.allow_failures();
@@ -708,7 +575,7 @@ fn a_shard_whose_fork_has_reached_another_shards_cursor_stays_recovered() -> Che
 /// Every primary of five voters probes, also while the voters change.
 #[test]
 fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() -> Checked {
-    for format in [Format::SAFEGUARDS, Format::FLEET] {
+    for format in [Format::FLEET, Format::STRICT] {
         let spec =
             ClusterSpec { format, shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
         let cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
@@ -756,11 +623,6 @@ fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_
 #[test]
 fn a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn() -> Checked {
     read_before_the_last_probe(Format::FLEET)
-}
-
-#[test]
-fn in_format_10_a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits() -> Checked {
-    read_before_the_last_probe(Format::SAFEGUARDS)
 }
 
 /// The source's leader has over a hundred shards, each of which must probe as many. The cursor's shard comes last.

@@ -291,11 +291,9 @@ fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
     })
 }
 
-/// The reply needs a trim in the same term, and the other shard's election outlasts the handover's wait for that.
 #[test]
-#[ignore = "a known issue"]
-fn in_format_10_the_retry_of_a_link_is_answered_while_both_of_its_shards_move() -> Checked {
-    send_while_two_shards_move(Format::SAFEGUARDS, |cluster| {
+fn the_retry_of_a_link_is_answered_while_both_of_its_shards_move() -> Checked {
+    send_while_two_shards_move(Format::FLEET, |cluster| {
         let [home, near, _] = ids_in_each_region(cluster);
         let writes = register(cluster, [link(home, near, 1)], true);
         let first_attempt = send(cluster, HOME.follower, &writes);
@@ -364,9 +362,8 @@ fn a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_i
 
 /// The retry first learns of its delegate, and is then relayed to it. The next block must wait for all of that.
 #[test]
-#[ignore = "a known issue"]
 fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
-    let (mut cluster, _) = start_cluster(in_format(Format::SAFEGUARDS, far_apart()))?;
+    let (mut cluster, _) = start_cluster(in_format(Format::FLEET, far_apart()))?;
     let [home, near, far] = ids_in_each_region(&cluster);
     let blocks = [
         block([put(near, 0), put(home, 0)]),

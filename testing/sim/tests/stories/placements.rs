@@ -125,9 +125,8 @@ fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_
 
 /// The longest of those retries is relayed three times.
 #[test]
-#[ignore = "a known issue"]
 fn the_retry_of_a_block_that_its_delegate_has_placed_is_not_refused_between_distant_regions() -> Checked {
-    retry_delegated_blocks(Format::SAFEGUARDS, 280.0)
+    retry_delegated_blocks(Format::FLEET, 280.0)
 }
 
 /// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.
@@ -258,14 +257,14 @@ fn a_chain_of_placements_lasts_as_long_as_the_key_of_the_add_that_is_made_at_its
 #[test]
 fn adds_whose_key_shard_is_away_are_made_once_while_an_upgrade_is_finalised() -> Checked {
     for late in [2, 0, 3, 6] {
-        let (mut cluster, followers) = start_with_two_followers(Format::SAFEGUARDS)?;
+        let (mut cluster, followers) = start_with_two_followers(Format::FLEET)?;
         leave_one_at_home(&mut cluster, 0)?;
         let mut writes = adds_of_each_kind(&mut cluster, 0);
         new_ids(&mut cluster, &writes)?;
 
         cluster.world.withhold_configs(late);
-        cluster.world.allow_format(Format::FLEET);
-        let config = cluster.world.topology().finalized(Format::FLEET).expect("a format may rise");
+        cluster.world.allow_format(Format::STRICT);
+        let config = cluster.world.topology().finalized(Format::STRICT).expect("a format may rise");
         let client = cluster.connect(HOME.follower);
         cluster.clients.admin_command(client, &[b"CONFIG.SET", &config.encode()], &mut cluster.world);
         for round in 1..6 {

@@ -329,12 +329,7 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
 
 #[test]
 fn a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
-    give_late_order(Format::FLEET)
-}
-
-#[test]
-fn in_format_10_a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
-    give_late_order(Format::SAFEGUARDS)
+    in_each_format(give_late_order)
 }
 
 /// Two operators have listed the same copies, and chosen different ones. The far leader is cut off before it hears of the

@@ -1,25 +1,24 @@
 //! A new format begins at an entry of each log, which may reach a replica before the cluster config does.
 
 use liana_model::NodeId;
-use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::cluster::ClusterSpec;
 use liana_model::format::{Format, Formats};
+use liana_protocol::peer::Message;
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::{Checked, Cluster, SECOND};
 
 use crate::fixtures::*;
 
-const RELEASE_OF_FORMAT_10: Formats = Formats { oldest: Format::SAFEGUARDS, newest: Format::SAFEGUARDS };
-
 fn finalise(cluster: &mut Cluster, follower: NodeId) {
-    cluster.world.allow_format(Format::FLEET);
-    let config = cluster.world.topology().finalized(Format::FLEET).expect("a format may rise");
+    cluster.world.allow_format(Format::STRICT);
+    let config = cluster.world.topology().finalized(Format::STRICT).expect("a format may rise");
     let client = cluster.connect(follower);
     cluster.clients.admin_command(client, &[b"CONFIG.SET", &config.encode()], &mut cluster.world);
 }
 
 #[test]
 fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others_do() -> Checked {
-    let spec = ClusterSpec { format: Format::SAFEGUARDS, ..three_regions().spec };
+    let spec = ClusterSpec { format: Format::FLEET, ..three_regions().spec };
     let (mut cluster, id) = start_cluster(Setup { spec, ..three_regions() })?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
 
@@ -30,9 +29,9 @@ fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others
     cluster.run_for(SECOND)?;
 
     let formats = [HOME.leader, FAR.leader].map(|node| cluster.world.config_at(node).unwrap().format());
-    assert_eq!(formats, [Format::FLEET, Format::SAFEGUARDS]);
+    assert_eq!(formats, [Format::STRICT, Format::FLEET]);
     for node in [HOME.leader, FAR.leader] {
-        assert_eq!(cluster.world.store(node).unwrap().replica(SHARD).unwrap().format(), Format::FLEET);
+        assert_eq!(cluster.world.store(node).unwrap().replica(SHARD).unwrap().format(), Format::STRICT);
     }
     let feed_rows = |cluster: &Cluster, node| {
         let store = cluster.world.store(node).unwrap().of(SHARD).unwrap();
@@ -44,10 +43,10 @@ fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others
 
 /// The transport fails the story if a node is sent a message that its release does not know.
 #[test]
-fn a_leader_of_the_previous_release_is_neither_asked_for_its_cursors_nor_waited_for() -> Checked {
-    let (mut cluster, id) = start_cluster(in_format(Format::SAFEGUARDS, three_regions()))?;
+fn voters_restart_beside_a_leader_of_the_previous_release() -> Checked {
+    let (mut cluster, id) = start_cluster(in_format(Format::FLEET, three_regions()))?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
-    cluster.world.install(FAR.leader, RELEASE_OF_FORMAT_10)?;
+    cluster.world.install(FAR.leader, Formats::PREVIOUS)?;
     cluster.await_healthy()?;
     for leader in [HOME.leader, NEAR.leader] {
         cluster.world.cut_power(leader);
@@ -58,31 +57,35 @@ fn a_leader_of_the_previous_release_is_neither_asked_for_its_cursors_nor_waited_
     cluster.audit()
 }
 
-/// The leader passes the other cell's news on to its followers, and the transport fails the story if the old one gets any.
+/// Restarted voters put their question to the old follower through its leader.
 #[test]
 fn a_leader_that_has_not_heard_of_the_finalising_passes_nothing_new_to_the_previous_release() -> Checked {
-    let spec = ClusterSpec { cell_size: Some(1), ..ClusterSpec::uniform(3, 2, 2, Survive::Region) };
-    let (mut cluster, id) = start_cluster(in_format(Format::SAFEGUARDS, Setup { spec, ..three_regions() }))?;
-    let first = |region, role| cluster.world.topology().present_in(region, role).next().unwrap();
-    let (home, unaware, old) = (first(0, Role::Follower), first(2, Role::Leader), first(2, Role::Follower));
-    cluster.world.install(old, RELEASE_OF_FORMAT_10)?;
+    let (mut cluster, id) = start_cluster(in_format(Format::FLEET, three_regions()))?;
+    let (unaware, old) = (FAR.leader, FAR.follower);
+    cluster.world.install(old, Formats::PREVIOUS)?;
     cluster.await_healthy()?;
-
     cluster.world.withhold_configs(unaware);
-    finalise(&mut cluster, home);
-    let deadline = cluster.world.now() + 5 * SECOND;
-    let is_connected = |cluster: &Cluster| cluster.world.peers_of(unaware).any(|peer| peer == old);
-    assert!(is_connected(&cluster));
-    while is_connected(&cluster) {
-        assert!(cluster.world.now() < deadline, "the leader has had nothing to pass on");
-        cluster.run_for(MS / 10)?;
+    cluster.world.withhold_configs(old);
+    finalise(&mut cluster, HOME.follower);
+    cluster.run_for(2 * SECOND)?;
+
+    cluster.clients.allow_failures();
+    for leader in [HOME.leader, NEAR.leader] {
+        cluster.world.cut_power(leader);
+        cluster.world.start(leader)?;
     }
-    cluster.run_for(SECOND)?;
-    assert_eq!(cluster.world.config_at(unaware).unwrap().format(), Format::SAFEGUARDS);
-    assert!(cluster.world.is_running(old));
+    cluster.world.take_captured();
+    let is_cut = |cluster: &Cluster| cluster.world.peers_of(unaware).all(|peer| peer != old);
+    assert!(!cluster.run_until(5 * SECOND, is_cut)?);
+    let is_to_pass_on = |(_, to, message): &(NodeId, NodeId, Message)| {
+        *to == unaware && matches!(message, Message::FollowerQuestion(asked) if asked.follower == old)
+    };
+    assert!(cluster.world.take_captured().iter().any(is_to_pass_on));
+    assert_eq!(cluster.world.config_at(unaware).unwrap().format(), Format::FLEET);
 
     cluster.world.install(old, Formats::KNOWN)?;
     cluster.world.release_configs(unaware);
+    cluster.world.release_configs(old);
     cluster.await_healthy()?;
     save(&mut cluster, old, put(id, "after"))?;
     cluster.audit()

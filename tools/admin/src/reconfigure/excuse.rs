@@ -17,11 +17,6 @@ use crate::nodes::Survey;
 
 pub async fn run(names: &[String], config: &Topology, nodes: &Nodes, is_dry_run: bool) -> Result<()> {
     let gone = names.iter().map(|name| find_node(name, config)).collect::<Result<Vec<_>>>()?;
-    ensure!(
-        config.format() >= Format::FLEET,
-        "refused: this needs format {}; until then, start the leader with an empty data folder",
-        Format::FLEET
-    );
     let survey = nodes.survey().await?;
     gone.iter().try_for_each(|&absent| check_is_gone(absent, config, &survey))?;
     warn(&gone, config);

@@ -28,7 +28,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use liana_client::Client;
 use liana_model::cluster::{Edit, Role, Topology};
-use liana_model::format::Format;
 
 use self::request::Request;
 use self::session::Session;
@@ -160,7 +159,7 @@ fn is_immediate(edits: &[Edit], config: &Topology) -> bool {
         }
         _ => false,
     };
-    config.format() >= Format::FLEET && !edits.is_empty() && edits.iter().all(concerns_follower)
+    !edits.is_empty() && edits.iter().all(concerns_follower)
 }
 
 /// The file is also needed to repair a cluster whose catalog is down.

@@ -12,7 +12,6 @@ use liana_client::{Client, Error};
 use liana_controller::Reconciler;
 use liana_health::name_shards;
 use liana_model::cluster::{Arrival, LogPosition, Topology};
-use liana_model::format::Format;
 use liana_model::{Millis, ShardId};
 use redis::{Value, cmd};
 use tokio::time::sleep;
@@ -143,8 +142,7 @@ impl<'a> Session<'a> {
             let config = Arc::new(self.fetch().await?);
             progress.note(reconciler.config(), &config);
             reconciler.adopt(config.clone());
-            let has_controller = config.format() >= Format::FLEET;
-            let is_own_turn = !has_controller || progress.changed_at.elapsed() > CONTROLLERS_TURN;
+            let is_own_turn = progress.changed_at.elapsed() > CONTROLLERS_TURN;
             if is_own_turn {
                 self.find_arrivals(&mut reconciler, began).await?;
             }

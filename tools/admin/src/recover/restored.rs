@@ -11,7 +11,6 @@ use liana_health::Status;
 use liana_health::admin::Action;
 use liana_http::survey::ask_each;
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::recovery::Loss;
 
 use super::assessment::Assessment;
@@ -38,12 +37,6 @@ pub async fn declare(
         unreachable.is_empty() || request.ignore_unreachable,
         "{} did not answer, and may go on acknowledging writes. Start the nodes that you can, or add --ignore-unreachable",
         unreachable.join(", ")
-    );
-    let outdated = status.upgrade.nodes_without(Format::FLEET);
-    ensure!(
-        outdated.is_empty(),
-        "--restored needs this release on every node; upgrade {}",
-        outdated.join(", ")
     );
     if is_confirmed {
         let leaders = survey.answered.iter().filter(|node| node.member.role == Role::Leader).collect();

@@ -89,6 +89,7 @@ fn take_requests(follower: &mut PartitionState, leader: NodeId) -> Vec<Message> 
 fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_holders_of_a_dead_leaders_shards()
  {
     for (shards, holder_of_catalog) in [(200, 0), (4096, 19)] {
+        // A migrated cluster has no cells yet.
         assert_eq!(dialled(Format::SAFEGUARDS, shards, None), (0..LEADERS_PER_REGION).collect());
         assert_eq!(dialled(Format::FLEET, shards, None), [0, 1, 2, 3, 4, 5, holder_of_catalog].into());
     }

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::pools::Holders;
 use super::table_of;
 use crate::cluster::{Role, Topology};
-use crate::format::Format;
 use crate::{Millis, NodeId, RegionId};
 
 /// About as often as Liana's own clients fetch the slots.
@@ -36,7 +35,7 @@ impl SlotKeeper {
         reports: &BTreeMap<NodeId, &Attendees>,
         now: Millis,
     ) -> Option<Topology> {
-        if config.format() < Format::FLEET || now < self.next_step_at {
+        if now < self.next_step_at {
             return None;
         }
         self.next_step_at = now + STEP_EVERY;

@@ -247,7 +247,6 @@ fn replacing_a_leader_moves_no_slot_and_finalising_an_upgrade_moves_none_at_once
 
     let mut region = Region::in_format((80, 120), Format::SAFEGUARDS);
     region.add();
-    assert!(region.topology.changes().slots.is_empty(), "the previous release knows no such field");
     region.topology = region.topology.finalized(Format::FLEET).unwrap();
     assert_eq!(region.take_moved(), BTreeSet::new());
     let moved = region.settle().len();

@@ -6,7 +6,6 @@ use std::num::NonZeroU32;
 use liana_lineage::CursorAhead;
 use liana_model::cluster::LogPosition;
 use liana_model::command::Lineage;
-use liana_model::format::Format;
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, CursorAnswer, Health, SeenCursor};
@@ -38,7 +37,7 @@ impl Replica {
 
     /// Whether the replica has anything to ask or to review on this tick.
     pub(crate) fn seeks_evidence(&self) -> bool {
-        self.consensus.seeks_evidence() || !self.recovery.probes.doubtful.is_empty()
+        self.consensus.seeks_evidence() || !self.recovery.doubtful_cursors.is_empty()
     }
 
     /// The leaders to which the [question](liana_consensus::recovery::inquiry) must be sent now. It must be called on each tick.
@@ -85,27 +84,19 @@ impl Replica {
     /// Whether any other shard's cursor must be probed, once this replica is the primary.
     pub fn must_probe_cursors(&self) -> bool {
         fail::fail_point!("cursors-not-probed", |_| false);
-        self.must_probe_every_cursor() || !self.recovery.probes.doubtful.is_empty()
+        !self.recovery.doubtful_cursors.is_empty()
     }
 
     /// Whether the destination's is one of those cursors.
     pub fn must_probe(&self, destination: ShardId) -> bool {
-        // Two shards whose only copies share a disk go back in time together.
-        let is_only_here =
-            |shard| self.node.topology.placement(shard).holders().all(|node| node == self.node.id);
-        (self.must_probe_every_cursor() && !(is_only_here(self.shard) && is_only_here(destination)))
-            || self.recovery.probes.doubtful.iter().any(|it| it.destination == destination)
-    }
-
-    fn must_probe_every_cursor(&self) -> bool {
-        self.node.topology.format() < Format::FLEET && !self.consensus.are_cursors_probed()
+        self.recovery.doubtful_cursors.iter().any(|it| it.destination == destination)
     }
 
     /// Takes a cursor that a leader has reported. Returns its position, if that must be observed.
     pub(crate) fn weigh_cursor(&mut self, cursor: SeenCursor, now: Now) -> Option<ShardPosition> {
         let verdict = cursor.position.map(|position| self.judge_cursor(&position, now));
-        if verdict != Some(CursorVerdict::Accept) && !self.recovery.probes.doubtful.contains(&cursor) {
-            self.recovery.probes.doubtful.push(cursor);
+        if verdict != Some(CursorVerdict::Accept) && !self.recovery.doubtful_cursors.contains(&cursor) {
+            self.recovery.doubtful_cursors.push(cursor);
         }
         // A fork's delivery matters only if the destination's present voters have applied it, which the probe will show.
         cursor.position.filter(|position| verdict == Some(CursorVerdict::Observe) && !self.is_fork(position))
@@ -113,10 +104,10 @@ impl Replica {
 
     /// Most doubtful cursors are only ahead of what a candidate has applied, and need no probe once it has caught up.
     pub(super) fn review_doubtful_cursors(&mut self, now: Now) {
-        let mut doubtful = std::mem::take(&mut self.recovery.probes.doubtful);
+        let mut doubtful = std::mem::take(&mut self.recovery.doubtful_cursors);
         doubtful
             .retain(|it| it.position.is_none_or(|it| self.judge_cursor(&it, now) != CursorVerdict::Accept));
-        self.recovery.probes.doubtful = doubtful;
+        self.recovery.doubtful_cursors = doubtful;
     }
 
     /// Probes that began at another count must begin again.
@@ -133,19 +124,8 @@ impl Replica {
         NonZeroU32::MIN | hash as u32
     }
 
-    /// Whether the destination has answered, while [`Replica::must_probe_cursors`].
-    pub fn has_probed(&self, destination: ShardId) -> bool {
-        self.recovery.probes.probed.get(&destination) == Some(&self.restarts_of_voters())
-    }
-
     pub(crate) fn note_cursor_probed(&mut self, destination: ShardId) {
-        self.recovery.probes.probed.insert(destination, self.restarts_of_voters());
-        self.recovery.probes.doubtful.retain(|cursor| cursor.destination != destination);
-    }
-
-    pub(crate) fn note_cursors_probed(&mut self, term: u64, restarts: u64) {
-        self.consensus.note_cursors_probed(term, restarts);
-        self.recovery.probes.probed.clear();
+        self.recovery.doubtful_cursors.retain(|cursor| cursor.destination != destination);
     }
 
     /// What a delivery from this replica says of its history. `accepted` is the last position that it has accepted.
@@ -187,10 +167,7 @@ impl Replica {
                 index: self.consensus.raft().last_index() + 1,
             };
             // The secondaries may count the majority too, so one of them may have committed any entry of the log.
-            let committed = match self.node.topology.format() >= Format::FLEET {
-                true => self.consensus.raft().last_index(),
-                false => self.consensus.raft().commit_index(),
-            };
+            let committed = self.consensus.raft().last_index();
             self.recovery.evidence.note_cursor_ahead(CursorAhead {
                 destination,
                 received,

@@ -22,7 +22,6 @@
 pub mod cursors;
 mod forks;
 mod loss;
-pub mod probes;
 pub mod quarantined;
 mod replaced;
 mod restart;
@@ -38,8 +37,8 @@ use liana_model::cluster::LogPosition;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::CopyNumber;
 
-use self::probes::Probes;
 use crate::copies::{Inventory, Traces};
+use liana_protocol::peer::SeenCursor;
 
 /// What followers, peers, other shards and quarantined copies have shown a replica of its shard's past.
 #[derive(Default)]
@@ -55,7 +54,8 @@ pub struct Recovery {
     stopped_since: Option<Millis>,
     /// Whether it has seen that loss itself, and so can also see it end.
     has_seen_stop: bool,
-    probes: Probes,
+    /// The cursors that the leaders have reported, and that could not be accepted. A primary must probe them.
+    doubtful_cursors: Vec<SeenCursor>,
     /// The quarantined copies that have yet to be [compared](quarantined) with the live one.
     unreviewed_copies: BTreeMap<CopyNumber, Traces>,
 }

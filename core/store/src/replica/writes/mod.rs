@@ -25,7 +25,7 @@ use std::collections::VecDeque;
 
 use liana_log::LogEntry;
 use liana_model::feed::EarlierEnd;
-use liana_model::{Map, Millis, Now, ShardId};
+use liana_model::{Millis, Now};
 
 use self::feed_ends::FeedEnds;
 use self::forwarded::Notices;
@@ -42,8 +42,6 @@ pub struct Writes {
     /// Committed entries that wait for their rows to be prefetched, or for a later flush.
     apply_backlog: VecDeque<LogEntry>,
     feed_ends: FeedEnds,
-    /// In format 10, the last row for each destination whose reply waits until the row is trimmed.
-    awaited_trims: Map<ShardId, u64>,
     load_attended_at: Millis,
     step_work: StepWork,
 }

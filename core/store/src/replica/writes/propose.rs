@@ -69,8 +69,6 @@ impl Replica {
         Workload {
             has_undecided_commands: !self.writes.proposals.is_empty(),
             awaits_other_shards: !self.outbox_backlogs().is_empty(),
-            awaits_trim: (self.writes.awaited_trims.iter())
-                .any(|(&to, &row)| self.outbox_backlog(to).settled < row),
             can_apply: self.can_apply(),
         }
     }

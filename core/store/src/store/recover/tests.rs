@@ -506,3 +506,25 @@ fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_
     let data = data_after_a_condition_on_a_missing_object(vec![put(1, 1, (0, 1))], lose_feed);
     assert_ne!(data.as_deref(), Some(&b"new"[..]));
 }
+
+/// `liana recover` ranks the branches of a shard by their changes.
+#[test]
+fn a_probe_at_the_end_of_a_log_does_not_count_as_a_change() {
+    let changes = |last: Option<EntryPayload>| {
+        let disk = disk_with(vec![(1, None), (1, put(1, 1, (0, 1)))], |batch| {
+            log_entry(LogPosition { term: 1, index: 3 }, &last, batch);
+            let mut inventory = Inventory::empty(SALVAGED.shard);
+            inventory.history = HISTORY;
+            inventory.save(batch);
+        });
+        let copy = open(&disk).copies().unwrap().remove(0);
+        assert_eq!(copy.unapplied, 1);
+        copy.changes
+    };
+    let state = StateMachine::open(&Disk::default(), SALVAGED, &topology()).unwrap();
+    let lineage = state.lineage(0, None).into();
+    let probe = Command::Delivery { from: 1, confirmed: 0, first: u64::MAX, writes: Vec::new(), lineage };
+    let write = || put(2, 1, (1, 1));
+    assert_eq!(changes(write()), Some(2));
+    assert_eq!(changes(write().map(|it| EntryPayload { commands: vec![probe], ..it })), Some(1));
+}

@@ -12,6 +12,7 @@ use mio::{Events, Poll};
 
 use super::*;
 use crate::net::socket::Socket;
+use liana_protocol::peer::{CursorQuestion, FollowerQuestion};
 
 /// A follower's mesh with one established connection, and the leader's end of that.
 struct Link {
@@ -91,10 +92,12 @@ fn a_heartbeat_shows_how_far_a_connection_that_is_never_empty_has_been_read() {
 #[test]
 fn a_message_that_the_peer_could_not_decode_closes_the_connection_unsent() {
     let mut link = Link::new();
-    link.mesh.connections[0].format = Format::SAFEGUARDS;
+    link.mesh.connections[0].format = Format::FLEET;
     let leader = link.mesh.connections[0].peer.unwrap();
     link.outgoing.set_connected(leader, true);
-    for (now, message) in [(100, Message::Ping), (200, Message::KeepOpen)] {
+    let question = CursorQuestion { source: 0, history: Default::default(), round: 0 };
+    let question = FollowerQuestion { asker: 0, follower: 1, question };
+    for (now, message) in [(100, Message::Ping), (200, Message::FollowerQuestion(question))] {
         link.outgoing.send(leader, &message);
         link.iterate(now);
     }

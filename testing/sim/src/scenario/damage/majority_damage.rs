@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::{NodeId, RegionId, ShardId};
 use liana_store::Members;
 use liana_store::engine::MemoryEngine;
@@ -36,7 +35,7 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     let leaders = scenario.cluster.world.tier(Role::Leader);
     let backups: BTreeMap<_, _> =
         leaders.iter().map(|&node| (node, scenario.cluster.world.back_up(node))).collect();
-    let mut hears_cursors = scenario.cluster.world.topology().format() >= Format::FLEET;
+    let mut hears_cursors = true;
     let lost_period = scenario.random.in_range(SECOND..3 * SECOND);
     scenario.run_for(lost_period)?;
     scenario.read_everything()?;

@@ -236,7 +236,10 @@ impl Draft {
             Edit::Unpin(shard) => self.changes.upkeep.pinned.retain(|&(pinned, _)| pinned != shard),
             Edit::Policy(policy) => self.spec.controller = policy,
             Edit::Hold => self.changes.upkeep.is_held = true,
-            Edit::Resume(_) => self.changes.upkeep.is_held = false,
+            Edit::Resume(_) => {
+                self.changes.upkeep.is_held = false;
+                self.changes.upkeep.returned.clear();
+            }
             Edit::Away(node, since) if !self.changes.upkeep.is_away(node) => {
                 let absence = Absence { node, since, is_overdue: false, has_missed_balancing: false };
                 self.changes.upkeep.away.push(absence);
@@ -255,6 +258,9 @@ impl Draft {
                     self.changes.upkeep.absence(node)
                 {
                     self.changes.upkeep.away.retain(|absence| absence.node != node);
+                    if self.changes.upkeep.is_held && before.format() >= Format::STRICT {
+                        self.changes.upkeep.returned.insert(node);
+                    }
                     let lacks_replicas = is_overdue || has_missed_balancing;
                     self.rebalance(if lacks_replicas { Rebalance::Replicas } else { Rebalance::Ranks });
                 }

@@ -30,6 +30,7 @@ mod placement;
 mod regions;
 mod spec;
 mod steps;
+mod suspended_moves;
 #[cfg(test)]
 mod tests;
 mod topology;

@@ -9,6 +9,7 @@ use super::changes::ConfigChanges;
 use super::edit::Draft;
 use super::failure_domains::FailureDomains;
 use super::group::Group;
+use super::suspended_moves::SuspendedMoves;
 use super::topology::Topology;
 use super::upkeep::Rebalance;
 use super::voter_changes::Arrival;
@@ -27,16 +28,19 @@ struct Plan {
 
 impl Topology {
     /// The shards whose target group should change, each with the group that it should have. Balancing adds to these
-    /// once the shards that are moving have arrived.
+    /// once the shards that are moving have arrived. A move that is suspended is still wanted.
     pub fn wanted_moves(&self) -> Vec<(ShardId, Group)> {
         let mut changes = self.changes().clone();
         changes.upkeep.is_held = false;
-        self.plan(&changes, &BTreeSet::new(), usize::MAX).moves
+        let domains = FailureDomains::new(self.spec());
+        let layout = Layout::required(self, &domains, &SuspendedMoves::new());
+        self.plan(layout, &changes, &BTreeSet::new(), usize::MAX).moves
     }
 
     /// The shards that should give up the replica of a leader that is away. This plans no balancing, which costs far more.
     pub fn wanted_repairs(&self) -> BTreeSet<ShardId> {
-        let moves = self.required_moves(&Layout::required(self, &FailureDomains::new(self.spec())));
+        let moves =
+            self.required_moves(&self.feasible_layout(&FailureDomains::new(self.spec())).0, &BTreeSet::new());
         moves
             .iter()
             .filter(|(shard, target)| self.is_repair(*shard, target))
@@ -53,6 +57,7 @@ impl Topology {
         self.moving().next().is_some()
             || self.upkeep().is_held
             || self.next_step(&BTreeMap::new(), 1).is_some()
+            || !self.feasible_layout(&FailureDomains::new(self.spec())).1.is_empty()
     }
 
     /// Whether some of those steps are none that the controller takes. An event loop must not call this either.
@@ -94,12 +99,12 @@ impl Topology {
         for (&shard, &arrival) in arrivals {
             changes.shards[usize::from(shard)].finish_move(arrival, self.shards().count());
         }
-        let plan = self.plan(changes, stalled, at_once);
-        for (shard, target) in plan.moves {
-            changes.upkeep.pinned.retain(|&(pinned, node)| pinned != shard || target.has(node));
-            changes.shards[usize::from(shard)].begin_move(target);
-        }
+        let domains = FailureDomains::new(self.spec());
+        let (layout, suspended) = self.feasible_layout(&domains);
+        let plan = self.plan(layout, changes, stalled, at_once);
+        plan.moves.into_iter().for_each(|(shard, target)| changes.begin_move(shard, target));
         if !plan.leaves_any_behind
+            && suspended.is_empty()
             && !changes.upkeep.is_held
             && !changes.shards.iter().any(|it| it.is_moving())
         {
@@ -109,8 +114,14 @@ impl Topology {
     }
 
     /// `changes` are this config's, with the latest arrivals.
-    fn plan(&self, changes: &ConfigChanges, stalled: &BTreeSet<ShardId>, at_once: usize) -> Plan {
-        let (upkeep, domains) = (&changes.upkeep, FailureDomains::new(self.spec()));
+    fn plan(
+        &self,
+        mut layout: Layout,
+        changes: &ConfigChanges,
+        stalled: &BTreeSet<ShardId>,
+        at_once: usize,
+    ) -> Plan {
+        let upkeep = &changes.upkeep;
         let placement = |shard: ShardId| &changes.shards[usize::from(shard)];
         let is_waiting = |shard: ShardId| {
             fail::fail_point!("stalled-shard-takes-a-turn", |_| false);
@@ -123,12 +134,11 @@ impl Topology {
         let mut allowance = Allowance { frozen: &moving | stalled, chosen: BTreeSet::new(), left };
         allowance.frozen.extend(self.shards().filter(|&shard| self.lacks_voters(shard)));
 
-        let mut layout = Layout::required(self, &domains);
         let mut plan = Plan { moves: Vec::new(), leaves_any_behind: false };
         let mut is_any_queued = upkeep.is_held;
-        for (shard, target) in self.required_moves(&layout) {
+        for (shard, target) in self.required_moves(&layout, stalled) {
             let present = self.group(shard);
-            let passed_on = votes::pass_on(self, shard, present.clone());
+            let passed_on = votes::pass_on(self, shard, votes::give_back(self, present.clone(), &target));
             if stalled.contains(&shard) && !moving.contains(&shard) {
                 plan.leaves_any_behind = true;
             } else if moving.contains(&shard) {
@@ -163,12 +173,17 @@ impl Topology {
 
     /// The shards with the fewest replicas in reach come first. Among equals the receivers take turns, so that they all copy
     /// at once.
-    fn required_moves(&self, layout: &Layout) -> Vec<(ShardId, Group)> {
+    fn required_moves(&self, layout: &Layout, stalled: &BTreeSet<ShardId>) -> Vec<(ShardId, Group)> {
         let mut turns = BTreeMap::<Option<NodeId>, usize>::new();
         let mut moves = Vec::new();
         for shard in self.shards() {
             let (present, target) = (self.group(shard), layout.group(shard));
-            if target == *present || (self.lacks_voters(shard) && !self.is_operators_move(shard, &target)) {
+            // The voters of a move's target say nothing of those that the shard has now.
+            let can_turn = self.placement(shard).is_moving()
+                && !stalled.contains(&shard)
+                && !self.are_most_voters_away(&target);
+            let is_stuck = self.lacks_voters(shard) && !can_turn;
+            if target == *present || (is_stuck && !self.is_operators_move(shard, &target)) {
                 continue;
             }
             let absent = present.replicas().filter(|&node| self.upkeep().is_away(node)).count();
@@ -184,7 +199,10 @@ impl Topology {
 
     /// Whether so many of the shard's voters are away that it can make no move.
     pub fn lacks_voters(&self, shard: ShardId) -> bool {
-        let voters = &self.group(shard).voters;
+        self.are_most_voters_away(self.group(shard))
+    }
+
+    pub(super) fn are_most_voters_away(&self, Group { voters, .. }: &Group) -> bool {
         2 * voters.iter().filter(|&&voter| self.upkeep().is_away(voter)).count() >= voters.len()
     }
 
@@ -199,6 +217,11 @@ impl Topology {
 }
 
 impl ConfigChanges {
+    pub(super) fn begin_move(&mut self, shard: ShardId, target: Group) {
+        self.upkeep.pinned.retain(|&(pinned, node)| pinned != shard || target.has(node));
+        self.shards[usize::from(shard)].begin_move(target);
+    }
+
     /// Ends the present stage of a change, in which nothing is left to move.
     fn conclude(&mut self) {
         if !std::mem::take(&mut self.joining).is_empty() {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
+use crate::format::Format;
 use crate::{Millis, NodeId, RegionId, ShardId};
 
 const DEFAULT_REPAIR_AFTER_SECONDS: u32 = 300;
@@ -49,6 +50,10 @@ pub struct Upkeep {
     /// An operator has recorded a change that is not to begin yet. Until then only repairs begin.
     #[serde(skip_serializing_if = "is_default")]
     pub is_held: bool,
+    /// The leaders that have come back during that hold, and so get their votes without waiting for its end. Formats before
+    /// [`Format::STRICT`] have none.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub returned: BTreeSet<NodeId>,
     /// How many shards the operator lets move at once, until the present change is done.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub at_once: Option<u16>,
@@ -177,7 +182,13 @@ impl ClusterSpec {
         let Loads { bytes, misses } = &upkeep.loads;
         let fits = |loads: &Vec<u32>| loads.is_empty() || loads.len() == usize::from(self.shards) + 1;
         require!(
-            upkeep.away.iter().map(|it| it.node).chain(upkeep.full.iter().copied()).all(is_leader)
+            upkeep
+                .away
+                .iter()
+                .map(|it| it.node)
+                .chain(upkeep.full.union(&upkeep.returned).copied())
+                .all(is_leader)
+                && (upkeep.returned.is_empty() || self.format >= Format::STRICT)
                 && upkeep.pinned.iter().all(|&(shard, node)| shard <= self.shards && is_leader(node))
                 && upkeep.at_once != Some(0)
                 && misses.iter().chain([bytes]).all(fits),

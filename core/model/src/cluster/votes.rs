@@ -39,10 +39,37 @@ pub(super) fn pass_on(topology: &Topology, shard: ShardId, mut group: Group) -> 
             group.learners.push(voter);
         }
     }
-    // Where all voters belong in one region, the first voter's is the shard's home, and must not change.
-    let may_lead = |node| topology.spec().survive == Survive::Region || topology.distance(home, node) == 0;
-    group.voters.sort_by_key(|&voter| (!may_lead(voter), fitness(voter) > Fitness::Present));
+    group.voters.sort_by_key(|&voter| (!may_lead(topology, home, voter), fitness(voter) > Fitness::Present));
     group
+}
+
+/// Returns a group of the same replicas, in which the leaders that have returned during a held change have the votes and the
+/// first rank that they have in `target`. Nothing else of that target is taken, since the rest is the held change's.
+pub(super) fn give_back(topology: &Topology, mut group: Group, target: &Group) -> Group {
+    let home = group.voters[0];
+    for &leader in target.voters.iter().filter(|leader| topology.upkeep().returned.contains(leader)) {
+        let instead_of =
+            |heir| Vec::from_iter(group.voters.iter().map(|&it| if it == heir { leader } else { it }));
+        let is_heir = |&voter: &NodeId| {
+            target.rank(voter).is_none()
+                && (voter != home || may_lead(topology, home, leader))
+                && keeps_survive(topology, home, &instead_of(voter))
+        };
+        if let Some(place) = group.learners.iter().position(|&learner| learner == leader)
+            && let Some(rank) = group.voters.iter().rposition(is_heir)
+        {
+            std::mem::swap(&mut group.voters[rank], &mut group.learners[place]);
+        }
+        if target.voters[0] == leader && may_lead(topology, home, leader) {
+            group.voters.sort_by_key(|&voter| voter != leader);
+        }
+    }
+    group
+}
+
+/// Where all voters belong in one region, that of the first voter, `home`, is the shard's home, and must not change.
+fn may_lead(topology: &Topology, home: NodeId, node: NodeId) -> bool {
+    topology.spec().survive == Survive::Region || topology.distance(home, node) == 0
 }
 
 /// `home` is a leader of the region in which the shard's primary belongs.

@@ -154,6 +154,8 @@ impl<'a> Session<'a> {
             } else if config.moving().any(|shard| !self.stalled.contains(&shard)) {
                 progress.remind(|| describe_wait(&config));
             } else if let Some(left) = shards_left(&config) {
+                progress
+                    .remind(|| format!("Waiting for leaders that are away, to move {}.", name_shards(&left)));
                 self.find_stalled(left, &config).await?;
             } else if let Some(next) = config.without_emptied_nodes() {
                 before_removal(&config).await?;

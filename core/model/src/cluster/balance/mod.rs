@@ -14,6 +14,7 @@ use self::assignment::RegionAssignment;
 pub use self::shares::{Measure, Shares};
 use super::failure_domains::FailureDomains;
 use super::group::Group;
+use super::suspended_moves::SuspendedMoves;
 use super::topology::Topology;
 use super::upkeep::Rebalance;
 use super::{placement, votes};
@@ -38,8 +39,15 @@ pub(super) struct Allowance {
 }
 
 impl<'a> Layout<'a> {
-    pub fn required(topology: &'a Topology, domains: &'a FailureDomains) -> Layout<'a> {
-        let region_orders: Vec<_> = topology.shards().map(|shard| regions_by_rank(topology, shard)).collect();
+    pub fn required(
+        topology: &'a Topology,
+        domains: &'a FailureDomains,
+        suspended: &SuspendedMoves,
+    ) -> Layout<'a> {
+        let first =
+            |shard| suspended.get(&shard).copied().unwrap_or_else(|| wanted_primary_region(topology, shard));
+        let region_orders: Vec<_> =
+            topology.shards().map(|shard| regions_by_rank(topology, first(shard))).collect();
         let assign = |region| {
             let is_home = region_orders.iter().map(|regions| regions[0] == region);
             RegionAssignment::new(topology, region, domains, is_home.collect())
@@ -61,20 +69,23 @@ impl<'a> Layout<'a> {
     }
 }
 
-/// Orders the regions for one shard: its home, then the others by distance, and last those that may hold no primary.
-/// If the home is one of those, the nearest active region takes its place.
-fn regions_by_rank(topology: &Topology, shard: ShardId) -> Vec<RegionId> {
+/// The shard's home, or if that may hold no primary, the nearest active region.
+fn wanted_primary_region(topology: &Topology, shard: ShardId) -> RegionId {
     let changes = topology.changes();
     let mut home = topology.placement(shard).home;
     // Otherwise the shard would move twice: first to a neighbour of the joining region, and then to that region.
     if changes.joining.contains(&home) {
         home = topology.primary_region(shard);
     }
-    let home = placement::regions_by_distance(topology.spec(), home)
+    placement::regions_by_distance(topology.spec(), home)
         .into_iter()
         .find(|&region| changes.is_active(region))
-        .expect("a valid config has an active region");
-    let mut regions = placement::regions_by_distance(topology.spec(), home);
-    regions.sort_by_key(|&region| !changes.is_active(region));
+        .expect("a valid config has an active region")
+}
+
+/// Orders the regions for one shard: `first`, then the others by distance, and last those that may hold no primary.
+fn regions_by_rank(topology: &Topology, first: RegionId) -> Vec<RegionId> {
+    let mut regions = placement::regions_by_distance(topology.spec(), first);
+    regions.sort_by_key(|&region| region != first && !topology.changes().is_active(region));
     regions
 }

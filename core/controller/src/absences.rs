@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{Absence, Edit, Topology};
 use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::AbsenceTimers;
 
 use crate::controller::Change;
 use crate::observations::{Observations, leaders};
 
 /// A restart takes less time than this.
 const AWAY_AFTER: Millis = 30_000;
-/// How long a controller must itself have missed a leader before it believes the config's time of departure. The whole
+/// How long a leader must have been missed before the controller believes the config's time of departure. The whole
 /// cluster may have been down since.
 const CONFIRMED_AFTER: Millis = 10_000;
 /// A leader that holds replicas, or has been replaced, must answer for this long without a break to be back.
@@ -37,6 +38,23 @@ struct Watch {
 }
 
 impl Absences {
+    pub fn inherit(&mut self, timers: &[AbsenceTimers]) {
+        for &AbsenceTimers { leader, missed_for, heard_for, away_for } in timers {
+            let [missed_for, heard_for, away_for] = [missed_for, heard_for, away_for].map(Millis::from);
+            self.watches.insert(leader, Watch { is_missed: false, missed_for, heard_for, away_for });
+        }
+    }
+
+    /// Leaves out the leaders that have long been well.
+    pub fn timers(&self) -> Vec<AbsenceTimers> {
+        let timers = |(&leader, watch): (_, &Watch)| {
+            let [missed_for, heard_for, away_for] = [watch.missed_for, watch.heard_for, watch.away_for]
+                .map(|it| it.try_into().unwrap_or(u32::MAX));
+            AbsenceTimers { leader, missed_for, heard_for, away_for }
+        };
+        self.watches.iter().map(timers).filter(|it| it.missed_for > 0 || it.away_for > 0).collect()
+    }
+
     /// Must be called in each round.
     pub fn observe(&mut self, config: &Topology, seen: &Observations, excused: &BTreeSet<NodeId>) {
         let mut votes_for_missed = BTreeMap::<NodeId, i32>::new();
@@ -47,6 +65,13 @@ impl Absences {
             .retain(|&leader, _| usize::from(leader) < config.nodes().len() && !config.is_removed(leader));
         for leader in leaders(config) {
             let (watch, answer) = (self.watches.entry(leader).or_default(), seen.answer(leader));
+            // A new controller's first questions are still on their way.
+            if answer.is_none()
+                && !seen.is_complete()
+                && votes_for_missed.get(&leader).is_none_or(|&it| it <= 0)
+            {
+                continue;
+            }
             let own_vote = if answer.is_some() { -1 } else { 1 };
             watch.is_missed = votes_for_missed.get(&leader).unwrap_or(&0) + own_vote > 0
                 || answer.is_some_and(|answer| answer.is_read_only)

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use liana_health::{ControllerReport, Decision};
 use liana_model::cluster::{Edit, Topology};
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::{Survey, SurveyAnswer};
+use liana_protocol::peer::{AbsenceTimers, Survey, SurveyAnswer};
 
 use crate::absences::Absences;
 use crate::balance::Balance;
+use crate::broken_links::BrokenLinks;
 use crate::moves::{self, Evidence};
 use crate::observations::Observations;
 use crate::reconciler::Reconciler;
@@ -29,6 +30,7 @@ pub struct Controller {
     seen: Observations,
     absences: Absences,
     balance: Balance,
+    broken_links: BrokenLinks,
     slots: Slots,
     reconciler: Reconciler,
     reporter: Reporter,
@@ -95,12 +97,23 @@ impl Controller {
             seen: Observations::new(now),
             absences: Absences::default(),
             balance: Balance::default(),
+            broken_links: BrokenLinks::default(),
             slots: Slots::default(),
             reconciler: Reconciler::new(config),
             reporter: Reporter::default(),
             proposal: None,
             decisions: VecDeque::new(),
         }
+    }
+
+    /// Goes on from an earlier controller's timers.
+    pub fn inherit(&mut self, timers: &[AbsenceTimers]) {
+        self.absences.inherit(timers);
+    }
+
+    /// What a successor should inherit.
+    pub fn timers(&self) -> Vec<AbsenceTimers> {
+        self.absences.timers()
     }
 
     /// This may plan every shard's placement, so an event loop must not call it.
@@ -111,6 +124,7 @@ impl Controller {
         self.reconciler.adopt(config.clone());
         answers.iter().filter(|answer| self.seen.note(answer)).for_each(|answer| self.balance.note(answer));
         self.absences.observe(&config, &self.seen, &excused);
+        self.broken_links.observe(&config, &self.seen);
         self.reconciler.set_stalled(self.seen.stalled(&config));
         for (shard, (epoch, arrival)) in self.seen.primaries().filter_map(|it| Some((it.shard, it.arrival?)))
         {
@@ -143,7 +157,9 @@ impl Controller {
             .or_else(|| {
                 let evidence =
                     Evidence { seen: &self.seen, absences: &self.absences, balance: &self.balance, now };
-                moves::next(&mut self.reconciler, &evidence)
+                self.broken_links
+                    .next(config, &evidence)
+                    .or_else(|| moves::next(&mut self.reconciler, &evidence))
             })
             .or_else(|| self.balance.next(config, self.seen.clock))
     }

@@ -12,7 +12,7 @@
 //! ```
 //!
 //! **Its only lasting state is the config**, which the catalog replaces only by one of the next epoch. So a controller may
-//! die at any moment, and two may run at once.
+//! die at any moment, and two may run at once. Its timers are only a hint, which it passes to those who may succeed it.
 //!
 //! **It decides nothing that safety depends on.** It changes a shard's *target*, and the shard's own primary gets there
 //! by joint consensus, with a majority. An old replica is deleted only once the shard has arrived. So a false suspicion
@@ -22,6 +22,7 @@
 
 mod absences;
 mod balance;
+mod broken_links;
 mod controller;
 mod moves;
 mod observations;

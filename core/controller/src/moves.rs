@@ -12,7 +12,7 @@ use crate::observations::Observations;
 use crate::reconciler::{DEFAULT_AT_ONCE, Reconciler};
 
 /// A leader that is to get a copy is away sooner than another, because the shard would wait for it.
-const RECEIVER_AWAY_AFTER: Millis = 6000;
+pub const RECEIVER_AWAY_AFTER: Millis = 6000;
 
 pub struct Evidence<'a> {
     pub seen: &'a Observations,
@@ -59,7 +59,7 @@ pub fn next(reconciler: &mut Reconciler, evidence: &Evidence) -> Option<Change> 
 
 impl Evidence<'_> {
     /// What each leader is being sent. A shard counts as at least one byte.
-    fn incoming_bytes(&self, config: &Topology) -> BTreeMap<NodeId, u64> {
+    pub fn incoming_bytes(&self, config: &Topology) -> BTreeMap<NodeId, u64> {
         let mut incoming = BTreeMap::new();
         for shard in config.moving() {
             for leader in config.placement(shard).awaited_copies() {
@@ -70,7 +70,7 @@ impl Evidence<'_> {
     }
 
     /// Whether the leader has room for what it is being sent, and for this many of the largest shard.
-    fn has_room(&self, leader: NodeId, incoming: &BTreeMap<NodeId, u64>, shards: u64) -> bool {
+    pub fn has_room(&self, leader: NodeId, incoming: &BTreeMap<NodeId, u64>, shards: u64) -> bool {
         let needed = incoming.get(&leader).unwrap_or(&0) + shards * self.balance.largest_size().max(1);
         self.seen.answer(leader).is_some_and(|answer| answer.room.is_none_or(|room| room >= needed))
     }

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::{Millis, NodeId, Now, ShardId};
+use liana_model::{Millis, NodeId, Now, ShardId, mix64};
 use liana_protocol::peer::{PrimaryState, Survey, SurveyAnswer};
 
 /// An answer is out of date when its question is older than this. So one may be lost, as on a new connection.
 const ANSWER_LASTS: Millis = 2500;
 /// A longer gap between two rounds means that the controller was paused, and says nothing of the others.
 const LONGEST_STEP: Millis = 1500;
+/// A leader that is silent for longer has left a whole round unanswered.
+const ANSWER_DUE_AFTER: Millis = 1500;
+/// For this long afterwards it is also asked through a witness, since only its link to the controller may be broken.
+const DOUBT_LASTS: Millis = 10_000;
 /// A cluster with more leaders than this is asked through deputies.
 const MAX_ASKED_DIRECTLY: usize = 32;
 
@@ -21,6 +25,8 @@ pub struct Observations {
     last_round: Millis,
     /// Each leader's last answer. Until there is one, its stamp is the time at which the leader was first asked.
     answers: BTreeMap<NodeId, (Millis, Option<SurveyAnswer>)>,
+    /// The leaders whose links to the controller are in doubt, each with the last time at which its answer was late.
+    late_at: BTreeMap<NodeId, Millis>,
 }
 
 /// The leaders that have not been removed.
@@ -31,7 +37,13 @@ pub fn leaders(config: &Topology) -> impl Iterator<Item = NodeId> + '_ {
 
 impl Observations {
     pub fn new(now: Now) -> Observations {
-        Observations { clock: 0, step: 0, last_round: now.steady, answers: BTreeMap::new() }
+        Observations {
+            clock: 0,
+            step: 0,
+            last_round: now.steady,
+            answers: BTreeMap::new(),
+            late_at: BTreeMap::new(),
+        }
     }
 
     /// Begins a round.
@@ -83,17 +95,35 @@ impl Observations {
 
     /// The questions of this round. In a large cluster, one leader of each cell passes the question on to those of its
     /// cell that answer. The others are asked directly, since the fault may be the deputy's.
-    pub fn surveys(&self, me: NodeId, config: &Topology, wants_loads: bool) -> Vec<(NodeId, Survey)> {
+    pub fn surveys(&mut self, me: NodeId, config: &Topology, wants_loads: bool) -> Vec<(NodeId, Survey)> {
+        let late = Vec::from_iter(leaders(config).filter(|&leader| self.silence(leader) > ANSWER_DUE_AFTER));
+        self.late_at.extend(late.into_iter().map(|leader| (leader, self.clock)));
+        self.late_at.retain(|_, at| self.clock - *at < DOUBT_LASTS);
         let survey =
             |leader, pass_to| (leader, Survey { controller: me, stamp: self.clock, wants_loads, pass_to });
         let is_large = self.answers.len() > MAX_ASKED_DIRECTLY;
         let (mut relayed, direct): (Vec<_>, Vec<_>) =
-            leaders(config).partition(|&leader| is_large && leader != me && self.answer(leader).is_some());
+            leaders(config).partition(|&leader| is_large && leader != me && self.is_prompt(leader));
         let mut surveys: Vec<_> = direct.into_iter().map(|leader| survey(leader, Vec::new())).collect();
         let group_of = |&leader: &NodeId| (config.region_of(leader), config.cell_of(leader));
         relayed.sort_by_key(group_of);
         let groups = relayed.chunk_by(|one, next| group_of(one) == group_of(next));
         surveys.extend(groups.map(|group| survey(group[0], group[1..].to_vec())));
+        let detours =
+            self.late_at.iter().filter_map(|(&leader, &at)| Some((self.witness(me, leader, at)?, leader)));
+        surveys.extend(detours.map(|(witness, leader)| survey(witness, vec![leader])));
         surveys
+    }
+
+    fn is_prompt(&self, leader: NodeId) -> bool {
+        self.answer(leader).is_some() && !self.late_at.contains_key(&leader)
+    }
+
+    /// Another leader that hears this one. It stays the same while the answers come, and changes while they do not.
+    fn witness(&self, me: NodeId, leader: NodeId, late_at: Millis) -> Option<NodeId> {
+        let hearing = self.answers().filter(|answer| answer.neighbours.contains(&(leader, true)));
+        let witnesses =
+            Vec::from_iter(hearing.map(|it| it.leader).filter(|&it| it != me && self.is_prompt(it)));
+        Some(witnesses[(mix64(late_at) as usize).checked_rem(witnesses.len())?])
     }
 }

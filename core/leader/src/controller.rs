@@ -7,15 +7,18 @@ use std::collections::BTreeMap;
 use liana_controller::{Controller, Inputs, Orders};
 use liana_health::ControllerReport;
 use liana_model::command::{Command, Operation};
+use liana_model::format::Format;
 use liana_model::once::Write;
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::{Message, SurveyAnswer};
+use liana_protocol::peer::{AbsenceTimers, Message, SurveyAnswer};
 
 use crate::forwarding::Router;
 use crate::survey::has_majority;
 
 /// A primary that is elected again within this time, as for a new era, keeps what its controller has observed.
 const KEPT_WITHOUT_MAJORITY: Millis = 5000;
+/// After a longer time without a controller, its timers say nothing of the leaders.
+const TIMERS_LAST: Millis = 30_000;
 
 pub struct ControllerHost {
     is_enabled: bool,
@@ -29,6 +32,8 @@ pub struct ControllerHost {
     epoch: u64,
     answers: BTreeMap<NodeId, SurveyAnswer>,
     report: Option<ControllerReport>,
+    /// The timers that another leader's controller has last sent, and when.
+    inherited: Option<(Vec<AbsenceTimers>, Millis)>,
     /// The round that the next flush must hand out.
     pub due: Option<Box<Round>>,
 }
@@ -64,6 +69,7 @@ impl ControllerHost {
             epoch: 0,
             answers: BTreeMap::new(),
             report: None,
+            inherited: None,
             due: None,
         }
     }
@@ -82,8 +88,11 @@ impl ControllerHost {
         if self.is_in_round || (now.steady < self.next_round_at && config.epoch() == self.epoch) {
             return;
         }
-        let controller =
+        let mut controller =
             self.controller.take().unwrap_or_else(|| Controller::new(router.me, config.clone(), now));
+        if let Some((timers, _)) = self.inherited.take().filter(|&(_, at)| now.since(at) < TIMERS_LAST) {
+            controller.inherit(&timers);
+        }
         let inputs = Inputs {
             config: config.clone(),
             answers: std::mem::take(&mut self.answers).into_values().collect(),
@@ -104,11 +113,16 @@ impl ControllerHost {
         self.answers.insert(answer.leader, answer);
     }
 
+    pub fn receive_timers(&mut self, timers: Vec<AbsenceTimers>, now: Now) {
+        self.inherited = Some((timers, now.steady));
+    }
+
     pub fn finish(&mut self, FinishedRound { controller, orders }: FinishedRound, router: &mut Router) {
         self.is_in_round = false;
         if self.led_at.is_none() {
             return;
         }
+        send_to_possible_successors(controller.timers(), router);
         (self.controller, self.report, self.next_round_at) =
             (Some(controller), Some(orders.report), orders.next_round_at);
         for (leader, survey) in orders.surveys {
@@ -127,5 +141,14 @@ impl ControllerHost {
 
     pub fn report(&self) -> Option<ControllerReport> {
         self.report.clone()
+    }
+}
+
+fn send_to_possible_successors(timers: Vec<AbsenceTimers>, router: &mut Router) {
+    let Router { me, topology, connections, .. } = router;
+    if !timers.is_empty() {
+        let holders = topology.placement(topology.catalog_shard()).holders();
+        let others = Vec::from_iter(holders.filter(|&it| it != *me && connections.knows(it, Format::STRICT)));
+        connections.broadcast(others.into_iter(), &Message::AbsenceTimers(timers));
     }
 }

@@ -72,7 +72,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) | CatalogWord { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        DeliveryWatch(_) => Err(Forbidden::LeadersOnly),
+        DeliveryWatch(_) | AbsenceTimers(_) => Err(Forbidden::LeadersOnly),
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }
 }

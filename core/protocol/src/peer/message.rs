@@ -37,7 +37,7 @@ use super::cursors::{CursorAnswer, CursorInquiry, FollowerAnswer, FollowerQuesti
 use super::introduction::Introduction;
 use super::raft::{GroupMessage, SharedHeartbeat};
 use super::stream::{Health, StreamEvent};
-use super::survey::{Survey, SurveyAnswer};
+use super::survey::{AbsenceTimers, Survey, SurveyAnswer};
 use crate::resp::Password;
 
 /// What one node sends to another.
@@ -361,6 +361,8 @@ pub enum Message {
     FollowerQuestion(FollowerQuestion),
     /// The reply, which returns by the way that the question came.
     FollowerAnswer(Box<FollowerAnswer>),
+    /// The controller tells the catalog's other replicas what it has counted, if they know [`Format::STRICT`].
+    AbsenceTimers(Vec<AbsenceTimers>),
 }
 
 impl Message {
@@ -373,7 +375,9 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::FollowerQuestion(_) | Message::FollowerAnswer(_) => Format::STRICT,
+            Message::FollowerQuestion(_) | Message::FollowerAnswer(_) | Message::AbsenceTimers(_) => {
+                Format::STRICT
+            }
             _ => Format::FLEET,
         }
     }

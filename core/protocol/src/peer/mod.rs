@@ -45,6 +45,6 @@ pub use message::{
 };
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
-pub use survey::{PrimaryState, ReplicaLoad, Survey, SurveyAnswer};
+pub use survey::{AbsenceTimers, PrimaryState, ReplicaLoad, Survey, SurveyAnswer};
 pub use validation::is_ahead_of_format;
 pub use visitor::Visitor;

@@ -60,3 +60,16 @@ pub struct ReplicaLoad {
     /// How many misses it has served since the leader opened its store.
     pub misses: u64,
 }
+
+/// What the controller has counted of one leader, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AbsenceTimers {
+    /// The leader.
+    pub leader: NodeId,
+    /// The time for which it was missed, less the time for which it was heard since.
+    pub missed_for: u32,
+    /// For how long it has answered without a break.
+    pub heard_for: u32,
+    /// For how long it has been marked as away.
+    pub away_for: u32,
+}

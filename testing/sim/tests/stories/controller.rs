@@ -1,6 +1,6 @@
 //! The leaders run the real controller, and nobody else changes the config unless the story says so.
 
-use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
+use liana_model::cluster::{ClusterSpec, Edit, Group, Role, Survive, Topology};
 use liana_model::{NodeId, ShardId};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -180,7 +180,6 @@ fn chance_differences_between_a_few_misses_do_not_swing_a_shard() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_leader_that_returns_gets_its_votes_back_while_a_change_is_held() -> Checked {
     let mut cluster = start(ClusterSpec::uniform(4, 1, 1, Survive::Region))?;
     let votes = |it: &Cluster| it.world.topology().group(SHARD).voters.contains(&NEAR.leader);
@@ -220,7 +219,6 @@ fn a_receiver_that_only_the_controller_cannot_hear_makes_no_mass_absence() -> Ch
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_shard_whose_primary_the_controller_cannot_hear_is_repaired() -> Checked {
     assert_eq!(unrepaired_beside_a_broken_link()?.1, 0, "the defect: the dead leader is not replaced");
     Ok(())
@@ -274,8 +272,85 @@ fn a_move_to_a_dead_region_can_be_called_back() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_shard_that_is_moving_to_a_dead_region_is_repaired_without_an_operator() -> Checked {
     assert!(is_repaired_after_a_move_to_a_dead_region(&[])?, "the defect: the dead voter is not replaced");
+    Ok(())
+}
+
+#[test]
+fn a_move_that_was_suspended_for_a_dead_region_is_made_when_that_returns() -> Checked {
+    let mut cluster = two_regions_that_survive_a_node()?;
+    write_to_every_shard(&mut cluster, "before")?;
+    lose_second_region(&mut cluster, &[Edit::Home(SHARD, 1)])?;
+    let rests_in = |region| {
+        move |it: &Cluster| {
+            let config = it.world.topology();
+            config.primary_region(SHARD) == region && !config.placement(SHARD).is_moving()
+        }
+    };
+    assert!(cluster.run_until(20 * SECOND, rests_in(0))?);
+    cluster.run_for(10 * SECOND)?;
+    let config = cluster.world.topology().clone();
+    assert!(config.is_changing() && config.wanted_moves().iter().any(|(shard, _)| *shard == SHARD));
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.world.topology().epoch(), config.epoch());
+
+    config.present_in(1, Role::Leader).try_for_each(|leader| cluster.world.start(leader))?;
+    assert!(cluster.run_until(60 * SECOND, rests_in(1))?);
+    cluster.await_healthy()?;
+    cluster.audit()
+}
+
+/// The controller changes every few seconds, because its leader keeps being restarted.
+fn restart_controllers(cluster: &mut Cluster, times: usize) -> Checked {
+    let catalog = cluster.world.topology().catalog_shard();
+    for _ in 0..times {
+        assert!(cluster.run_until(5 * SECOND, |it| it.world.primary_of(catalog).is_some())?);
+        let primary = cluster.world.primary_of(catalog).unwrap();
+        cluster.world.kill(primary);
+        cluster.run_for(2 * SECOND)?;
+        cluster.world.start(primary)?;
+        cluster.run_for(7 * SECOND)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dead_leader_is_replaced_and_taken_back_although_no_controller_lasts_ten_seconds() -> Checked {
+    let mut spec = ClusterSpec { shards: 6, copies: 2, ..ClusterSpec::uniform(3, 3, 1, Survive::Region) };
+    spec.controller.repair_after_seconds = Some(40);
+    let mut cluster = start(spec)?;
+    let config = cluster.world.topology().clone();
+    let dead =
+        config.present_in(2, Role::Leader).find(|&it| !config.group(config.catalog_shard()).has(it)).unwrap();
+    assert!(!held_by(&config, dead).is_empty());
+    cluster.world.kill(dead);
+    restart_controllers(&mut cluster, 6)?;
+    assert!(cluster.world.topology().upkeep().is_away(dead));
+    restart_controllers(&mut cluster, 5)?;
+    assert!(held_by(cluster.world.topology(), dead).is_empty());
+    cluster.world.start(dead)?;
+    restart_controllers(&mut cluster, 3)?;
+    assert!(!cluster.world.topology().upkeep().is_away(dead));
+    Ok(())
+}
+
+#[test]
+fn a_repair_goes_round_a_broken_link_between_a_primary_and_its_receiver() -> Checked {
+    let mut cluster = one_region(6, 12, Some(8))?;
+    let config = cluster.world.topology().clone();
+    let catalog = config.group(config.catalog_shard());
+    let dead = (0..6).find(|&node| !catalog.has(node)).unwrap();
+    let moves = config.edited(&[Edit::Remove(dead)]).unwrap().unwrap().wanted_moves();
+    let link = |(shard, target): &(ShardId, Group)| {
+        let present = Some(config.group(*shard)).filter(|it| it.has(dead))?;
+        Some([present.replicas().find(|&it| it != dead)?, target.replicas().find(|&it| !present.has(it))?])
+    };
+    let [primary, receiver] =
+        moves.iter().filter_map(link).find(|it| !it.contains(&catalog.voters[0])).unwrap();
+    cluster.world.block_packets(&[primary], &[receiver]);
+    cluster.world.block_packets(&[receiver], &[primary]);
+    cluster.world.destroy(dead);
+    assert!(cluster.run_until(60 * SECOND, |it| held_by(it.world.topology(), dead).is_empty())?);
     Ok(())
 }

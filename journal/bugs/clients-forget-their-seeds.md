@@ -8,6 +8,7 @@
 
 **The fix.** If that follower does not answer, both clients ask each seed. A seed's address now stands only for the follower that it last led to.
 
-**The test.** `test_the_seed_is_asked_again_when_a_known_follower_does_not_answer`, in [test_retries.py](../../clients/python/tests/test_retries.py).
+**The test.** `test_the_seed_is_asked_again_when_a_known_follower_does_not_answer`, in [test_retries.py](../../clients/python/tests/test_retries.py), and
+*the seed is asked again when the known followers do not answer*, in [retries.test.ts](../../clients/typescript/test/retries.test.ts).
 
 **The cost.** Once a minute, a Python call may wait for seeds that are down.

@@ -12,5 +12,4 @@
 
 **The cost.** OpenSSL wants a list for each authority, so `ca.crl` must be replaced whenever `ca.pem` is.
 
-**What is left.** The Rust and TypeScript clients are given the authority's bytes and no path, so they have nowhere to look. No client could learn of a revocation from the follower that it doubts.
-Expiry still ends no open connection, [on purpose](../key-rotation.md).
+**The other clients** have [a fix of their own](clients-with-only-the-authority.md).

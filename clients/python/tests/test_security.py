@@ -134,3 +134,7 @@ def test_a_revoked_follower_gets_no_password(connect, cluster, closed, id, tmp_p
     options = {"ssl_ca_certs": str(folder / "cluster.keys/ca.pem")}
     with pytest.raises(liana.Unavailable, match="revoked"):
         read(0)
+
+    (folder / "cluster.keys/ca.crl").unlink()
+    with pytest.raises(liana.Unavailable, match="revoked"):
+        read(0)

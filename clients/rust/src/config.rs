@@ -49,12 +49,13 @@ impl Config {
         Config { password: Some(password.into()), ..self }
     }
 
-    /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's.
+    /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's. A cluster's `ca.pem` also lists
+    /// the certificates that had been revoked when it was written, and those are refused.
     pub fn authority(self, pem: impl Into<Vec<u8>>) -> Config {
         Config { authority: Some(pem.into()), ..self }
     }
 
-    /// Refuses the followers whose certificates are in these revocation lists (in PEM), as in a cluster's `ca.crl`. It
+    /// Also refuses the followers whose certificates are in these revocation lists (in PEM), as in a cluster's `ca.crl`. It
     /// needs an [`authority`](Self::authority).
     pub fn revocations(self, pem: impl Into<Vec<u8>>) -> Config {
         Config { revocations: Some(pem.into()), ..self }

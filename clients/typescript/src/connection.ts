@@ -6,6 +6,7 @@ import { Stopwatch } from "./attempts.js";
 import { NoAnswer, Overloaded, errorFor } from "./errors.js";
 import type { Progress } from "./monitor.js";
 import { Parser, encode } from "./resp.js";
+import { withRevocationLists } from "./revocations.js";
 import { type Reply, infoField } from "./wire.js";
 
 /** All sockets without TLS read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
@@ -122,7 +123,7 @@ export class Connection {
       try {
         if (tls) {
           const socket = this.#tcp.setTimeout(0);
-          this.#socket = connectTls({ host, servername, ...withSeparateLists(tls), socket }).on("data", take);
+          this.#socket = connectTls({ host, servername, ...withRevocationLists(tls), socket }).on("data", take);
           this.#listen(connectTimeout);
         }
         this.#socket.write(handshake.map(encode).join(""));
@@ -296,11 +297,4 @@ function newAttempt(call: Call, sentAt: number): Attempt {
 function errorIn(reply: Reply): Error | undefined {
   const error = Array.isArray(reply) ? reply.find((item) => item instanceof Error) : reply;
   return error instanceof Error ? errorFor(error.message) : undefined;
-}
-
-/** Node reads only the first revocation list of a PEM file, and `ca.crl` has one for each authority. */
-function withSeparateLists(tls: ConnectionOptions): ConnectionOptions {
-  if (!tls.crl) return tls;
-  const files = [tls.crl].flat().map(String);
-  return { ...tls, crl: files.flatMap((file) => file.split(/(?=-----BEGIN X509 CRL-----)/)) };
 }

@@ -2,8 +2,9 @@
 
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
+import { Attempts } from "../src/attempts.js";
 import { Calls } from "../src/calls.js";
-import { Conflict, NoPermission, Overloaded, Trimmed, UnknownOutcome, errorFor } from "../src/errors.js";
+import { Conflict, NoAnswer, NoPermission, Overloaded, Trimmed, UnknownOutcome, errorFor } from "../src/errors.js";
 import { Changes } from "../src/feed.js";
 import { query } from "../src/index.js";
 import { Monitor } from "../src/monitor.js";
@@ -146,4 +147,27 @@ test("every code has its error", () => {
   )) {
     equal(errorFor(`${code} why`).code, code);
   }
+});
+
+test("the seed is asked again when the known followers do not answer", async (context) => {
+  let follower = "old";
+  async function send(address: string, _kind: string, [command]: readonly Word[]) {
+    const replies: Record<string, unknown> = {
+      INFO: "node:far\r\nregion:here\r\n",
+      TOPOLOGY: [[follower, "follower", "here", `${follower}:1`, `${follower}:2`]],
+    };
+    const isUp = ["seed:1", `${follower}:1`].includes(address);
+    const error = isUp ? undefined : new NoAnswer(address, new Error("it is gone"), false);
+    return { error, reply: replies[String(command)] ?? [], origin: { address } };
+  }
+  const region = new Region({ send, monitor: new Monitor() }, ["seed:1"]);
+  const choice = () => region.chooser(new Attempts(0))(1n);
+  await region.discover(new Attempts(0));
+
+  follower = "new";
+  const later = performance.now() + 61_000;
+  context.mock.method(performance, "now", () => later);
+  equal(choice(), "old:1");
+  await new Promise(setImmediate);
+  equal(choice(), "new:1");
 });

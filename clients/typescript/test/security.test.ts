@@ -93,3 +93,15 @@ test("a revoked follower gets no password, also while there are two authorities"
   execFileSync(LIANA_BIN, ["keys", "revoke", "a-follower-1"], { cwd });
   await rejects(read(0), { code: "UNAVAILABLE", message: /revoked/ });
 });
+
+test("a client that has only the authority's file refuses a revoked follower, and no other", async () => {
+  const read = (retryForMs: number) => {
+    const ca = readFileSync(`${cwd}/cluster.keys/ca.pem`);
+    return session({ tls: { ca }, password: passwordOf("read"), retryForMs }).get(query.obj(2));
+  };
+  execFileSync(LIANA_BIN, ["keys", "revoke", "a-follower-1"], { cwd });
+  await rejects(read(0), { code: "UNAVAILABLE", message: /revoked/ });
+  execFileSync(LIANA_BIN, ["keys", "node", "a-follower-1"], { cwd });
+  nodes.forEach((node) => node.kill("SIGHUP"));
+  await read(60_000);
+});

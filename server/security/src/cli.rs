@@ -143,7 +143,8 @@ pub fn run(Args { keys, action }: Args) -> Result<()> {
         Action::Revoke { name, superseded } => {
             let count = folder.revoke(&name, if superseded { Revoke::Superseded } else { Revoke::All })?;
             println!(
-                "Revoked {count} of the certificates of {name}. Copy ca.crl to every node, and send each SIGHUP."
+                "Revoked {count} of the certificates of {name}. Copy ca.pem and ca.crl to every node, and send each SIGHUP.\n\
+                 Give the new ca.pem to every client, which accepts the revoked certificates until then."
             );
         }
         Action::Ca(step) => rotate_authority(&folder, step)?,

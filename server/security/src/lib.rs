@@ -10,7 +10,7 @@
 //! ca.key       signs certificates. Only `liana keys` and `liana bootstrap` read it; keep it off the nodes
 //! issued.toml  the record of every node's certificates, which stays with ca.key
 //! ca.pem       for every node and every client: the authority's certificate, or two during a rotation
-//! ca.crl       for every node: the certificates that are revoked
+//! ca.crl       for every node: the certificates that are revoked. ca.pem repeats its lists, for the clients
 //! users.toml   for every node: the users' names and roles, and the hashes of their passwords
 //! NODE.node    for that node alone: its certificate and private key
 //! ```

@@ -1,6 +1,7 @@
 //! The names that certificates carry, and the authorities that TLS trusts. The names end in `.invalid`, a domain that is
 //! reserved never to resolve.
 
+use std::cmp::Reverse;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -24,6 +25,9 @@ pub(crate) const OPERATOR: &str = "operator.invalid";
 
 /// Every leader's certificate has this name, so that a node can trust a leader that its config does not name yet.
 pub(crate) const ANY_LEADER: &str = "leader.invalid";
+
+/// Begins each line of `ca.pem` that holds a revocation list, as hexadecimal DER. The client libraries know it too.
+pub(crate) const LIST_LABEL: &str = "Revocation list: ";
 
 /// The name that identifies a node in its certificate. It is a hash, because not every node name is a valid DNS name.
 pub fn tls_name_of(node: &str) -> ServerName<'static> {
@@ -68,13 +72,20 @@ impl Trust {
     /// Reads `ca.pem`, which holds two authorities during a rotation, and the `ca.crl` beside it, if there is one.
     pub fn load(authorities: &Path) -> Result<Trust> {
         let lists = authorities.with_extension("crl");
-        let revocation_lists = if lists.exists() { read_all(&lists)? } else { Vec::new() };
+        let mut revocation_lists: Vec<CertificateRevocationListDer> =
+            if lists.exists() { read_all(&lists)? } else { Vec::new() };
         let certificates: Vec<CertificateDer> = read_all(authorities)?;
+        let malformed = || format!("{} is malformed", authorities.display());
+        for line in String::from_utf8_lossy(&std::fs::read(authorities)?).lines() {
+            if let Some(list) = line.trim().strip_prefix(LIST_LABEL) {
+                revocation_lists.push(hex::decode(list).with_context(malformed)?.into());
+            }
+        }
+        // Only an authority's first list is consulted. A list only grows, so the longest is the newest.
+        revocation_lists.sort_by_key(|list| Reverse(list.len()));
         let mut roots = RootCertStore::empty();
         for certificate in &certificates {
-            roots
-                .add(certificate.clone())
-                .with_context(|| format!("{} is malformed", authorities.display()))?;
+            roots.add(certificate.clone()).with_context(malformed)?;
         }
         Ok(Trust { authorities: certificates, roots: Arc::new(roots), revocation_lists })
     }

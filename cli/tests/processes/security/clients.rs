@@ -209,3 +209,44 @@ fn a_command_that_has_the_revocation_list_sends_no_password_to_a_revoked_followe
     let (succeeded, output) = cluster.run_as_admin("export --objects post after.csv");
     assert!(!succeeded && output.contains("Revoked"), "{output}");
 }
+
+#[tokio::test]
+async fn a_client_that_has_only_the_authoritys_file_refuses_a_revoked_follower_and_no_other() {
+    use liana_client::{Client, Config};
+
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let read = |name: &str| fs::read(env.path("cluster.keys").join(name)).unwrap();
+    let config = || Config::new(&env.address()).authority(read("ca.pem")).password(&cluster.passwords[0]);
+    env.run("keys revoke a-leader-1");
+    env.run("keys ca add");
+    assert!(Client::connect(config()).await.is_ok());
+
+    let older_lists = read("ca.crl");
+    env.run("keys revoke a-follower-1");
+    for config in [config(), config().revocations(older_lists.clone())] {
+        let error = Client::connect(config).await.err().expect("the revoked follower is refused");
+        assert!(error.to_string().contains("Revoked"), "{error}");
+    }
+    fs::write(env.path("cluster.keys/ca.crl"), older_lists).unwrap();
+    let (_, output) = cluster.run_as_admin("status");
+    assert!(output.contains("Revoked"), "{output}");
+}
+
+/// After an orderly close, the kernel goes on trying to deliver the writes that it holds, even when their keys have expired.
+#[tokio::test]
+async fn the_rust_client_resets_the_connections_that_it_gives_up_with_or_without_revocation_lists() {
+    use liana_client::{Client, Config};
+    use tokio::io::AsyncReadExt;
+
+    let env = TestEnv::new();
+    super::init(&env, "cluster.toml");
+    let read = |name: &str| fs::read(env.path("cluster.keys").join(name)).unwrap();
+    let mute_follower = tokio::net::TcpListener::bind(env.address()).await.unwrap();
+    let config = Config::new(&env.address()).authority(read("ca.pem"));
+    for config in [config.clone(), config.revocations(read("ca.crl"))] {
+        let end = async { mute_follower.accept().await?.0.read_to_end(&mut Vec::new()).await };
+        let (_, end) = tokio::join!(Client::connect(config), end);
+        assert_eq!(end.map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+    }
+}

@@ -132,8 +132,7 @@ impl Dialer {
         let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
         let uses_tls = config.authority.is_some() || matches!(info.addr(), ConnectionAddr::TcpTls { .. });
         let authority = config.authority.as_deref().unwrap_or_default();
-        let connector = config.revocations.as_ref().map(|lists| Connector::new(authority, lists)).transpose();
-        let connector = connector
+        let connector = Connector::new(authority, config.revocations.as_deref())
             .map_err(|error| Error::Invalid(format!("the revocation lists cannot be used: {error}")))?;
         Ok(Dialer {
             info,

@@ -156,10 +156,14 @@ impl Follower {
     fn disconnect(&self, connection_kind: ConnectionKind, failed: &LazyConnection) {
         let mut lazy_connection = self.lazy_connection(connection_kind);
         if Arc::ptr_eq(&lazy_connection, failed) {
-            *lazy_connection = LazyConnection::default();
-            self.numbers[connection_kind as usize].store(new_number(), Relaxed);
+            self.replace(connection_kind, &mut lazy_connection);
             self.mark_suspect();
         }
+    }
+
+    fn replace(&self, connection_kind: ConnectionKind, lazy_connection: &mut LazyConnection) {
+        *lazy_connection = LazyConnection::default();
+        self.numbers[connection_kind as usize].store(new_number(), Relaxed);
     }
 }
 
@@ -167,3 +171,6 @@ pub fn new_number() -> u16 {
     static COUNT: AtomicU16 = AtomicU16::new(0);
     COUNT.fetch_add(1, Relaxed)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,5 +1,7 @@
 //! Opens TLS connections that obey revocation lists, which the `redis` crate has no option for.
 
+use std::cmp::Reverse;
+use std::error::Error;
 use std::io;
 use std::sync::Arc;
 
@@ -14,6 +16,9 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
+/// Begins each line of a cluster's `ca.pem` that holds a revocation list, as hexadecimal DER.
+const LIST_LABEL: &str = "Revocation list: ";
+
 #[derive(Clone)]
 pub struct Connector(TlsConnector);
 
@@ -21,16 +26,15 @@ pub struct Connector(TlsConnector);
 pub type Driver = JoinSet<()>;
 
 impl Connector {
-    /// Takes the authorities and the lists in PEM. A list that is empty is an error, since it is what an interrupted
-    /// copy leaves.
-    pub fn new(authorities: &[u8], lists: &[u8]) -> Result<Connector, Box<dyn std::error::Error>> {
+    /// Takes the authorities, and any lists besides those that they carry, in PEM. Returns `None` if there is no list.
+    pub fn new(authorities: &[u8], more_lists: Option<&[u8]>) -> Result<Option<Connector>, Box<dyn Error>> {
+        let lists = all_lists(authorities, more_lists)?;
+        if lists.is_empty() {
+            return Ok(None);
+        }
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(authorities) {
             roots.add(certificate?)?;
-        }
-        let lists = CertificateRevocationListDer::pem_slice_iter(lists).collect::<Result<Vec<_>, _>>()?;
-        if lists.is_empty() {
-            return Err("there is no list".into());
         }
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         // During a rotation, a new authority may come before its list does.
@@ -42,7 +46,7 @@ impl Connector {
             .with_safe_default_protocol_versions()?
             .with_webpki_verifier(verifier)
             .with_no_client_auth();
-        Ok(Connector(Arc::new(config).into()))
+        Ok(Some(Connector(Arc::new(config).into())))
     }
 
     pub async fn connect(
@@ -69,4 +73,24 @@ impl Connector {
         driver.spawn(drive);
         Ok((connection, driver))
     }
+}
+
+fn all_lists(
+    authorities: &[u8],
+    more: Option<&[u8]>,
+) -> Result<Vec<CertificateRevocationListDer<'static>>, Box<dyn Error>> {
+    let mut lists = CertificateRevocationListDer::pem_slice_iter(more.unwrap_or_default())
+        .collect::<Result<Vec<_>, _>>()?;
+    // An empty file is what an interrupted copy leaves.
+    if more.is_some() && lists.is_empty() {
+        return Err("there is no list".into());
+    }
+    for line in String::from_utf8_lossy(authorities).lines() {
+        if let Some(list) = line.trim().strip_prefix(LIST_LABEL) {
+            lists.push(hex::decode(list)?.into());
+        }
+    }
+    // Only an authority's first list is consulted. A list only grows, so the longest is the newest.
+    lists.sort_by_key(|list| Reverse(list.len()));
+    Ok(lists)
 }

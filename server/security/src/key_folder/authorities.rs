@@ -15,6 +15,7 @@ use time::OffsetDateTime;
 
 use super::{AUTHORITY_CERTIFICATES, AUTHORITY_KEYS, KeyFolder};
 use crate::certificate::Details;
+use crate::trust::LIST_LABEL;
 
 const VALIDITY: Duration = Duration::from_secs(3650 * 24 * 3600);
 const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
@@ -23,7 +24,7 @@ const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
 pub(super) struct Authority {
     pub name: String,
     pub issuer: Issuer<'static, KeyPair>,
-    pem: String,
+    pub pem: String,
     signs: bool,
 }
 
@@ -58,7 +59,7 @@ impl KeyFolder {
         };
         ensure!(new.signs, "the old authority still signs; run `liana keys ca switch` first");
         // Every certificate in `ca.pem` must have its key at all times, so here the certificate goes first.
-        self.write(AUTHORITY_CERTIFICATES, &new.pem)?;
+        self.write_trust(std::slice::from_ref(&new))?;
         self.save_authorities(&[new])?;
         Ok(old.name)
     }
@@ -77,7 +78,9 @@ impl KeyFolder {
         let keys: Vec<_> = PrivatePkcs8KeyDer::pem_slice_iter(self.read(AUTHORITY_KEYS)?.as_bytes())
             .collect::<Result<_, _>>()
             .context("ca.key is malformed")?;
-        let certificates = self.read(AUTHORITY_CERTIFICATES)?;
+        let text = self.read(AUTHORITY_CERTIFICATES)?;
+        let certificates =
+            String::from_iter(text.split_inclusive('\n').filter(|it| !it.starts_with(LIST_LABEL)));
         let pems = certificates.split_inclusive(END_OF_CERTIFICATE).filter(|pem| !pem.trim().is_empty());
         pems.map(|pem| Authority::load(pem, &keys)).collect()
     }
@@ -86,9 +89,7 @@ impl KeyFolder {
         let (signing, others): (Vec<_>, Vec<_>) = authorities.iter().partition(|authority| authority.signs);
         let keys = signing.iter().chain(&others).map(|authority| authority.issuer.key().serialize_pem());
         self.write(AUTHORITY_KEYS, &keys.collect::<String>())?;
-        let certificates = authorities.iter().map(|authority| &*authority.pem);
-        self.write(AUTHORITY_CERTIFICATES, &certificates.collect::<String>())?;
-        self.write_revocation_lists()
+        self.write_trust(authorities)
     }
 }
 

@@ -10,17 +10,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use liana_model::cluster::{NodeSpec, Role};
 use rcgen::{
-    CertificateParams, CertificateRevocationListParams, DnType, KeyIdMethod, KeyPair, RevokedCertParams,
-    SerialNumber,
+    CertificateParams, CertificateRevocationList, CertificateRevocationListParams, DnType, KeyIdMethod,
+    KeyPair, RevokedCertParams, SerialNumber,
 };
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
 use super::authorities::Authority;
-use super::{ISSUED, KeyFolder, REVOCATION_LISTS, node_file};
+use super::{AUTHORITY_CERTIFICATES, ISSUED, KeyFolder, REVOCATION_LISTS, node_file};
 use crate::credentials::Credentials;
-use crate::trust::{ANY_LEADER, ANY_NODE, OPERATOR, Trust, tls_name_of};
+use crate::trust::{ANY_LEADER, ANY_NODE, LIST_LABEL, OPERATOR, Trust, tls_name_of};
 
 /// How long a node's certificate lasts, unless the operator says otherwise.
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -88,7 +88,7 @@ impl KeyFolder {
         Ok(nodes)
     }
 
-    /// Adds a node's certificates to `ca.crl`. Returns how many of its certificates are revoked now.
+    /// Adds a node's certificates to the revocation lists. Returns how many of its certificates are revoked now.
     pub fn revoke(&self, node: &str, which: Revoke) -> Result<usize> {
         let mut register = self.register()?;
         let mut of_node: Vec<_> = register.all.iter_mut().filter(|issued| issued.node == node).collect();
@@ -105,7 +105,7 @@ impl KeyFolder {
         }
         let revoked = of_node.len();
         self.write(ISSUED, &toml::to_string(&register)?)?;
-        self.write_revocation_lists()?;
+        self.write_trust(&self.authorities()?)?;
         Ok(revoked)
     }
 
@@ -120,11 +120,25 @@ impl KeyFolder {
         Ok(Credentials { tls: Some(Arc::new(config)), password: None })
     }
 
-    /// Writes one list for each authority.
-    pub(super) fn write_revocation_lists(&self) -> Result<()> {
+    /// Writes `ca.pem`, and `ca.crl` with one list for each authority.
+    ///
+    /// Most clients are given only the bytes of `ca.pem`. So once a certificate is revoked, that file carries the lists
+    /// too, as the text that PEM allows before a certificate. Java refuses a file that has PEM blocks of another kind.
+    pub(super) fn write_trust(&self, authorities: &[Authority]) -> Result<()> {
         let register = self.register()?;
-        let lists = self.authorities()?.into_iter().map(|authority| revocation_list(&register, &authority));
-        self.write(REVOCATION_LISTS, &lists.collect::<Result<String>>()?)
+        let is_trusted = |issued: &&Issued| authorities.iter().any(|it| it.name == issued.authority);
+        let has_revoked = register.all.iter().filter(is_trusted).any(|issued| issued.revoked_at.is_some());
+        let (mut certificates, mut lists) = (String::new(), String::new());
+        for authority in authorities {
+            let list = revocation_list(&register, authority)?;
+            if has_revoked {
+                certificates += &format!("{LIST_LABEL}{}\n", hex::encode(list.der()));
+            }
+            certificates += &authority.pem;
+            lists += &list.pem()?;
+        }
+        self.write(AUTHORITY_CERTIFICATES, &certificates)?;
+        self.write(REVOCATION_LISTS, &lists)
     }
 
     fn issue(
@@ -175,7 +189,7 @@ fn parameters(common_name: &str, names: Vec<String>, validity: Duration) -> Resu
     Ok(certificate)
 }
 
-fn revocation_list(register: &Register, authority: &Authority) -> Result<String> {
+fn revocation_list(register: &Register, authority: &Authority) -> Result<CertificateRevocationList> {
     let entry = |issued: &Issued| {
         Some(RevokedCertParams {
             serial_number: SerialNumber::from_slice(&issued.serial),
@@ -196,7 +210,7 @@ fn revocation_list(register: &Register, authority: &Authority) -> Result<String>
         revoked_certs,
         key_identifier_method: KeyIdMethod::Sha256,
     };
-    Ok(list.signed_by(&authority.issuer)?.pem()?)
+    Ok(list.signed_by(&authority.issuer)?)
 }
 
 fn host_of(address: &str) -> &str {

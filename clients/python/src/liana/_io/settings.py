@@ -4,7 +4,8 @@ import ssl as tls
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import Path
+
+from .revocations import obey_revocations
 
 
 @dataclass(frozen=True, repr=False)
@@ -13,7 +14,7 @@ class Settings:
 
     `ssl_ca_certs` alone turns TLS on too, so that a password meant for TLS never travels without it.
     `ssl_crl`, which redis-py lacks, is the path of a cluster's `ca.crl`. By default, that is the file beside
-    `ssl_ca_certs`, if there is one.
+    `ssl_ca_certs`, if there is one. The lists in `ssl_ca_certs` itself are obeyed too.
     """
 
     username: str | None = None
@@ -34,14 +35,8 @@ class Settings:
             context = tls.create_default_context(cafile=self.ssl_ca_certs)
         else:
             return None
-        if revocations := self.ssl_crl or self._revocations_beside_authority():
-            context.load_verify_locations(revocations)
-            context.verify_flags |= tls.VERIFY_CRL_CHECK_LEAF
+        obey_revocations(context, self.ssl_ca_certs, self.ssl_crl)
         return context
-
-    def _revocations_beside_authority(self) -> Path | None:
-        path = Path(self.ssl_ca_certs).with_suffix(".crl") if self.ssl_ca_certs else None
-        return path if path and path.exists() else None
 
     def handshake(self) -> list[tuple[str, ...]]:
         user = (self.username,) if self.username else ()

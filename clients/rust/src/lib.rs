@@ -60,7 +60,7 @@ pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
 pub use keys::key_id;
 /// What `liana proxy` shares with the client. It is not part of the client's stable interface.
 #[doc(hidden)]
-pub use pool::{Directory, Discovery, Stopwatch, check_region, timeouts};
+pub use pool::{Directory, Discovery, Stopwatch, check_region, info_field, timeouts};
 pub use read::{Batch, Item, List, Read, item};
 pub use session::Session;
 pub use window::{Sequence, Window};

@@ -30,6 +30,7 @@ mod keyring;
 mod proof;
 mod single_certificate;
 mod trust;
+mod unauthenticated;
 
 pub use credentials::{AsyncStream, Credentials, Stream};
 pub use identity::{Clock, Identity};
@@ -37,3 +38,4 @@ pub use key_folder::{DEFAULT_VALIDITY, KeyFolder, Revoke};
 pub use keyring::{KeyWatch, Keyring};
 pub use proof::check_proof;
 pub use trust::{is_certificate_of, is_leader, is_operator, tls_name_of};
+pub use unauthenticated::{Arrival, Unauthenticated};

@@ -22,6 +22,7 @@
 //! | No part of a bulk load | [`connection::bulk_loads`] |
 //! | Its own writes | [`connection::own_writes`] |
 //! | Writes in order, and at most once | [`connection::ordered`] |
+//! | A read of the feed outlives its follower | [`connection::feed_reads`] |
 //! | Its own user's rights, and no other's | [`connection::login`] |
 
 #![allow(rustdoc::private_intra_doc_links)]
@@ -31,6 +32,7 @@ mod listener;
 mod metrics;
 mod port;
 mod relay;
+mod strangers;
 mod upstream;
 mod worker;
 

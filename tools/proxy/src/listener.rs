@@ -23,8 +23,9 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::Args;
 use crate::metrics::Metrics;
+use crate::strangers::Strangers;
 use crate::upstream::LinkTypes;
-use crate::worker::{self, Settings};
+use crate::worker::{self, Accepted, Settings};
 
 /// An application's pool opens all of its connections at once.
 const BACKLOG: u32 = 4096;
@@ -64,8 +65,10 @@ pub async fn serve(args: &Args, config: Config, credentials: Credentials) -> Res
         format!("ready: a proxy for {} on {}", settings.discovery.directory().region, listener.local_addr()?);
     // Standard output may be stalled or closed.
     std::thread::spawn(move || writeln!(std::io::stdout(), "{ready}"));
+    let strangers =
+        (settings.tls.is_some() || settings.credentials.password.is_some()).then(Strangers::default);
     tokio::select! {
-        () = deal(listener, inboxes, args.max_clients, &metrics) => {}
+        () = deal(listener, inboxes, args.max_clients, strangers, &metrics) => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -88,19 +91,23 @@ async fn watch_link_types(discovery: Discovery, latest: watch::Sender<Arc<LinkTy
 /// Dropping this closes the inboxes, which tells the threads to drain.
 async fn deal(
     listener: TcpListener,
-    inboxes: Vec<UnboundedSender<std::net::TcpStream>>,
+    inboxes: Vec<UnboundedSender<Accepted>>,
     max_clients: u32,
+    strangers: Option<Strangers>,
     metrics: &Metrics,
 ) {
+    let finds_room =
+        || metrics.clients.get() < max_clients.into() || strangers.as_ref().is_some_and(Strangers::evict);
     for inbox in inboxes.iter().cycle() {
-        match listener.accept().await.and_then(|(socket, _)| socket.into_std()) {
-            Ok(mut socket) if metrics.clients.get() >= max_clients.into() => {
+        match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
+            Ok((socket, from)) if finds_room() => {
+                metrics.clients.inc();
+                _ = inbox
+                    .send(Accepted { socket, stranger: strangers.as_ref().map(|all| all.add(from.ip())) });
+            }
+            Ok((mut socket, _)) => {
                 metrics.closed_clients.with_label_values(&["max_clients"]).inc();
                 _ = socket.write(b"-ERR max number of clients reached\r\n");
-            }
-            Ok(socket) => {
-                metrics.clients.inc();
-                _ = inbox.send(socket);
             }
             Err(error) => {
                 tracing::warn!("cannot accept a client: {error}");

@@ -9,6 +9,7 @@ use liana_protocol::resp::ReadRequest;
 use slotmap::SlotMap;
 
 use crate::connection::{Connection, ConnectionId};
+use crate::strangers::Stranger;
 use crate::upstream::{Failure, Lane, LinkId, Upstream};
 
 /// How often deadlines and memory are checked.
@@ -43,8 +44,8 @@ impl Relay {
         }
     }
 
-    pub fn add_connection(&mut self) -> ConnectionId {
-        let id = self.connections.insert_with_key(|id| Connection::new(id, &self.upstream));
+    pub fn add_connection(&mut self, stranger: Option<Stranger>) -> ConnectionId {
+        let id = self.connections.insert_with_key(|id| Connection::new(id, stranger, &self.upstream));
         self.connections[id].port.has_input_ended = self.is_draining;
         id
     }
@@ -55,7 +56,7 @@ impl Relay {
         }
     }
 
-    fn evict(&mut self, id: ConnectionId, reason: &str) {
+    pub fn evict(&mut self, id: ConnectionId, reason: &str) {
         self.upstream.metrics.closed_clients.with_label_values(&[reason]).inc();
         self.remove_connection(id);
     }
@@ -138,6 +139,9 @@ impl Relay {
         }
         for id in self.upstream.find_silent_links() {
             self.fail_link(id, Failure::Broken("it has stopped answering".into()));
+        }
+        for id in self.upstream.find_cut_off_links() {
+            self.fail_link(id, Failure::Broken("it is cut off from the leaders".into()));
         }
         let connections = self.connections.iter_mut();
         let overdue =

@@ -125,3 +125,20 @@ fn a_connection_that_was_full_reads_the_rest_of_its_next_command() {
     std::thread::spawn(move || socket.write_all((write.repeat(3) + "QUIT\n").as_bytes()));
     assert_eq!(lines_until_closed(replies).len(), 4);
 }
+
+/// A command's deadline runs once it has been taken, and not while it is in the socket.
+#[test]
+fn no_more_wide_reads_are_taken_behind_a_write_than_can_be_sent_in_time() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = super::start(&env);
+    let read = format!("READ{}\n", String::from_iter((0..1000).map(|id| format!(" OBJ {id}"))));
+    cluster.fault("pause a-leader-1");
+    let replies = proxy.send("OBJ.PUT 1 post hello\n");
+    let mut socket = replies.get_ref().try_clone().unwrap();
+    std::thread::spawn(move || socket.write_all((read.repeat(40) + "QUIT\n").as_bytes()));
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    let taken = proxy.metric("commands_total{kind=\"read\"}");
+    cluster.fault("resume a-leader-1");
+    assert!(taken < 20, "{taken} reads were taken");
+    assert_eq!(lines_until_closed(replies).iter().filter(|line| *line == "*1000").count(), 40);
+}

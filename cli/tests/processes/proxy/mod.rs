@@ -2,6 +2,7 @@
 
 mod bulk_loads;
 mod fallback;
+mod feed;
 mod limits;
 mod reads;
 mod writes;

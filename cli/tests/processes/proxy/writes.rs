@@ -4,7 +4,7 @@ use std::io::{BufRead, Write};
 
 use rustix::process::{Signal, kill_process};
 
-use super::{ids_of, lines_until_closed, start};
+use super::{Proxy, ids_of, lines_until_closed, start};
 use crate::harness::{TestEnv, Written, eventually, timed};
 
 #[test]
@@ -92,6 +92,19 @@ fn a_pipeline_that_a_cut_off_follower_refuses_moves_to_another_in_its_order() {
         let has = |start| lines.iter().any(|line| line.starts_with(start));
         assert_eq!(has("node:a-follower-2"), has("-UNAVAILABLE"), "{lines:?}");
     }
+    // The proxy soon keeps such commands from that follower, unless it has no better one.
+    cluster.fault("isolate a-follower-1");
+    let mut direct = cluster.client_of("a-follower-1");
+    eventually("the other follower refuses too", || {
+        direct.error_code(&format!("OBJ.DEL {id}")) == "UNAVAILABLE"
+    });
+    let proxy = {
+        drop(proxy);
+        Proxy::start(&env, "", &[])
+    };
+    let lines = lines_until_closed(proxy.send(&format!("INFO\nOBJ.PUT {id} post x\nLOCATE {id}\nQUIT\n")));
+    assert!(lines.iter().any(|line| line.starts_with("-UNAVAILABLE")), "{lines:?}");
+    assert_eq!(proxy.metric("retries_total"), 0);
 }
 
 /// The first line of the reply to a blocking read of the feed, whose follower dies after it has made the write behind it.
@@ -116,7 +129,6 @@ fn a_read_of_the_feed_with_a_write_behind_it_outlives_its_follower() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_read_of_the_feed_from_now_with_a_write_behind_it_outlives_its_follower() {
-    assert_eq!(feed_read_before_a_write("$"), "*-1", "the defect");
+    assert_eq!(feed_read_before_a_write("$"), "*-1");
 }

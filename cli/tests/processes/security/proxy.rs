@@ -144,3 +144,22 @@ fn no_command_prints_a_password_that_is_in_its_address() {
         );
     }
 }
+
+#[test]
+fn idle_sockets_keep_no_client_out_of_a_proxy() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let password = &cluster.passwords[0];
+    let flags = format!("{AUTHORITY} --max-clients 4 --threads 2");
+    let proxy = Proxy::start(&env, &flags, &[("LIANA_PASSWORD", password)]);
+    let (mut idle, mut clients) = (Vec::new(), Vec::new());
+    for _ in 0..4 {
+        idle.extend((0..10).map(|_| TcpStream::connect(&proxy.address).unwrap()));
+        let mut client = proxy.client();
+        client.call::<()>(&format!("AUTH {password}"));
+        clients.push(client);
+    }
+    let refusal = crate::harness::read_until_closed(TcpStream::connect(&proxy.address).unwrap());
+    assert!(refusal.starts_with("-ERR max number of clients"), "{refusal}");
+    clients.iter_mut().for_each(|client| assert_eq!(client.data(1).unwrap(), "hello"));
+}

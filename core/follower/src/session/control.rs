@@ -94,10 +94,13 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
     let cells = Some(view.topology().most_cells()).filter(|&cells| cells > 1);
     let cells = cells.map_or(String::new(), |cells| format!("\r\ncells:{cells}"));
     let load = view.shared.bulk_loads.needed_after(0);
+    // The catalog is the one shard that every follower watches.
+    let is_cut_off = view.shared.route_status(view.topology().catalog_shard()).is_cut_off;
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("redis_version:{REDIS_VERSION}\r\nredis_mode:{mode}"),
         format!("node:{}\r\nregion:{}\r\nmax_request:{max_request}", node.name, node.region),
+        format!("cut_off:{}", u8::from(is_cut_off)),
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),

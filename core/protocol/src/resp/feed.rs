@@ -8,7 +8,7 @@ use super::error::{ParseError, invalid, quoted};
 
 const STREAM_PREFIX: &str = "changes:";
 /// Every command must be answered within five seconds, so a longer `BLOCK`, or `BLOCK 0`, waits only this long.
-const MAX_BLOCK: Millis = 4000;
+pub const MAX_BLOCK: Millis = 4000;
 
 /// A parsed read of one or more shards' feeds.
 #[derive(Debug, PartialEq, Eq)]

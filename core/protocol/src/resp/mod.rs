@@ -43,7 +43,7 @@ pub use command_id::CommandId;
 pub use command_writer::CommandWriter;
 pub use diagnostics::{CONNECTION_LEASE, ClientAttribute, ClientRequest, SlowLogRequest};
 pub use error::{Code, Error, ParseError};
-pub use feed::{FeedCommand, FeedRequest, FeedStart, stream_name};
+pub use feed::{FeedCommand, FeedRequest, FeedStart, MAX_BLOCK, stream_name};
 pub use frame::{Frame, Framing};
 pub use outline::Outline;
 pub use quotes::unquote;

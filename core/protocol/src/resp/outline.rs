@@ -59,6 +59,11 @@ impl<'w> Outline<'w> {
         ["AUTH", "HELLO", "QUIT"].iter().any(|allowed| name.eq_ignore_ascii_case(allowed.as_bytes()))
     }
 
+    /// Whether the command of this name reads the change feed.
+    pub fn reads_feed(name: &[u8]) -> bool {
+        ["XREAD", "XRANGE", "XINFO"].iter().any(|feed| name.eq_ignore_ascii_case(feed.as_bytes()))
+    }
+
     /// Whether the command of this name is known to leave the cluster as it is.
     pub fn changes_nothing(name: &[u8]) -> bool {
         matches!(flags_of(CommandId::of(name)), ["readonly" | "fast"])

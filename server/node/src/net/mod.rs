@@ -11,11 +11,10 @@ mod socket;
 pub mod strangers;
 pub mod timeouts;
 mod tls;
-mod unauthenticated;
 
 pub use addresses::{Listeners, Ports, listen};
 pub use https::serve_http;
+pub use liana_security::{Arrival, Unauthenticated};
 pub use mesh::Mesh;
 pub use socket::{READ_BUFFER_BYTES, Socket, close_if_unreachable};
 pub use tls::Tls;
-pub use unauthenticated::{Arrival, Unauthenticated};

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::tls::MAX_HANDSHAKE_BYTES;
-use super::unauthenticated::{Arrival, Unauthenticated};
+use super::{Arrival, Unauthenticated};
 use crate::clock;
 use crate::mutex::lock;
 

@@ -111,7 +111,7 @@ impl Connection {
             self.queue.push(State::BlockOfReads { commands: block.commands, ready: 0 }, 0, upstream.now);
             self.intake.block_commands = block.commands;
             Step::Becomes(block.reads)
-        } else if self.must_wait_for_link(&block.writes) {
+        } else if self.must_wait(&block.writes, upstream) {
             self.block = Some(block);
             Step::Waits
         } else {

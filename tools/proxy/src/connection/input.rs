@@ -82,6 +82,9 @@ impl Connection {
 
     /// Starts the commands in the input, of which the last `received` bytes are new. `read` is scratch space.
     pub fn take_commands(&mut self, received: usize, read: &mut ReadRequest, upstream: &mut Upstream) {
+        if !self.is_stranger() {
+            self.stranger = None;
+        }
         self.intake.note_received(received, upstream.now);
         if self.port.input.len() < self.intake.needed {
             return self.intake.date(0);
@@ -158,7 +161,9 @@ impl Connection {
         let holds_too_much =
             self.queue.len() >= MAX_COMMANDS || self.queue.bytes() + self.port.unsent() > max_bytes;
         (holds_too_much && self.intake.block_commands == 0)
-            || self.window.is_full(!self.pacing.backlog.is_empty())
+            || self
+                .window
+                .is_full(!self.pacing.backlog.is_empty() || !self.own_writes.blocked_reads.is_empty())
             || self.order.is_full()
     }
 

@@ -10,6 +10,7 @@
 mod block;
 pub mod bulk_loads;
 mod control;
+pub mod feed_reads;
 mod input;
 pub mod login;
 pub mod ordered;
@@ -35,6 +36,7 @@ use self::queue::{Queue, State};
 use self::reads::ReadWindow;
 use crate::port::Port;
 use crate::relay::UPKEEP_EVERY;
+use crate::strangers::Stranger;
 use crate::upstream::{Account, Answer, Failure, Lane, LinkId, Upstream, Waiter};
 
 const LOG_IN_WITHIN: Millis = 10_000;
@@ -63,6 +65,7 @@ pub struct Connection {
     account: Option<Rc<Account>>,
     wrong_passwords: WrongPasswords,
     pub is_shaking_hands: bool,
+    stranger: Option<Stranger>,
     private_link: Option<LinkId>,
     private_link_needed_at: Millis,
     protocol: Protocol,
@@ -80,7 +83,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: ConnectionId, upstream: &Upstream) -> Connection {
+    pub fn new(id: ConnectionId, stranger: Option<Stranger>, upstream: &Upstream) -> Connection {
         static CLIENTS: AtomicU64 = AtomicU64::new(1);
         Connection {
             id,
@@ -95,6 +98,7 @@ impl Connection {
             account: upstream.anonymous_account(),
             wrong_passwords: WrongPasswords::default(),
             is_shaking_hands: false,
+            stranger,
             private_link: None,
             private_link_needed_at: 0,
             protocol: Protocol::Resp2,
@@ -150,6 +154,7 @@ impl Connection {
         let number = answer.waiter.number;
         match self.queue.get(number) {
             Some(State::Read(_)) => self.take_read_answer(answer, from, follower, upstream),
+            Some(State::Ordered(_)) if answer.waiter.part.is_some() => self.take_position(answer),
             Some(State::Ordered(_)) => self.take_ordered_answer(number, &answer.values[0], upstream),
             Some(State::Login(_)) => self.accept_login(number, upstream),
             _ => {}
@@ -168,7 +173,7 @@ impl Connection {
         match (self.queue.get(waiter.number), failure) {
             (Some(State::Login(_)), _) => self.retry_login(waiter.number, failure, upstream),
             (Some(State::Read(_)), Failure::Broken(reason)) => self.retry_read(waiter, reason, upstream),
-            (Some(State::Ordered(_)), Failure::Broken(reason)) => {
+            (Some(State::Ordered(_)), Failure::Broken(reason)) if waiter.part.is_none() => {
                 self.park(waiter.number, unreachable_follower(reason), was_sent, upstream)
             }
             _ => {}

@@ -10,14 +10,15 @@
 //! that only the second took effect. Sending both again would apply the first after the second, and acknowledge both. So a write
 //! is not sent again if it may have been *overtaken* by a later one with one of its subjects. It gets its error instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_client::Stopwatch;
 use liana_client::timeouts::SEND_WITHIN;
 use liana_model::access::Subject;
 use liana_model::{Id, Map, Millis};
-use liana_protocol::resp::{Code, CommandWriter, Outline, WriteRequest};
+use liana_protocol::resp::{Code, CommandWriter, MAX_BLOCK, Outline, WriteRequest};
 
+use super::feed_reads::BlockingRead;
 use super::input::Step;
 use super::queue::{DEADLINE, Queue, State};
 use super::{Connection, encoded, unreachable_follower};
@@ -27,6 +28,8 @@ use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, code_of};
 const WRITE_DEADLINE: Millis = 4400;
 /// A later attempt would have little chance, and would turn a refusal into an unknown outcome.
 const LAST_RETRY: Millis = 3000;
+/// Its follower may be lost at the very end of its wait.
+const LAST_RETRY_OF_BLOCKING_READ: Millis = MAX_BLOCK + 500;
 /// Later commands wait while one is parked, so it gets its error if the rest of its link takes longer than this.
 const PARK_FOR: Millis = 500;
 /// A follower stops reading a link that has twice this in unanswered writes, which would hold up other connections.
@@ -43,7 +46,7 @@ pub struct Draft {
     id: Option<Id>,
     has_key: bool,
     needs_private_link: bool,
-    reads_from_now: bool,
+    blocking_read: Option<Box<BlockingRead>>,
     kind: Kind,
 }
 
@@ -66,8 +69,8 @@ pub struct Ordered {
     id: Id,
     kind: Kind,
     is_private: bool,
-    /// It reads the feed from `$`, so another attempt would skip the connection's later writes.
-    reads_from_now: bool,
+    reads_feed: bool,
+    pub(super) blocking_read: Option<Box<BlockingRead>>,
     tried: Tried,
     may_have_taken_effect: bool,
     /// Unlike the thread's clock, this runs while the machine is suspended.
@@ -89,6 +92,8 @@ pub struct Order {
     latest_of: Map<Subject, u64>,
     latest_overlapping: u64,
     latest_change: u64,
+    /// The blocking reads from `$` behind which no write has been sent.
+    pub(super) reads_from_now: BTreeSet<u64>,
 }
 
 impl Draft {
@@ -134,6 +139,18 @@ impl Draft {
 }
 
 impl Ordered {
+    fn reads_from_now(&self) -> bool {
+        self.blocking_read.as_ref().is_some_and(|read| read.is_from_now())
+    }
+
+    fn next_follower(&self, first: Option<usize>, upstream: &Upstream) -> Option<usize> {
+        if self.is_private {
+            upstream.followers.choose_for_private_link(self.id, first, &self.tried)
+        } else {
+            upstream.followers.choose(self.id, first, &self.tried)
+        }
+    }
+
     /// A purge overlaps subjects that it does not name. A read of the feed must follow earlier writes, and precede later ones.
     fn overlaps_all(&self) -> bool {
         self.kind != Kind::Write || self.subjects.iter().any(|subject| matches!(subject, Subject::Lists(_)))
@@ -168,8 +185,8 @@ impl Order {
     }
 
     fn is_overtaken(&self, number: u64, command: &Ordered) -> bool {
-        // At a follower, too, a query may show the writes behind it.
-        if command.kind == Kind::Query && !command.reads_from_now {
+        // At a follower, too, a query may show the writes behind it. But a read that blocks at `$` would skip them.
+        if command.kind == Kind::Query && !command.reads_from_now() {
             return false;
         }
         if command.overlaps_all() {
@@ -203,14 +220,16 @@ impl Connection {
     /// Passes a command on as it is, and its reply back.
     pub(super) fn forward(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
         let kind = if Outline::changes_nothing(words[0]) { Kind::Query } else { Kind::Unrepeatable };
-        let reads_from_now = words[0].eq_ignore_ascii_case(b"XREAD") && words.contains(&&b"$"[..]);
-        let mut draft = Draft { kind, reads_from_now, needs_private_link: true, ..Draft::default() };
+        let blocking_read = BlockingRead::parse(words).map(Box::new);
+        let mut draft = Draft { kind, blocking_read, needs_private_link: true, ..Draft::default() };
         draft.push_words(words, false);
         self.submit(draft, false, upstream)
     }
 
-    pub(super) fn must_wait_for_link(&self, draft: &Draft) -> bool {
-        !self.order.parked.is_empty() || (draft.needs_private_link && self.is_on_shared_link())
+    pub(super) fn must_wait(&mut self, draft: &Draft, upstream: &mut Upstream) -> bool {
+        !self.order.parked.is_empty()
+            || (draft.needs_private_link && self.is_on_shared_link())
+            || (draft.kind != Kind::Query && self.awaits_positions(upstream))
     }
 
     fn is_on_shared_link(&self) -> bool {
@@ -218,7 +237,7 @@ impl Connection {
     }
 
     pub(super) fn submit(&mut self, draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
-        if self.must_wait_for_link(&draft) {
+        if self.must_wait(&draft, upstream) {
             return Step::Waits;
         }
         if draft.kind != Kind::Query && upstream.now > self.lease_ends_at {
@@ -236,20 +255,27 @@ impl Connection {
             id: draft.id.unwrap_or_else(rand::random),
             kind: draft.kind,
             is_private,
-            reads_from_now: draft.reads_from_now,
+            reads_feed: Outline::reads_feed(&draft.commands[0].0[0]),
+            blocking_read: draft.blocking_read,
             tried: Tried::new(),
             may_have_taken_effect: false,
             began: Stopwatch::start(),
         };
-        // The feed shows a connection's last write at once only at the follower that took it.
+        // The follower that took the last write is the likeliest to have all of the connection's writes in its feed.
         let last =
             self.order.link.filter(|_| is_private).and_then(|link| Some(upstream.links.get(link)?.follower));
-        let follower =
-            upstream.followers.choose(command.id, last, &command.tried).expect("none has been tried");
+        let follower = command.next_follower(last, upstream).expect("none has been tried");
         self.order.unanswered += 1;
         self.order.bytes += command.text.len();
-        let bytes = size_of::<Ordered>() + command.text.capacity();
+        let bytes = size_of::<Ordered>()
+            + command.text.capacity()
+            + command.subjects.capacity() * size_of::<Subject>()
+            + command.blocking_read.as_ref().map_or(0, |_| draft.bytes);
+        let reads_from_now = command.reads_from_now();
         let number = self.queue.push(State::Ordered(command.into()), bytes, self.intake.arrived_at);
+        if reads_from_now {
+            self.order.reads_from_now.insert(number);
+        }
         if draft.commands.iter().any(|&(_, lacks_session)| lacks_session) {
             self.own_writes.unanswered.insert(number);
         }
@@ -269,6 +295,10 @@ impl Connection {
         self.order.link = Some(link);
         let (command, link) = (ordered(&mut self.queue, number), &mut upstream.links[link]);
         command.tried.push(link.follower as u16);
+        // Later writes go on the private link itself, for as long as it lasts.
+        if command.reads_feed && !std::mem::replace(&mut link.has_own_writes, true) {
+            link.catch_up(&self.own_writes.recent());
+        }
         link.send_with_lease(
             Waiter { connection: self.id, number, part: None, round: 0 },
             &command.text,
@@ -320,16 +350,23 @@ impl Connection {
         self.order.link = None;
         self.close_private_link_if_idle(upstream);
         for (number, error) in std::mem::take(&mut self.order.parked) {
-            let is_early = upstream.now < self.queue.arrived_at(number) + LAST_RETRY;
+            let age = upstream.now - self.queue.arrived_at(number);
             let command = ordered(&mut self.queue, number);
+            let is_early =
+                age < if command.blocking_read.is_some() { LAST_RETRY_OF_BLOCKING_READ } else { LAST_RETRY };
             let could_apply_twice = command.may_have_taken_effect
                 && (command.kind == Kind::Unrepeatable || command.began.elapsed() > SEND_WITHIN);
             if is_early
                 && !could_apply_twice
                 && !self.order.is_overtaken(number, command)
-                && let Some(follower) = upstream.followers.choose(command.id, None, &command.tried)
+                && let Some(follower) = command.next_follower(None, upstream)
             {
                 upstream.metrics.retries.inc();
+                if let Some(read) = &mut command.blocking_read {
+                    self.order.bytes -= command.text.len();
+                    command.text = read.resumed(age);
+                    self.order.bytes += command.text.len();
+                }
                 self.send_ordered(number, follower, upstream);
             } else {
                 self.finish_ordered(number, &error, upstream);
@@ -345,6 +382,7 @@ impl Connection {
         }
         self.order.latest_of.retain(|_, latest| self.queue.get(*latest).is_some());
         self.order.latest_of.shrink_to_fit();
+        self.own_writes.keep_up(upstream.now);
     }
 
     pub(super) fn expire_ordered(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {
@@ -363,9 +401,15 @@ impl Connection {
     fn finish_ordered(&mut self, number: u64, reply: &[u8], upstream: &mut Upstream) {
         let command = ordered(&mut self.queue, number);
         self.order.unanswered -= 1;
+        self.order.reads_from_now.remove(&number);
         self.order.bytes -= command.text.len();
         if self.own_writes.unanswered.remove(&number) {
-            self.own_writes.note(reply, command.named_ids(), upstream.followers.directory.shards);
+            self.own_writes.note(
+                reply,
+                command.named_ids(),
+                upstream.followers.directory.shards,
+                upstream.now,
+            );
         }
         // An error speaks only of the last attempt, and the client knows of no other.
         if command.may_have_taken_effect && code_of(reply).is_some_and(|code| code != "UNKNOWN") {

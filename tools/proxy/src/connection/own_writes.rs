@@ -8,11 +8,13 @@ use std::collections::{BTreeSet, VecDeque};
 
 use liana_model::slot::{Slot, shard_of_slot, slot_of};
 use liana_model::token::Token;
-use liana_model::{Id, Map, ShardId, Version};
+use liana_model::{Id, Map, Millis, ShardId, Version};
 use liana_protocol::resp::Value;
 
 /// Beyond this many slots, the older half are remembered only by shard. Every copy has normally passed those versions.
 const MAX_SLOTS: usize = 200;
+/// Promise 4.
+const VISIBLE_WITHIN: Millis = 5000;
 
 #[derive(Default)]
 pub struct OwnWrites {
@@ -21,11 +23,31 @@ pub struct OwnWrites {
     pub blocked_reads: VecDeque<u64>,
     by_slot: Map<Slot, Version>,
     by_shard: Map<ShardId, Version>,
+    /// The last write on each shard that some follower may still lack.
+    recent: Map<ShardId, RecentWrite>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RecentWrite {
+    version: Version,
+    id: Id,
+    answered_at: Millis,
 }
 
 impl OwnWrites {
     pub fn bytes(&self) -> usize {
         (self.by_slot.capacity() + self.by_shard.capacity()) * size_of::<(ShardId, Version)>()
+            + self.recent.capacity() * size_of::<(ShardId, RecentWrite)>()
+    }
+
+    /// For each shard that has been written to lately, one of its ids, and the version that its feed must have reached.
+    pub fn recent(&self) -> Vec<(Id, Version)> {
+        self.recent.values().map(|write| (write.id, write.version)).collect()
+    }
+
+    pub fn keep_up(&mut self, now: Millis) {
+        self.recent.retain(|_, write| now < write.answered_at + VISIBLE_WITHIN);
+        self.recent.shrink_to(2 * self.recent.len());
     }
 
     /// The version that a read of the slot must demand, or 0.
@@ -44,7 +66,7 @@ impl OwnWrites {
     }
 
     /// Records the reply to a write or a block that named these ids. An error changes nothing.
-    pub fn note(&mut self, mut reply: &[u8], named: impl Iterator<Item = Id>, shards: ShardId) {
+    pub fn note(&mut self, mut reply: &[u8], named: impl Iterator<Item = Id>, shards: ShardId, now: Millis) {
         let Some(reply) = Value::take(&mut reply) else { return };
         let is_block = matches!(reply.parts(), [Value::Array(_), ..]);
         let writes = if is_block { reply.parts() } else { std::slice::from_ref(&reply) };
@@ -55,10 +77,17 @@ impl OwnWrites {
             [Value::Integer(result), ..] => Some(*result),
             _ => None,
         });
-        for slot in named.chain(results).map(slot_of) {
+        for id in named.chain(results) {
+            let slot = slot_of(id);
+            let shard = shard_of_slot(slot, shards);
             // A large block's token has floors in place of some shards.
-            let exact = token.exact(shard_of_slot(slot, shards));
-            raise(&mut self.by_slot, slot, if exact > 0 { exact } else { token.highest_floor() });
+            let exact = token.exact(shard);
+            let version = if exact > 0 { exact } else { token.highest_floor() };
+            raise(&mut self.by_slot, slot, version);
+            if version > 0 {
+                let write = RecentWrite { version, id, answered_at: now };
+                self.recent.entry(shard).and_modify(|last| *last = write.max(*last)).or_insert(write);
+            }
         }
         if self.by_slot.len() > MAX_SLOTS {
             let mut slots = Vec::from_iter(self.by_slot.drain());

@@ -34,7 +34,7 @@ impl Default for ReadWindow {
     }
 }
 
-/// A read's deadline runs while it waits to be sent, so no more parts are taken than about thirty round trips can send.
+/// A read's deadline runs while it waits for a write or for its turn, so no more parts are taken than about thirty round trips can send.
 const MAX_PARTS_WITH_BACKLOG: usize = 8192;
 
 impl ReadWindow {
@@ -76,6 +76,7 @@ impl Connection {
         upstream.metrics.reads.inc();
         upstream.hedges.note_reads(request.items.len());
         let read = Read::new(words, request, is_private);
+        self.window.parts += read.parts.len();
         let (bytes, is_blocked) =
             (read.bytes(), read.sees_own_writes && !self.own_writes.unanswered.is_empty());
         let number = self.queue.push(State::Read(read), bytes, self.intake.arrived_at);
@@ -93,7 +94,6 @@ impl Connection {
         read.is_started = true;
         upstream.readers += usize::from(!self.window.is_in_use());
         self.window.in_flight += 1;
-        self.window.parts += read.parts.len();
         self.window.option_bytes += read.parts.len() * read.option_bytes();
         self.send_parts(number, upstream);
     }
@@ -320,9 +320,9 @@ impl Connection {
     fn finish_read(&mut self, number: u64, error: Option<&[u8]>, upstream: &mut Upstream) {
         let read = read_of(&mut self.queue, number);
         read.parts.iter_mut().for_each(|part| self.pacing.release(part));
+        self.window.parts -= read.parts.len();
         if read.is_started {
             self.window.option_bytes -= read.parts.len() * read.option_bytes();
-            self.window.parts -= read.parts.len();
             self.window.in_flight -= 1;
             self.window.limit = (self.window.limit + 1).min(MAX_BYTES / read.bytes()).clamp(1, MAX_WINDOW);
             upstream.readers -= usize::from(!self.window.is_in_use());

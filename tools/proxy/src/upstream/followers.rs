@@ -26,11 +26,19 @@ pub struct Followers {
 pub(super) struct Health {
     /// A shared link to the follower has failed, and none has been opened since.
     pub is_suspect: bool,
+    /// Since when it has said that it is cut off from the leaders.
+    pub cut_off_since: Option<Millis>,
     pub progress: Progress,
     pub sheds_until: Millis,
     pub next_probe: Millis,
     /// Its `--max-request`, if it has replied since it was last suspected.
     pub max_request: Option<usize>,
+}
+
+impl Health {
+    pub fn reaches_leaders(&self) -> bool {
+        !self.is_suspect && self.cut_off_since.is_none()
+    }
 }
 
 impl Followers {
@@ -46,8 +54,27 @@ impl Followers {
 
     /// The follower for a command's next attempt, if it may have one.
     pub fn choose(&self, id: Id, first: Option<usize>, tried: &Tried) -> Option<usize> {
+        self.choose_trusting(id, first, tried, |health| !health.is_suspect)
+    }
+
+    /// Like [`Followers::choose`]. A follower that is cut off refuses writes at once, but holds a read of the feed to its
+    /// deadline, and with it the whole private link.
+    pub fn choose_for_private_link(&self, id: Id, first: Option<usize>, tried: &Tried) -> Option<usize> {
+        let has_choice = self.health.iter().any(Health::reaches_leaders);
+        self.choose_trusting(id, first, tried, |health| {
+            if has_choice { health.reaches_leaders() } else { !health.is_suspect }
+        })
+    }
+
+    fn choose_trusting(
+        &self,
+        id: Id,
+        first: Option<usize>,
+        tried: &Tried,
+        is_trusted: impl Fn(&Health) -> bool,
+    ) -> Option<usize> {
         let fitness = |at: usize| Fitness {
-            is_trusted: !self.health[at].is_suspect,
+            is_trusted: is_trusted(&self.health[at]),
             is_untried: !tried.contains(&(at as u16)),
             is_prompt: !self.monitor.advice(at).avoid,
         };

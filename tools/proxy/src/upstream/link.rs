@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
-use liana_client::{Stopwatch, check_region};
-use liana_model::Millis;
+use liana_client::{Stopwatch, check_region, info_field};
+use liana_model::{Id, Millis, Version};
 use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreadable};
 use smallvec::SmallVec;
 
@@ -26,6 +26,8 @@ pub enum Lane {
     Reads,
     /// Their writes. Many writes can make a follower stop reading a connection, so they have their own.
     Writes,
+    /// Their questions about [the end of a feed](crate::connection::feed_reads), of which a follower takes few at a time.
+    Positions,
     /// One connection's commands that could hold up others, or whose replies depend on its protocol.
     Private(ConnectionId),
 }
@@ -42,7 +44,8 @@ pub struct Waiter {
     pub connection: ConnectionId,
     /// The command's number on its connection.
     pub number: u64,
-    /// For a `READ`, which of its parts this is. Each of its items may get a ticket.
+    /// For a `READ`, which of its parts this is. Each of its items may get a ticket. For an `XREAD`, which of its
+    /// words is the `$` whose position has been asked for.
     pub part: Option<u16>,
     /// For a read, how often it had been [started again](crate::connection::bulk_loads).
     pub round: u8,
@@ -63,11 +66,20 @@ enum Expected {
     Info,
     Lease,
     Pong,
+    Probe,
+    /// A read that only makes the follower catch up.
+    CaughtUp,
+    /// A ping, behind which later commands are held.
+    Gate,
     /// The reply to `CLIENT LOAD`. A follower that lacks the command knows no bulk loads either.
     Pinned,
     /// The reply to `MULTI`, or to a command of its block.
     Queued,
     Answer(Waiter),
+}
+
+pub(super) struct Probed {
+    pub is_cut_off: bool,
 }
 
 pub struct Link {
@@ -83,12 +95,14 @@ pub struct Link {
     expected: VecDeque<Expected>,
     tickets: Tickets,
     pinned_load: Option<u64>,
-    /// The commands behind the gate, if the link is gated.
-    held: Option<Vec<u8>>,
+    /// The commands behind each gate.
+    held: VecDeque<Vec<u8>>,
     lease_asked: Stopwatch,
     pub(super) is_greeted: bool,
-    /// A ping has been answered since the last upkeep.
-    pub(super) has_ponged: bool,
+    /// The answer to a probe, if there has been one since the last upkeep.
+    pub(super) probed: Option<Probed>,
+    /// On a private link, the follower has been made to catch up with the connection's writes on other links.
+    pub has_own_writes: bool,
     pub(super) must_log_in_again: bool,
     /// The follower's `--max-request`, once it has told it.
     pub max_request: Option<usize>,
@@ -111,10 +125,11 @@ impl Link {
             expected: VecDeque::new(),
             tickets: Tickets::default(),
             pinned_load: None,
-            held: None,
+            held: VecDeque::new(),
             lease_asked: Stopwatch::start(),
             is_greeted: false,
-            has_ponged: false,
+            probed: None,
+            has_own_writes: false,
             must_log_in_again: false,
             max_request: None,
             newly_ticketed: Vec::new(),
@@ -144,17 +159,45 @@ impl Link {
         if !self.is_gathering {
             self.port.wake();
         }
-        self.held.as_mut().unwrap_or(&mut self.port.output)
+        self.held.back_mut().unwrap_or(&mut self.port.output)
     }
 
     fn ask_for_lease(&mut self) {
         self.send(&[b"CLIENT", b"LEASE"], Expected::Lease);
         self.lease_asked = Stopwatch::start();
-        self.held = Some(Vec::new());
+        self.held.push_back(Vec::new());
+    }
+
+    fn renew_lease_if_due(&mut self) {
+        if !self.is_gated() && self.lease_asked.elapsed() > RENEW_LEASE_AFTER {
+            self.ask_for_lease();
+        }
+    }
+
+    fn open_gate(&mut self) {
+        self.port.output.extend(self.held.pop_front().expect("a gate is closed until its reply"));
     }
 
     pub(super) fn ping(&mut self) {
         self.send(&[b"PING"], Expected::Pong);
+    }
+
+    pub(super) fn probe(&mut self) {
+        self.send(&[b"INFO"], Expected::Probe);
+    }
+
+    /// Holds later commands until the follower has reached these versions of the ids' shards, or has found that it cannot.
+    pub fn catch_up(&mut self, versions: &[(Id, Version)]) {
+        if versions.is_empty() {
+            return;
+        }
+        self.renew_lease_if_due();
+        for (id, version) in versions {
+            let [id, version] = [id, version].map(u64::to_string);
+            self.send(&[b"OBJ.GET", id.as_bytes(), b"UPTO", version.as_bytes()], Expected::CaughtUp);
+        }
+        self.send(&[b"PING"], Expected::Gate);
+        self.held.push_back(Vec::new());
     }
 
     /// Makes the following reads demand this bulk load. Returns whether that took a command.
@@ -174,9 +217,7 @@ impl Link {
 
     /// Sends a command that may change something. For a block, `queued` counts the commands before its `EXEC`.
     pub fn send_with_lease(&mut self, waiter: Waiter, command: &[u8], queued: usize) {
-        if self.held.is_none() && self.lease_asked.elapsed() > RENEW_LEASE_AFTER {
-            self.ask_for_lease();
-        }
+        self.renew_lease_if_due();
         if std::mem::take(&mut self.must_log_in_again)
             && let Some((user, password)) = &self.account.clone().login
         {
@@ -191,6 +232,10 @@ impl Link {
         self.expected.len()
     }
 
+    pub fn is_gated(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     pub fn is_awaited(&self) -> bool {
         !self.expected.is_empty() || !self.tickets.is_empty()
     }
@@ -201,7 +246,7 @@ impl Link {
         let mut was_sent = true;
         for expected in &self.expected {
             match *expected {
-                Expected::Lease => was_sent = false,
+                Expected::Lease | Expected::Gate => was_sent = false,
                 Expected::Answer(waiter) => waiters.push((waiter, was_sent)),
                 _ => {}
             }
@@ -211,7 +256,7 @@ impl Link {
     }
 
     pub fn bytes(&self) -> usize {
-        let held = self.held.as_ref().map_or(0, Vec::capacity);
+        let held: usize = self.held.iter().map(Vec::capacity).sum();
         self.port.bytes() + held + self.tickets.bytes() + self.expected.len() * size_of::<Expected>()
     }
 
@@ -275,7 +320,7 @@ impl Link {
         match (expected, code_of(reply)) {
             (Expected::Queued, Some(_)) => _ = self.block_error.get_or_insert_with(|| reply.into()),
             (_, Some("WRONGPASS" | "NOAUTH")) => return Err(Failure::Refused(reply.into())),
-            (Expected::Pinned, Some("ERR")) => {}
+            (Expected::Pinned, Some("ERR")) | (Expected::CaughtUp, _) => {}
             (_, Some(_)) => return Err(Failure::Broken(format!("it answered {}", text()[1..].trim_end()))),
             (Expected::Info, _) => {
                 check_region(&text(), region).map_err(|error| Failure::Broken(error.to_string()))?;
@@ -287,9 +332,12 @@ impl Link {
             }
             (Expected::Lease, _) => {
                 self.is_greeted = true;
-                self.port.output.extend(self.held.take().expect("a link is gated until its lease's reply"));
+                self.open_gate();
             }
-            (Expected::Pong, _) => self.has_ponged = true,
+            (Expected::Probe, _) => {
+                self.probed = Some(Probed { is_cut_off: matches!(info_field(&text(), "cut_off"), Ok("1")) })
+            }
+            (Expected::Gate, _) => self.open_gate(),
             _ => {}
         }
         Ok(())

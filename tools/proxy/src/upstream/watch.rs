@@ -10,11 +10,15 @@ use liana_client::hedging::Progress;
 use liana_client::timeouts::{ANSWER_WITHIN, PROBE_EVERY, READ_TIMEOUT};
 use liana_model::Millis;
 
+use super::followers::Health;
+use super::link::Probed;
 use super::{Followers, Lane, LinkId, Upstream, Waiter};
 use crate::relay::UPKEEP_EVERY;
 
 /// A shared link is closed after this long without a command, well before a follower would close it.
 const CLOSE_UNUSED_AFTER: Millis = 600_000;
+/// If the whole region is cut off, its other followers say so too within this time, and no link needs to move.
+const LEAVE_CUT_OFF_AFTER: Millis = 1000;
 /// The index in a link whose follower is no longer in the directory.
 const GONE: usize = usize::MAX;
 
@@ -66,14 +70,14 @@ impl Upstream {
     /// that shows whether a follower lives: the follower replies there at once, if only with a ticket.
     pub fn find_silent_links(&mut self) -> Vec<LinkId> {
         let exceeds = |time: Millis, limit: Duration| Duration::from_millis(time) >= limit;
-        let mut wants_probe = Vec::from_iter(self.followers.health.iter().map(|health| health.is_suspect));
         let (mut alive, mut stalled, mut unused) = (Vec::new(), Vec::new(), Vec::new());
         for (id, link) in &mut self.links {
             link.port.shrink();
             link.silent_for = if link.is_awaited() { link.silent_for + UPKEEP_EVERY } else { 0 };
             link.unused_for += UPKEEP_EVERY;
-            wants_probe[link.follower] |= exceeds(link.silent_for, PROBE_EVERY);
-            if std::mem::take(&mut link.has_ponged) {
+            if let Some(Probed { is_cut_off }) = link.probed.take() {
+                let since = &mut self.followers.health[link.follower].cut_off_since;
+                *since = is_cut_off.then(|| since.unwrap_or(self.now));
                 alive.push(link.follower);
             } else if link.lane == Lane::Reads
                 && link.unreplied() > 0
@@ -87,7 +91,7 @@ impl Upstream {
         unused.into_iter().for_each(|id| _ = self.close(id));
         alive.into_iter().for_each(|follower| self.trust(follower));
         stalled.iter().for_each(|&follower| self.suspect(follower, "it has stopped answering"));
-        (0..wants_probe.len()).filter(|&at| wants_probe[at]).for_each(|follower| self.probe(follower));
+        (0..self.followers.health.len()).for_each(|follower| self.probe(follower));
         if self.followers.health.iter().all(|health| health.is_suspect) {
             stalled.clear();
         }
@@ -97,13 +101,25 @@ impl Upstream {
         silent.map(|(id, _)| id).collect()
     }
 
+    /// Returns the private links whose follower is cut off from the leaders, if another is not.
+    pub fn find_cut_off_links(&self) -> Vec<LinkId> {
+        let health = &self.followers.health;
+        let has_choice = health.iter().any(Health::reaches_leaders);
+        let must_leave = |follower: usize| {
+            has_choice
+                && health[follower].cut_off_since.is_some_and(|at| self.now >= at + LEAVE_CUT_OFF_AFTER)
+        };
+        let links = self.links.iter().filter(|(_, link)| !link.lane.is_shared() && must_leave(link.follower));
+        links.map(|(id, _)| id).collect()
+    }
+
     pub(super) fn probe(&mut self, follower: usize) {
         let health = &mut self.followers.health[follower];
         if self.now >= health.next_probe {
             health.next_probe = self.now + PROBE_EVERY.as_millis() as Millis;
             health.progress.sent += 1;
             let id = self.shared_link(follower, &self.own_account.clone(), Lane::Reads);
-            self.links[id].ping();
+            self.links[id].probe();
         }
     }
 

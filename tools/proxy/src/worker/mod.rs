@@ -31,6 +31,7 @@ use self::socket::ClientSocket;
 use crate::connection::ConnectionId;
 use crate::metrics::Metrics;
 use crate::relay::{Relay, UPKEEP_EVERY};
+use crate::strangers::{Eviction, Stranger};
 use crate::upstream::{Chore, Failure, LinkId, LinkTypes, Upstream};
 
 const READ_BYTES: usize = 64 << 10;
@@ -49,6 +50,12 @@ pub struct Settings {
     pub metrics: Metrics,
 }
 
+pub struct Accepted {
+    pub socket: std::net::TcpStream,
+    /// `None` if clients need neither TLS nor a password.
+    pub stranger: Option<(Stranger, Eviction)>,
+}
+
 struct Worker {
     settings: Settings,
     relay: RefCell<Relay>,
@@ -60,14 +67,14 @@ struct Worker {
 pub fn spawn(
     number: u16,
     settings: Settings,
-    sockets: UnboundedReceiver<std::net::TcpStream>,
+    sockets: UnboundedReceiver<Accepted>,
 ) -> io::Result<JoinHandle<()>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let serve = move || LocalSet::new().block_on(&runtime, serve(number, settings, sockets));
     std::thread::Builder::new().name(format!("proxy-{number}")).spawn(serve)
 }
 
-async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<std::net::TcpStream>) {
+async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<Accepted>) {
     let (chores, to_do) = unbounded_channel();
     let Settings { discovery, link_types, credentials, metrics, memory, .. } = &settings;
     let mut upstream =
@@ -157,10 +164,22 @@ impl Worker {
         .await
     }
 
-    async fn welcome(self: Rc<Self>, socket: std::net::TcpStream) -> io::Result<()> {
+    async fn welcome(self: Rc<Self>, Accepted { socket, stranger }: Accepted) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let socket = TcpStream::from_std(socket)?;
-        let id = self.relay().add_connection();
+        let (stranger, eviction) = stranger.unzip();
+        let id = self.relay().add_connection(stranger);
+        tokio::select! {
+            biased;
+            Some(()) = async { eviction?.await.ok() } => {
+                self.relay().evict(id, "no_login");
+                Ok(())
+            }
+            outcome = self.serve_socket(id, socket) => outcome,
+        }
+    }
+
+    async fn serve_socket(&self, id: ConnectionId, socket: TcpStream) -> io::Result<()> {
         let Some(tls) = &self.settings.tls else { return self.serve_client(id, socket).await };
         // Boxing keeps the state of TLS out of every other client's task.
         Box::pin(async {

@@ -27,15 +27,24 @@ pub struct Unauthenticated<T> {
 /// An address's count of connections, the number of its oldest, and the address.
 type Rank = (usize, Reverse<u64>, IpAddr);
 
+impl<T> Default for Unauthenticated<T> {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl<T> Unauthenticated<T> {
+    /// Has no connection.
     pub fn new() -> Self {
         Unauthenticated { by_address: BTreeMap::new(), ranks: BTreeSet::new(), arrivals: 0, count: 0 }
     }
 
+    /// How many connections there are.
     pub fn count(&self) -> usize {
         self.count
     }
 
+    /// Notes a connection that has just been accepted.
     pub fn add(&mut self, address: IpAddr, connection: T) -> Arrival {
         self.arrivals += 1;
         self.count += 1;

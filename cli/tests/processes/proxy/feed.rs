@@ -1,0 +1,105 @@
+//! A connection that reads the feed does not depend on one follower.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Signal, kill_process};
+
+use super::{Proxy, ids_of, lines_until_closed, start};
+use crate::harness::{Client, DevCluster, TestEnv, eventually, wait_for};
+
+/// A connection whose private link goes to that follower.
+fn connect_through(proxy: &Proxy, follower: &str) -> BufReader<TcpStream> {
+    wait_for("a connection gets that follower", || {
+        let mut replies = proxy.send("INFO\nECHO end\n");
+        let info =
+            Vec::from_iter((&mut replies).lines().map(Result::unwrap).take_while(|line| line != "end"));
+        info.contains(&format!("node:{follower}")).then_some(replies)
+    })
+}
+
+fn send(connection: &mut BufReader<TcpStream>, commands: &str) {
+    connection.get_mut().write_all(commands.as_bytes()).unwrap();
+}
+
+fn locate(client: &mut Client, id: u64) -> (u64, String, Option<String>) {
+    client.call(&format!("LOCATE {id}"))
+}
+
+#[test]
+fn a_blocking_read_whose_follower_dies_late_waits_only_for_the_rest_of_its_time() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let mut connection = connect_through(&proxy, "a-follower-2");
+    send(&mut connection, "XREAD BLOCK 3500 STREAMS changes:0 0\nQUIT\n");
+    sleep(Duration::from_secs(2));
+    kill_process(cluster.pid("a-follower-2"), Signal::KILL).unwrap();
+    assert_eq!(lines_until_closed(connection), ["*-1", "+OK"]);
+}
+
+#[test]
+fn another_attempt_at_a_read_from_now_shows_the_write_behind_it_and_not_the_one_before() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let mut direct = cluster.client_of("a-follower-1");
+    let shard = locate(&mut direct, 1).0;
+    let mut connection = connect_through(&proxy, "a-follower-2");
+    // The read of an idle stream keeps the later replies at the follower.
+    let idle = format!("XREAD BLOCK 2500 STREAMS changes:{} 0", (shard + 1) % 64);
+    let read = format!("XREAD BLOCK 2500 STREAMS changes:{shard} $");
+    send(&mut connection, &format!("OBJ.PUT 1 post before\n{idle}\n{read}\nOBJ.PUT 1 post behind\nQUIT\n"));
+    direct.await_data(1, "behind");
+    kill_process(cluster.pid("a-follower-2"), Signal::KILL).unwrap();
+    let lines = lines_until_closed(connection);
+    assert!(lines.contains(&"behind".into()) && !lines.contains(&"before".into()), "{lines:?}");
+}
+
+#[test]
+fn a_connection_that_reads_the_feed_leaves_a_follower_that_is_cut_off() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let shard = locate(&mut cluster.client("a"), 1).0;
+    let mut connection = connect_through(&proxy, "a-follower-2");
+    cluster.fault("isolate a-follower-2");
+    sleep(Duration::from_secs(6));
+    send(&mut connection, &format!("OBJ.PUT 1 post hello\nXREAD STREAMS changes:{shard} 0\nQUIT\n"));
+    let lines = lines_until_closed(connection);
+    assert!(lines[0] == "*3" && lines.contains(&"hello".into()), "{lines:?}");
+}
+
+#[test]
+fn the_feed_shows_a_connection_the_write_that_another_follower_took() {
+    let env = TestEnv::new();
+    let flags = "--survive nothing --leaders 2 --copies 2 --threads 1 --shards 8";
+    let cluster = DevCluster::start(&env, &["a"], 0, flags);
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut direct = cluster.client("a");
+    direct.write_all((1..100).map(|id| format!("OBJ.DEL {id}")));
+    // Each id has the follower and the primary of one number.
+    let [first, second] =
+        [("a-follower-1", "a-leader-1"), ("a-follower-2", "a-leader-2")].map(|(follower, leader)| {
+            ids_of(&cluster, follower)
+                .take(1000)
+                .find(|&id| locate(&mut direct, id).2.as_deref() == Some(leader))
+                .unwrap()
+        });
+    let read = format!("XRANGE changes:{} - +", locate(&mut direct, first).0);
+    cluster.fault("cut a-leader-1 a-follower-2");
+    direct.write(&format!("OBJ.PUT {first} post old"));
+    let mut behind = cluster.client_of("a-follower-2");
+    eventually("the second follower reads the second leader's copy", || {
+        format!("{:?}", behind.try_call::<redis::Value>(&read)).contains("old")
+    });
+
+    cluster.fault("cut a-leader-1 a-leader-2");
+    let mut replies = proxy.send(&format!("OBJ.PUT {first} post mine\nECHO end\n"));
+    (&mut replies).lines().map(Result::unwrap).find(|line| line == "end");
+    send(&mut replies, &format!("OBJ.PUT {second} post other\n{read}\nQUIT\n"));
+    eventually("the read has arrived", || proxy.metric("commands_total{kind=\"other\"}") == 1);
+    sleep(Duration::from_millis(200));
+    cluster.fault("heal");
+    let lines = lines_until_closed(replies);
+    assert!(lines.contains(&"mine".into()), "{lines:?}");
+}

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import signal
 import subprocess
 import sys
 import threading
@@ -126,3 +127,28 @@ def test_a_call_is_made_although_no_thread_can_be_started(monkeypatch):
     monkeypatch.setattr(interrupts, "_idle", PerProcess(list))
     monkeypatch.setattr(threading.Thread, "start", refuse)
     assert interrupts.shielded(lambda: "made", contextlib.nullcontext()) == "made"
+
+
+def test_a_poll_keeps_its_timeout_after_an_endless_one_was_interrupted(graph, id):
+    feed = graph.changes()
+    while feed.poll(0.5):
+        pass
+
+    def poll(timeout, interrupt_after):
+        signal.setitimer(signal.ITIMER_REAL, interrupt_after)
+        try:
+            return feed.poll(timeout)
+        except KeyboardInterrupt:
+            return None
+        finally:
+            signal.setitimer(signal.ITIMER_REAL, 0)
+
+    handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    try:
+        poll(None, 0.2)
+        assert poll(0.1, 2) is not None
+    finally:
+        signal.signal(signal.SIGALRM, handler)
+    graph.session().put_object(id, "post", "new")
+    while id not in [change.id for change in feed.poll(None)]:
+        pass

@@ -1,7 +1,10 @@
 """The blocking client."""
 
+import math
 import threading
+import time
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
@@ -161,8 +164,17 @@ class Changes:
 
     def poll(self, timeout: float | None = 1) -> list[Change]:
         """Gives the next changes, or an empty list if none comes within about `timeout` seconds."""
-        self._runner.run(self._reader.fetch(timeout), self._fetch_lock.get())
-        return self._reader.take_all()
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        while True:
+            try:
+                self._runner.run(self._fetch(deadline), self._turn(deadline))
+            except _StillFetching:
+                pass
+            else:
+                if self._reader.has_changes():
+                    return self._reader.take_all()
+            if time.monotonic() >= deadline:
+                return []
 
     def __iter__(self) -> Self:
         return self
@@ -171,3 +183,25 @@ class Changes:
         while not self._reader.has_changes():
             self._runner.run(self._reader.fetch(LONGEST_BLOCK_SECONDS), self._fetch_lock.get())
         return self._reader.take()
+
+    def _fetch(self, deadline: float) -> Plan[None]:
+        yield from self._reader.fetch(_next_wait(deadline))
+
+    @contextmanager
+    def _turn(self, deadline: float) -> Iterator[None]:
+        lock = self._fetch_lock.get()
+        if not lock.acquire(timeout=_next_wait(deadline)):
+            raise _StillFetching
+        try:
+            yield
+        finally:
+            lock.release()
+
+
+class _StillFetching(Exception):
+    """An interrupted poll's fetch is still waiting for a change."""
+
+
+def _next_wait(deadline: float) -> float:
+    """A fetch goes on after an interrupt, so each must be short."""
+    return min(max(deadline - time.monotonic(), 0), LONGEST_BLOCK_SECONDS)

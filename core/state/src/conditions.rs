@@ -3,8 +3,7 @@
 //! A condition sees the block's earlier writes to its object. So the check runs those writes on a scratch copy of each
 //! object that has a condition. It also works out the merges, so that the writes which it accepts cannot fail.
 //!
-//! A block may name a gigabyte of objects. So an object is read only when its first write is reached, and that write
-//! replaces the stored data in the scratch copy.
+//! A block may name a gigabyte of objects. So only a merge reads an object's data, and a block's merges have a limit.
 
 // A new kind of write must not get a silent default.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
@@ -17,8 +16,7 @@ use liana_model::access::Target;
 use liana_model::block::{BlockWrite, MAX_MERGED_BYTES, WriteIndex};
 use liana_model::command::{LinkEdit, ObjectEdit, Outcome, Refusal};
 use liana_model::format::Format;
-use liana_model::object::Object;
-use liana_model::{Id, Key, Map, Version, expiry};
+use liana_model::{Id, Map, Version};
 
 use super::MAX_COST;
 use super::applier::Applier;
@@ -56,7 +54,7 @@ impl Applier<'_> {
         for (index, write) in writes {
             let write = match write {
                 BlockWrite::Object { id, if_version, edit } if conditional_ids.contains(&id) => {
-                    let mut object = objects.remove(&id).map_or_else(|| self.scratch_copy(id), Ok)?;
+                    let mut object = objects.remove(&id).map_or_else(|| self.scratch_copy(id, &edit), Ok)?;
                     let edit = match self.check_edit(&mut object, if_version, edit, &mut merged_bytes) {
                         Ok(edit) => edit,
                         Err(outcome) => return Ok(Verdict::Refused(outcome)),
@@ -115,13 +113,14 @@ impl Applier<'_> {
         Ok(())
     }
 
-    fn scratch_copy(&self, id: Id) -> Result<ScratchObject> {
-        let state = self.rows.get(self.prefix.item(Key::object(id)))?.unwrap_or_default();
-        let object = Object::decode(expiry::split(&state).1);
+    /// Any first edit but a merge replaces the data without looking at it.
+    fn scratch_copy(&self, id: Id, first_edit: &ObjectEdit) -> Result<ScratchObject> {
+        let head = self.object_head(id)?;
+        let data =
+            if matches!(first_edit, ObjectEdit::Merge(_)) { self.object_data(id)? } else { Bytes::new() };
         Ok(ScratchObject {
-            // The type is copied, since a slice of the row would keep the whole row in memory.
-            value: object.map(|object| (Bytes::copy_from_slice(object.kind), state.slice_ref(object.data))),
-            stored_version: object.map_or(0, |object| object.version),
+            stored_version: head.as_ref().map_or(0, |head| head.version),
+            value: head.map(|head| (head.kind, data)),
             is_written: false,
         })
     }

@@ -155,6 +155,6 @@ impl Applier<'_> {
     }
 
     fn deadline_of(&self, id: Id) -> Result<Option<Millis>> {
-        Ok(self.rows.get(self.prefix.item(Key::object(id)))?.and_then(|row| expiry::split(&row).0))
+        Ok(self.object_head(id)?.and_then(|head| head.deadline))
     }
 }

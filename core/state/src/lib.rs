@@ -52,6 +52,7 @@ pub(crate) mod lists;
 mod load;
 mod moves;
 mod new_history;
+mod object_head;
 mod objects;
 mod old_rules;
 mod once;

@@ -19,6 +19,7 @@ use liana_model::{Id, Key, Millis, TypeId, Version, json};
 
 use super::MAX_COST;
 use super::applier::Applier;
+use super::object_head::ObjectHead;
 
 /// A merge takes about as long as reading its object this many times.
 const READS_PER_REWRITE: usize = 8;
@@ -48,26 +49,26 @@ impl Applier<'_> {
 
     pub fn edit_object(&mut self, id: Id, if_version: Option<Version>, edit: ObjectEdit) -> Result<Outcome> {
         let key = Key::object(id);
-        let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
+        let old = self.object_head(id)?;
+        let row_bytes = old.as_ref().map_or(0, |old| old.row_bytes);
         let cost =
-            if matches!(edit, ObjectEdit::Merge(_)) { state.len() } else { state.len() / READS_PER_REWRITE };
+            if matches!(edit, ObjectEdit::Merge(_)) { row_bytes } else { row_bytes / READS_PER_REWRITE };
         if !self.charge(cost) {
             return Ok(Outcome::Refused(Refusal::Costly));
         }
-        let old = Object::decode(expiry::split(&state).1);
-        let current_version = old.map_or(0, |object| object.version);
+        let current_version = old.as_ref().map_or(0, |object| object.version);
         if if_version.is_some_and(|expected| expected != current_version) {
             return Ok(Outcome::Conflict(current_version));
         }
-        let edit = match (edit, old) {
+        let edit = match (edit, &old) {
             (
                 ObjectEdit::Put { kind, keep_type: true, .. }
                 | ObjectEdit::PutWithTtl { kind, keep_type: true, .. },
                 Some(old),
             ) if old.kind != kind.as_bytes() => {
-                return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
+                return Ok(Outcome::OtherType(String::from_utf8_lossy(&old.kind).into()));
             }
-            (ObjectEdit::Merge(patch), Some(old)) => match merged(old.data, &patch) {
+            (ObjectEdit::Merge(patch), Some(_)) => match merged(&self.object_data(id)?, &patch) {
                 Ok(data) => ObjectEdit::Update(data),
                 Err(outcome) => return Ok(outcome),
             },
@@ -80,25 +81,34 @@ impl Applier<'_> {
             )
             | (edit @ ObjectEdit::Merge(_), None) => edit,
         };
-        Ok(Outcome::Done(self.replace_object(key, &state, edit)))
+        Ok(Outcome::Done(self.replace_object(key, old, edit)))
     }
 
     /// Makes an edit of a committed block, whose conditions have been checked and whose merges have become updates.
     pub fn edit_object_unconditionally(&mut self, id: Id, edit: ObjectEdit) -> Result<Receipt> {
         let key = Key::object(id);
-        let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
-        *self.cost += state.len() / READS_PER_REWRITE;
-        Ok(self.replace_object(key, &state, edit))
+        let old = self.object_head(id)?;
+        *self.cost += old.as_ref().map_or(0, |old| old.row_bytes) / READS_PER_REWRITE;
+        Ok(self.replace_object(key, old, edit))
     }
 
-    fn replace_object(&mut self, key: Key, row: &[u8], edit: ObjectEdit) -> Receipt {
+    pub(crate) fn object_head(&self, id: Id) -> Result<Option<ObjectHead>> {
+        self.rows.object_head(self.prefix.item(Key::object(id)))
+    }
+
+    /// This may wait for the disk, so a caller must limit how much it reads.
+    pub(crate) fn object_data(&self, id: Id) -> Result<Bytes> {
+        let row = self.rows.get(self.prefix.item(Key::object(id)))?.unwrap_or_default();
+        Ok(Object::decode(expiry::split(&row).1).map(|object| row.slice_ref(object.data)).unwrap_or_default())
+    }
+
+    fn replace_object(&mut self, key: Key, old: Option<ObjectHead>, edit: ObjectEdit) -> Receipt {
         self.end_object_watch(key);
-        let (deadline, state) = expiry::split(row);
+        let deadline = old.as_ref().and_then(|old| old.deadline);
         if let Some(deadline) = deadline {
             self.rows.delete(self.prefix.expiry(Expiry { deadline, id: key.id }));
         }
-        let old = Object::decode(state);
-        let (result, version) = match (edit, old) {
+        let (result, version) = match (edit, &old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
                 (old.is_none(), self.set_object(key, kind.as_bytes(), &data, None))
             }
@@ -109,8 +119,8 @@ impl Applier<'_> {
                 self.mark_unchanged(key, 0);
                 (false, 0)
             }
-            (ObjectEdit::Delete, Some(old)) => (true, self.delete_object(key, old.kind)),
-            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, old.kind, &data, deadline)),
+            (ObjectEdit::Delete, Some(old)) => (true, self.delete_object(key, &old.kind)),
+            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, &old.kind, &data, deadline)),
             (ObjectEdit::Merge(_), Some(_)) => unreachable!("the caller turns a merge into an update"),
         };
         self.receipt(result.into(), version)

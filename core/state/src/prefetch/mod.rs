@@ -148,6 +148,9 @@ impl Lookahead {
         for (handle, value) in fetched.rows {
             self.rows.fill(handle, value);
         }
+        if let Some((handle, head)) = fetched.head {
+            self.rows.fill_head(handle, head);
+        }
     }
 
     /// Reserves the lookup's rows, and adds them to the read set. Returns what must be read for them, if anything.

@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 use super::memory_tries::MemoryTries;
 use super::once_filter::OncePage;
 use super::rows::RowHandle;
+use crate::object_head::ObjectHead;
 
 /// One reader thread takes this many lookups at a time.
 const LOOKUPS_PER_READ: usize = 64;
@@ -74,9 +75,26 @@ impl WantedRows {
 pub struct FetchedRows {
     pub shard: ShardId,
     pub entry: u64,
-    pub rows: SmallVec<[(RowHandle, Option<Bytes>); 2]>,
+    pub(super) rows: SmallVec<[(RowHandle, Option<Bytes>); 2]>,
+    is_object: bool,
+    /// Takes the place of an object's row, if there was no room for that.
+    pub(super) head: Option<(RowHandle, Box<ObjectHead>)>,
     /// Set if this answers a [`PageRequest`], whose number is then in `entry`.
     pub(super) once_page: Option<Box<OncePage>>,
+}
+
+impl FetchedRows {
+    /// Keeps only what takes hardly more room than its key: an object's head, or that the object is absent.
+    pub fn drop_values(&mut self) {
+        match &self.rows[..] {
+            [(_, None)] if self.is_object => return,
+            [(handle, Some(row))] if self.is_object => {
+                self.head = ObjectHead::of(row).map(|head| (*handle, head.into()))
+            }
+            _ => {}
+        }
+        self.rows.clear();
+    }
 }
 
 /// The bytes that prepared entries hold.
@@ -319,6 +337,8 @@ impl PrefetchRead {
                     shard: prefix.shard,
                     entry: number,
                     rows: SmallVec::new(),
+                    is_object: false,
+                    head: None,
                     once_page: Some(page?.into()),
                 }),
             }
@@ -362,6 +382,7 @@ fn read_rows<E>(
 fn answer(requests: impl IntoIterator<Item = Request>, values: Vec<[Option<Bytes>; 2]>) -> Vec<FetchedRows> {
     let mut values = values.into_iter();
     let answer_one = |Request { shard, entry, wanted }| {
+        let is_object = matches!(wanted, WantedRows::Object(_));
         let rows = match (wanted, values.next()) {
             (_, None) => SmallVec::new(),
             (WantedRows::Row(row) | WantedRows::Object(row), Some([value, _])) => {
@@ -371,7 +392,7 @@ fn answer(requests: impl IntoIterator<Item = Request>, values: Vec<[Option<Bytes
                 smallvec![(head.handle, first), (time.handle, second)]
             }
         };
-        FetchedRows { shard, entry, rows, once_page: None }
+        FetchedRows { shard, entry, rows, is_object, head: None, once_page: None }
     };
     requests.into_iter().map(answer_one).collect()
 }

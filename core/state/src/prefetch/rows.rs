@@ -15,6 +15,7 @@ use slab::Slab;
 use super::Lookahead;
 use super::cursors::KnownCursors;
 use super::once_filter::OnceFilter;
+use crate::object_head::ObjectHead;
 
 /// A cache that has grown past this many rows is freed when it empties.
 const FEW_ROWS: usize = 64;
@@ -39,6 +40,8 @@ struct Row {
     hash: u64,
     /// The outer `None` means that the row has been neither read nor written yet.
     value: Option<Option<Bytes>>,
+    /// What was kept of an object for which there was no room. It counts only while there is no `value`.
+    head: Option<Box<ObjectHead>>,
     /// How many reservations have not been released.
     reservations: u32,
 }
@@ -69,7 +72,7 @@ impl RowCache {
             return (handle, false);
         }
         let hash = hash_of(key);
-        let row = Row { key: RawKey::from_slice(key), hash, value: None, reservations: 1 };
+        let row = Row { key: RawKey::from_slice(key), hash, value: None, head: None, reservations: 1 };
         let handle = RowHandle(self.rows.insert(row) as u32);
         self.index.insert_unique(hash, handle, |other| self.rows[other.0 as usize].hash);
         (handle, true)
@@ -94,6 +97,10 @@ impl RowCache {
         if self.value(handle).is_none() {
             self.set(handle, value);
         }
+    }
+
+    pub(super) fn fill_head(&mut self, handle: RowHandle, head: Box<ObjectHead>) {
+        self.rows[handle.0 as usize].head = Some(head);
     }
 
     /// `None` if the row has been neither read nor written yet.
@@ -154,6 +161,15 @@ impl<'a> Rows<'a> {
             Some(value) => Ok(value.clone()),
             None => self.batch.get(key),
         }
+    }
+
+    /// Reads an object, but not its data.
+    pub(crate) fn object_head(&self, key: RawKey) -> Result<Option<ObjectHead>> {
+        Ok(match self.cache.find(&key).map(|handle| &self.cache.rows[handle.0 as usize]) {
+            Some(Row { value: Some(row), .. }) => row.as_deref().and_then(ObjectHead::of),
+            Some(Row { head: Some(head), .. }) => Some(ObjectHead::clone(head)),
+            _ => self.batch.get(key)?.as_deref().and_then(ObjectHead::of),
+        })
     }
 
     /// For scans, which the cache cannot answer.

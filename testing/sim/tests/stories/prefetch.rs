@@ -1,6 +1,8 @@
 //! A replica reads the rows that an entry needs on another thread, before it applies the entry.
 
+use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_protocol::resp::Value;
 use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -89,5 +91,28 @@ fn every_retry_finds_its_key_while_restarted_replicas_rebuild_their_filters() ->
         assert_eq!(first.code(), None);
         assert_eq!(again.parts()[..2], first.parts()[..2]);
     }
+    cluster.audit()
+}
+
+/// The worker's other shards would wait for each such read, and a block can name a gigabyte.
+#[test]
+fn a_block_on_more_objects_than_the_prefetch_can_hold_reads_none_on_its_worker() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.prefetch_bytes = 64 << 10;
+    let (mut cluster, _) = start_cluster(setup)?;
+    let ids: Vec<_> = cluster.ids_on(SHARD).take(100).collect();
+    let mut deletes = Vec::new();
+    for &id in &ids {
+        let written = send(&mut cluster, put(id, format!("{id:>16000}")));
+        let Value::Integer(version) = cluster.reply(written)?.parts()[1] else { panic!("the put failed") };
+        deletes.push(BlockWrite::Object { id, if_version: Some(version), edit: ObjectEdit::Delete });
+    }
+    let blocking_reads = |cluster: &Cluster| {
+        cluster.world.store(HOME.leader).unwrap().iter().map(Store::blocking_reads).sum::<u64>()
+    };
+    let before = blocking_reads(&cluster);
+
+    save(&mut cluster, HOME.follower, Operation::Block(Block(deletes)))?;
+    assert_eq!(blocking_reads(&cluster), before);
     cluster.audit()
 }

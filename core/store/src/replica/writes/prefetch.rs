@@ -40,7 +40,7 @@ impl Replica {
     /// Takes the result of one read. Returns whether a committed entry can be applied now.
     pub(crate) fn finish_prefetch(&mut self, mut fetched: FetchedRows, queue: &mut PrefetchQueue) -> bool {
         if !queue.has_room_for_rows() {
-            fetched.rows.clear();
+            fetched.drop_values();
         }
         self.state.lookahead.finish_read(fetched);
         queue.note_memory(self.shard, self.state.lookahead.memory());

@@ -20,7 +20,7 @@ A header in capitals still gives fields in capitals. To lower them would break e
 
 ## Left as it is
 
-- With a limit of 100 tasks on 32 cores, a server aborts as it starts, because it wants 139 threads. With one thread for each tier it has 67.
+- With a limit of 100 tasks on 32 cores, a server aborts as it starts, because it wants 139 threads. With one thread for each tier it has 67. That was [fixed later](bugs/abort-under-task-limit.md).
 - If only the backend that `liana follow` uses for its periodic checks is frozen, nothing notices in 55 s. Queries have no time limit.
 - PgBouncer 1.18 refuses replication connections. The command says so, and leaves nothing behind.
 - UTF-16, a footer, a title of several lines, and a delimiter that ends only the rows or only the header are refused. The last could hide an unquoted comma.

@@ -288,3 +288,21 @@ fn a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused() {
     client.write_all(&[pipeline.get_packed_pipeline(), b"QUIT\r\n".into()].concat()).unwrap();
     assert_eq!(read_until_closed(client).matches("*3\r\n:1\r\n").count(), 48);
 }
+
+#[test]
+fn a_server_fits_its_threads_into_a_limit_on_tasks_or_says_that_it_cannot() {
+    let env = TestEnv::new();
+    let serve = |limit| {
+        let arguments = format!("serve --data data --port {} --threads 32", env.port);
+        Process::spawn_with_task_limit(&env.path(""), &arguments, limit)
+    };
+    let mut refused = serve(40);
+    assert_eq!(refused.wait().code(), Some(1));
+    assert!(refused.output().contains("raise the limit on its tasks"));
+
+    // The second start has shards to open.
+    for is_new in [1, 0] {
+        let _server = serve(100).await_ready();
+        assert_eq!(Client::connect(&env.address()).write("OBJ.PUT 1 post hello").0, is_new);
+    }
+}

@@ -40,6 +40,7 @@ mod reload;
 mod reporter;
 mod serve;
 mod slow_steps;
+mod tasks;
 
 pub use context::{ClientLimits, Options};
 pub use liana_follower::SlowLogThresholds;

@@ -34,6 +34,23 @@ impl Process {
         Process::run(shell, folder, arguments, &[])
     }
 
+    /// Starts a process that can have no more than `limit` threads.
+    pub fn spawn_with_task_limit(folder: &Path, arguments: &str, limit: u32) -> Process {
+        // The limit spares root, and counts all of a user's tasks in one namespace. So the process needs one of the two to itself.
+        let is_root = rustix::process::getuid().is_root();
+        let mut command = Command::new(if is_root { "setpriv" } else { "unshare" });
+        if is_root {
+            command.args([
+                &format!("--ruid={}", 40_000 + std::process::id() % 20_000),
+                "--bounding-set=-sys_admin,-sys_resource",
+            ]);
+        } else {
+            command.arg("--user");
+        }
+        command.args(["prlimit", &format!("--nproc={limit}"), env!("CARGO_BIN_EXE_liana")]);
+        Process::run(command, folder, arguments, &[])
+    }
+
     fn run(mut command: Command, folder: &Path, arguments: &str, environment: &[(&str, &str)]) -> Process {
         let output = NamedTempFile::new().unwrap();
         let share = || output.as_file().try_clone().unwrap();

@@ -1,7 +1,7 @@
 //! The state that all of a leader's threads share, and the failures that end them.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Barrier, OnceLock};
 use std::thread::Scope;
 
 use crossbeam_utils::sync::Parker;
@@ -163,16 +163,22 @@ fn open_workers(
     settings: Settings,
 ) -> Vec<Result<(Leader, Arc<WriteQueue>), Failure>> {
     let (topology, me) = (&context.topology, context.me);
-    let open = |shards| {
-        let queue = Arc::new(WriteQueue::start(rocks.clone()));
+    let open = |(shards, queue): (_, Arc<WriteQueue>)| {
         let leader = Leader::open(queue.clone(), topology.clone(), (me, shards), rand::random(), settings)?;
         queue.catch_up()?;
         Ok((leader, queue))
     };
-    let mut sets = Vec::from_iter(assignment.sets());
+    let mut sets =
+        Vec::from_iter(assignment.sets().map(|shards| (shards, Arc::new(WriteQueue::start(rocks.clone())))));
     let last = sets.pop();
+    // An opening may take every task that the process has left, so none begins until all have their threads.
+    let all_started = Barrier::new(sets.len());
+    let open_together = |set| {
+        all_started.wait();
+        open(set)
+    };
     let mut workers: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> = sets.into_iter().map(|shards| scope.spawn(|| open(shards))).collect();
+        let threads: Vec<_> = sets.into_iter().map(|set| scope.spawn(|| open_together(set))).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
     });
     if workers.iter().all(Result::is_ok) {

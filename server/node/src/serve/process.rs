@@ -21,7 +21,7 @@ use crate::lifecycle::{Lifecycle, StopSignals, exit_soon_after_signal};
 use crate::metrics::Metrics;
 use crate::net::{Listeners, Ports};
 use crate::reload::ReloadSignal;
-use crate::{follower, http, leader, log, memory};
+use crate::{follower, http, leader, log, memory, tasks};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -63,6 +63,7 @@ pub fn run(
     descriptors::raise_file_limit();
     memory::choose_page_size(roles.contains(&Role::Follower));
     options.threads = options.threads.min(descriptors::max_threads());
+    tasks::fit_threads(&mut options, &roles)?;
     let connection_limits =
         ConnectionLimits::for_this_process(&roles, options.threads, options.limits.clients)?;
     descriptors::reserve_file_table(&http.sockets[0], connection_limits);

@@ -88,9 +88,11 @@ impl Engine for RocksEngine {
         let next = AtomicUsize::new(0);
         let jobs = || std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&job| job < count);
         std::thread::scope(|scope| {
-            for _ in 0..count.min(MAX_CONCURRENT_READS) {
-                scope.spawn(|| jobs().for_each(read));
-            }
+            // Under a limit on tasks, the threads that could be started do all of the work.
+            let start = |_| std::thread::Builder::new().spawn_scoped(scope, || jobs().for_each(read)).ok();
+            let helpers = Vec::from_iter((1..count.min(MAX_CONCURRENT_READS)).map_while(start));
+            jobs().for_each(read);
+            helpers.into_iter().for_each(|helper| helper.join().expect("a panic ends the process"));
         });
     }
 

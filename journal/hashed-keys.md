@@ -101,3 +101,13 @@ Before there were guards, a new key cost a read and a write, and a known one was
 
 In one run in three regions, `liana follow` copied 130,000 rows with such keys in 3.9 s. It then followed 73,000 changes, while it was killed eight times and a node four times. The ids equalled those that a
 separate program computed from the tables, and every link's keys had their records. Two imports in different regions raced for one id 20 times, and exactly one won each time.
+
+## Two limits that follow from hashing
+
+A later review asked whether either could be removed under default settings.
+
+**A purged key can be confirmed by a guess.** The guard is not what shows it. A list's version must rise through deletes, so the id's emptied list of records keeps a version above 0, and any reader who can compute the id can see that.
+Clients compute ids without a read, so whatever secret the hash has is one that every reader is given.
+
+**A collision stops `liana follow`.** An id has 62 free bits, so whoever knows the hash finds a pair in about 2^31 tries. The command could skip the second key's rows instead, but the application would then compute that key's id, and read the first key's object and links as its own, while the copy claimed to be current.
+A secret that Liana chose would need to reach every client and SQL function, which is what a secret in the space's name already does. So the command still stops, and names both keys.

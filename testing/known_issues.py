@@ -11,7 +11,7 @@ ROOT = Path(__file__).resolve().parents[1]
 LIST = ROOT / "testing/known-issues.toml"
 PAGE = ROOT / "docs/known-issues.md"
 
-KINDS = ["lost data", "wrong answer", "refusal", "delay", "memory", "not built"]
+KINDS = ["lost data", "wrong answer", "security", "refusal", "delay", "memory", "not built"]
 LIKELIHOODS = {
     "common": "Over 30% in a year. These come with large imports, pipelines, restarts and moves.",
     "occasional": "From 3% to 30% in a year. Most need one partition, a slow disk, or unusual use.",

@@ -107,8 +107,8 @@ impl Console {
 
     async fn version(&self, id: &Decimal, followers: &[&Member]) -> Value {
         let mut answer = Value::Null;
-        for Member { name, region, http, .. } in followers.iter().take(FOLLOWERS_TO_TRY) {
-            match self.node_client.get::<Decimal>(http, &format!("/v1/versions/{id}/here")).await {
+        for &follower @ Member { name, region, .. } in followers.iter().take(FOLLOWERS_TO_TRY) {
+            match self.node_client.get::<Decimal>(follower, &format!("/v1/versions/{id}/here")).await {
                 Ok(version) => return json!({ "region": region, "node": name, "version": version }),
                 Err(problem) => answer = json!({ "region": region, "node": name, "problem": problem }),
             }

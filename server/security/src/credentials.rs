@@ -15,7 +15,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
-use crate::trust::{ANY_NODE, Trust};
+use crate::trust::{ANY_NODE, Trust, tls_name_of};
 
 const MAX_AUTH_REPLY: u64 = 1024;
 const MAX_HTTP_RESPONSE: u64 = 64 << 20;
@@ -94,10 +94,17 @@ impl Credentials {
 
     /// Connects to any port of a node, without logging in.
     pub async fn dial(&self, address: &str) -> io::Result<AsyncStream> {
+        self.dial_node(address, None).await
+    }
+
+    /// The same, but if a `node` is named, only its own certificate is accepted.
+    pub async fn dial_node(&self, address: &str, node: Option<&str>) -> io::Result<AsyncStream> {
         let socket = connect_to_any(address).await?;
         socket.set_nodelay(true)?;
         let Some(config) = self.tls.clone() else { return Ok(Either::Left(socket)) };
-        Ok(Either::Right(TlsConnector::from(config).connect(any_node(), socket).await?))
+        Ok(Either::Right(
+            TlsConnector::from(config).connect(node.map_or_else(any_node, tls_name_of), socket).await?,
+        ))
     }
 
     /// Connects to a follower, and logs in.

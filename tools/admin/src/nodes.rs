@@ -111,7 +111,7 @@ impl Nodes {
 
     async fn inventory(&self, member: &Member) -> Result<Inventory, String> {
         let all: Vec<Inventory> =
-            self.node_client.get_within(INVENTORY_TIMEOUT, &member.http, INVENTORY_PATH).await?;
+            self.node_client.get_within(INVENTORY_TIMEOUT, member, INVENTORY_PATH).await?;
         all.into_iter().find(|inventory| inventory.node == member.name).ok_or_else(|| "starting".into())
     }
 
@@ -122,9 +122,9 @@ impl Nodes {
 
     /// As [`Nodes::order`], for an action that has a result.
     pub(crate) async fn outcome_of(&self, node: &SurveyedNode, action: Action) -> Result<Outcome> {
-        let Member { name, http, .. } = &node.member;
+        let name = &node.member.name;
         let order = Order { boot_nonce: node.inventory.boot_nonce, action };
-        let send = || self.node_client.post_within(ORDER_TIMEOUT, http, ORDERS_PATH, &order);
+        let send = || self.node_client.post_within(ORDER_TIMEOUT, &node.member, ORDERS_PATH, &order);
         let began = Instant::now();
         let mut outcome = send().await;
         while matches!(outcome, Ok(Outcome::Declined(Declined::ShardIsWorking)))

@@ -323,3 +323,50 @@ fn a_thief_that_has_used_the_last_type_number_and_stopped_the_catalog_cannot_pre
     let (_, version, _) = admin.write(&format!("SHARD.RESERVE {catalog} 0"));
     assert!(version < highest / 2, "the thief has set the catalog's versions");
 }
+
+/// What a thief with the follower's key is sent by an admin's command, if it can answer at one of the cluster's ports.
+fn overheard(cluster: &Cluster, port: u16, command: &str) -> String {
+    let keys = Identity::load(&KeyFolder(cluster.env.path("cluster.keys")), "a-follower-1").unwrap();
+    let listener = std::net::TcpListener::bind(("127.0.0.1", cluster.env.port + port)).unwrap();
+    let credentials = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", &cluster.passwords[2])];
+    let _command = cluster.env.spawn_with(command, &credentials);
+    listener.set_nonblocking(true).unwrap();
+    let (socket, _) = wait_for("the command connects", || listener.accept().ok());
+    let mut stream =
+        rustls::StreamOwned::new(rustls::ServerConnection::new(keys.for_clients).unwrap(), socket);
+    String::from_utf8_lossy(std::io::BufRead::fill_buf(&mut stream).unwrap_or_default()).into()
+}
+
+#[test]
+fn a_followers_key_cannot_pose_as_a_leader_to_get_an_admins_password() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    cluster.nodes[0].stop(Signal::KILL);
+    assert_eq!(overheard(&cluster, LEADER_HTTP_PORT, &format!("recover --connect {}", env.address())), "");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_followers_key_does_not_get_the_password_of_an_admin_who_logs_in_at_its_address() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    cluster.nodes[1].stop(Signal::KILL);
+    let heard = overheard(&cluster, super::CLIENT_PORT, &format!("status --connect {}", env.address()));
+    assert!(!heard.contains(&cluster.passwords[2]), "the defect: the thief has the password");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_followers_key_cannot_stop_a_shard_with_a_position_that_no_leader_has_had() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let shard = cluster.topology().shard_of(1);
+    let mut thief = connect(&cluster, &keys);
+    let position = ShardPosition { history: HistoryId(1 << 60), version: 1 << 60, ..Default::default() };
+    thief.send(&Message::FurthestSeen { shard, position }).unwrap();
+    for _ in 0..2 {
+        let outcome = propose(&mut thief, &proposal(shard, Operation::NewId), None);
+        assert!(matches!(outcome, Outcome::Done(_)), "the defect: {outcome:?}");
+    }
+}

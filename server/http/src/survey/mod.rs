@@ -18,7 +18,7 @@ use tokio::io::BufReader;
 use crate::error::Result;
 use crate::gateway::{Command, Reply};
 
-pub use node_client::NodeClient;
+pub use node_client::{Endpoint, NodeClient};
 
 /// The path at which a process serves the health reports of its nodes.
 pub const REPORT_PATH: &str = "/v1/report";
@@ -76,7 +76,7 @@ pub async fn reports(
     node_client: &NodeClient,
 ) -> Vec<(Member, std::result::Result<Report, String>)> {
     let ask = |member: Member| async move {
-        let reports = node_client.get::<Vec<Report>>(&member.http, REPORT_PATH).await;
+        let reports = node_client.get::<Vec<Report>>(&member, REPORT_PATH).await;
         let report = reports.and_then(|reports| {
             reports.into_iter().find(|report| report.node == member.name).ok_or_else(|| "starting".into())
         });

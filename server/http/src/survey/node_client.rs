@@ -8,6 +8,8 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{Request, StatusCode, header, request};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
+use liana_health::Member;
+use liana_model::cluster::{NodeSpec, Role};
 use liana_security::{Credentials, Keyring};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,8 +25,35 @@ const MAX_RESPONSE: usize = 64 << 20;
 /// listed together.
 pub struct NodeClient {
     credentials: Box<dyn Fn() -> Credentials + Send + Sync>,
-    /// At most one idle connection to each address. A node closes a connection that stays idle for long.
-    idle: Mutex<HashMap<String, SendRequest<Body>>>,
+    /// At most one idle connection to each node. A node closes a connection that stays idle for long.
+    idle: Mutex<HashMap<Endpoint, SendRequest<Body>>>,
+}
+
+/// A node's HTTP address, and who must answer there.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Endpoint {
+    address: String,
+    /// A leader must prove its own name, or a follower's key could take its orders and their password, and forge its
+    /// reports. A follower need not, since that of a standalone server answers with its leader's certificate.
+    leader: Option<String>,
+}
+
+impl Endpoint {
+    fn new(address: &str, name: &str, role: Role) -> Endpoint {
+        Endpoint { address: address.into(), leader: (role == Role::Leader).then(|| name.into()) }
+    }
+}
+
+impl From<&Member> for Endpoint {
+    fn from(node: &Member) -> Endpoint {
+        Endpoint::new(&node.http, &node.name, node.role)
+    }
+}
+
+impl From<&NodeSpec> for Endpoint {
+    fn from(node: &NodeSpec) -> Endpoint {
+        Endpoint::new(&node.http, &node.name, node.role)
+    }
 }
 
 impl NodeClient {
@@ -40,18 +69,18 @@ impl NodeClient {
     }
 
     /// Fetches and decodes `path`, with a timeout that suits a live display.
-    pub async fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T, String> {
-        self.get_within(DEFAULT_TIMEOUT, address, path).await
+    pub async fn get<T: DeserializeOwned>(&self, node: impl Into<Endpoint>, path: &str) -> Result<T, String> {
+        self.get_within(DEFAULT_TIMEOUT, node, path).await
     }
 
     /// Fetches and decodes `path`, or fails after `timeout`.
     pub async fn get_within<T: DeserializeOwned>(
         &self,
         timeout: Duration,
-        address: &str,
+        node: impl Into<Endpoint>,
         path: &str,
     ) -> Result<T, String> {
-        self.send(timeout, address, Request::get(path), Body::empty()).await
+        self.send(timeout, node.into(), Request::get(path), Body::empty()).await
     }
 
     /// Posts `body` as JSON, and decodes the response. After an error, the node may or may not have acted on the
@@ -59,28 +88,28 @@ impl NodeClient {
     pub async fn post_within<T: DeserializeOwned>(
         &self,
         timeout: Duration,
-        address: &str,
+        node: impl Into<Endpoint>,
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, String> {
         let body = serde_json::to_vec(body).map_err(|error| error.to_string())?;
         let request = Request::post(path).header(header::CONTENT_TYPE, "application/json");
-        self.send(timeout, address, request, body.into()).await
+        self.send(timeout, node.into(), request, body.into()).await
     }
 
     async fn send<T: DeserializeOwned>(
         &self,
         timeout: Duration,
-        address: &str,
+        node: Endpoint,
         request: request::Builder,
         body: Body,
     ) -> Result<T, String> {
-        let mut request = request.header(header::HOST, address);
+        let mut request = request.header(header::HOST, &node.address);
         if let Some(bearer) = (self.credentials)().bearer() {
             request = request.header(header::AUTHORIZATION, bearer);
         }
         let request = request.body(body).map_err(|_| "invalid HTTP address")?;
-        match tokio::time::timeout(timeout, self.exchange(address, request)).await {
+        match tokio::time::timeout(timeout, self.exchange(node, request)).await {
             Ok(Some((StatusCode::OK, body))) => serde_json::from_slice(&body)
                 .map_err(|_| "answers in an unknown format; it may run another version".into()),
             Ok(Some((status, _))) => Err(format!("answers {status}")),
@@ -88,12 +117,14 @@ impl NodeClient {
         }
     }
 
-    async fn exchange(&self, address: &str, request: Request<Body>) -> Option<(StatusCode, Bytes)> {
-        let pooled = self.idle().remove(address).filter(SendRequest::is_ready);
+    async fn exchange(&self, node: Endpoint, request: Request<Body>) -> Option<(StatusCode, Bytes)> {
+        let pooled = self.idle().remove(&node).filter(SendRequest::is_ready);
         let mut sender = match pooled {
             Some(sender) => sender,
             None => {
-                let stream = TokioIo::new((self.credentials)().dial(address).await.ok()?);
+                let stream = TokioIo::new(
+                    (self.credentials)().dial_node(&node.address, node.leader.as_deref()).await.ok()?,
+                );
                 let (sender, connection) = http1::handshake(stream).await.ok()?;
                 tokio::spawn(connection);
                 sender
@@ -101,11 +132,11 @@ impl NodeClient {
         };
         let response = sender.send_request(request).await.ok()?;
         let answer = (response.status(), to_bytes(Body::new(response.into_body()), MAX_RESPONSE).await.ok()?);
-        self.idle().insert(address.into(), sender);
+        self.idle().insert(node, sender);
         Some(answer)
     }
 
-    fn idle(&self) -> MutexGuard<'_, HashMap<String, SendRequest<Body>>> {
+    fn idle(&self) -> MutexGuard<'_, HashMap<Endpoint, SendRequest<Body>>> {
         self.idle.lock().expect("a panic ends the process")
     }
 }

@@ -105,9 +105,9 @@ pub async fn push_configs(context: NodeContext) {
 /// Returns the node once it has the config.
 async fn inform(id: NodeId, config: &Topology, client: &NodeClient) -> Option<NodeId> {
     let node = config.node(id);
-    let reports: Vec<Report> = client.get(&node.http, REPORT_PATH).await.ok()?;
+    let reports: Vec<Report> = client.get(node, REPORT_PATH).await.ok()?;
     if reports.iter().find(|report| report.node == node.name)?.epoch < config.epoch() {
-        client.post_within::<u64>(POST_TIMEOUT, &node.http, CONFIG_PATH, config.spec()).await.ok()?;
+        client.post_within::<u64>(POST_TIMEOUT, node, CONFIG_PATH, config.spec()).await.ok()?;
     }
     Some(id)
 }

@@ -92,7 +92,7 @@ async fn fetch_reports(config: &Topology, leader: &Leader) -> BTreeMap<NodeId, R
     let client = &NodeClient::for_node(leader.keys.clone());
     let ask = async |&peer: &NodeId| {
         let node = config.node(peer);
-        let reports: Vec<Report> = client.get_within(REPORT_TIMEOUT, &node.http, REPORT_PATH).await.ok()?;
+        let reports: Vec<Report> = client.get_within(REPORT_TIMEOUT, node, REPORT_PATH).await.ok()?;
         Some((peer, reports.into_iter().find(|report| report.node == node.name)?))
     };
     ask_each(Vec::from_iter(peers), ask).await.into_iter().flatten().collect()

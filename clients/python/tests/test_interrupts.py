@@ -129,7 +129,9 @@ def test_a_call_is_made_although_no_thread_can_be_started(monkeypatch):
     assert interrupts.shielded(lambda: "made", contextlib.nullcontext()) == "made"
 
 
-def test_a_poll_keeps_its_timeout_after_an_endless_one_was_interrupted(graph, id):
+def test_a_poll_keeps_its_timeout_after_an_endless_one_was_interrupted(id, request):
+    graph = liana.Client(ADDRESS)
+    request.addfinalizer(graph.close)
     feed = graph.changes()
     while feed.poll(0.5):
         pass

@@ -123,7 +123,10 @@ export class Connection {
       try {
         if (tls) {
           const socket = this.#tcp.setTimeout(0);
-          this.#socket = connectTls({ host, servername, ...withRevocationLists(tls), socket }).on("data", take);
+          this.#socket = connectTls({ host, servername, ...withRevocationLists(tls), socket }).on(
+            "data",
+            take,
+          );
           this.#listen(connectTimeout);
         }
         this.#socket.write(handshake.map(encode).join(""));

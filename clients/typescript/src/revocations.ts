@@ -18,6 +18,8 @@ export function withRevocationLists(tls: ConnectionOptions): ConnectionOptions {
 }
 
 function pemOf(hex: string): string {
-  const lines = Buffer.from(hex, "hex").toString("base64").replace(/.{1,64}/g, "$&\n");
+  const lines = Buffer.from(hex, "hex")
+    .toString("base64")
+    .replace(/.{1,64}/g, "$&\n");
   return `-----BEGIN X509 CRL-----\n${lines}-----END X509 CRL-----\n`;
 }

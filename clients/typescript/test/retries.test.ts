@@ -4,7 +4,15 @@ import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { Attempts } from "../src/attempts.js";
 import { Calls } from "../src/calls.js";
-import { Conflict, NoAnswer, NoPermission, Overloaded, Trimmed, UnknownOutcome, errorFor } from "../src/errors.js";
+import {
+  Conflict,
+  NoAnswer,
+  NoPermission,
+  Overloaded,
+  Trimmed,
+  UnknownOutcome,
+  errorFor,
+} from "../src/errors.js";
 import { Changes } from "../src/feed.js";
 import { query } from "../src/index.js";
 import { Monitor } from "../src/monitor.js";

@@ -152,14 +152,18 @@ fn idle_sockets_keep_no_client_out_of_a_proxy() {
     let password = &cluster.passwords[0];
     let flags = format!("{AUTHORITY} --max-clients 4 --threads 2");
     let proxy = Proxy::start(&env, &flags, &[("LIANA_PASSWORD", password)]);
+    let ask = |mut socket: &TcpStream, command: &str| {
+        socket.write_all(format!("{command}\n").as_bytes()).unwrap();
+        std::io::BufRead::lines(std::io::BufReader::new(socket)).next().unwrap().unwrap()
+    };
     let (mut idle, mut clients) = (Vec::new(), Vec::new());
     for _ in 0..4 {
         idle.extend((0..10).map(|_| TcpStream::connect(&proxy.address).unwrap()));
-        let mut client = proxy.client();
-        client.call::<()>(&format!("AUTH {password}"));
+        let client = TcpStream::connect(&proxy.address).unwrap();
+        assert_eq!(ask(&client, &format!("AUTH {password}")), "+OK");
         clients.push(client);
     }
     let refusal = crate::harness::read_until_closed(TcpStream::connect(&proxy.address).unwrap());
     assert!(refusal.starts_with("-ERR max number of clients"), "{refusal}");
-    clients.iter_mut().for_each(|client| assert_eq!(client.data(1).unwrap(), "hello"));
+    clients.iter().for_each(|client| assert_eq!(ask(client, "PING"), "+PONG"));
 }

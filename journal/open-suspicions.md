@@ -4,11 +4,9 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- A forked catalog's change of the cluster config counts as idle, and is dropped. If its epoch has overtaken the present one, it may spread by gossip. Neither was staged.
 - A continuous backup of 0404238f keeps running once format 12 is finalised, saves nothing, and exits with 0. An independent test of backups showed that three times. The upgrade's steps say to replace it first, but `finalize` does not check. A test needs that release's program.
 - A CSV file with text keys and no header, imported with `--id 1` and without `--no-header`, has its first row taken for the header.
 - A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
-- `is_founder` also holds in an ordinary move away from a sole voter, so an excused one may vote there.
 - An undo once put back a TTL that had not run out, and the expiry then deleted a link that was added after the window. The report listed nothing.
 - A backup's file that is present but damaged counts as intact until the first part has read it back, and the other parts never learn of it.
 - On a link with one side, `LINK.RETYPE` and `NX` once gave results that contradicted a `FRESH` read.
@@ -92,16 +90,15 @@ No script was changed.
 
 ## Gaps in the tests
 
-- The simulator's random upgrades begin in format 11, so only stories and process tests still run format 10. Format 12 has no golden rows for its expiries, and no saved folders.
+- Format 12 has no golden rows for its expiries, and no saved folders.
 - Fourteen stories turn off the signs of lost time, which a server cannot do, so that they reach the rules behind those signs.
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
 - The simulator's model demands that a relayed write is sent with its own expiry or with 0. It does not check that 0 is sent only when no client waits, and no planted defect lets every relayed write expire.
 - Four reproductions of known issues were changed so that they keep failing: `a_block_behind_the_retry_of_a_delegated_block…`, `the_retry_of_a_block_that_its_delegate_has_placed…`, `chain_of_merges_and_blocks_is_shed.py` and `paced_ids_stall_other_links.py`.
   Their earlier workloads pass in format 11, but no test runs them there. The distance at which the two stories would fail in format 11 is unknown.
 - No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.
-- The simulator's list of the messages that format 10 lacks is kept by hand. It does not look into a proposal's command.
+- The simulator's list of the messages that format 11 lacks is kept by hand. It does not look into a proposal's command.
 - No planted defect trims the feed too early, so nothing shows that the check of its size can fail.
-- `a_cursor_that_is_ahead…` runs only in format 10, though local commits changed that rule in format 11.
 - The controller runs in one simulator seed in 50, and a recovery's six-minute wait meets real processes only in a script that `make test` does not run.
 
 ## The controller

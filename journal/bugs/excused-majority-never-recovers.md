@@ -16,4 +16,4 @@ To refuse such an excuse would have been simpler. But it would not help a cluste
 
 **Cost.** No format changes. An excuse has no date. So if a shard was recovered *before* most of its voters were excused, and they then return, they vote again with no new recovery. That loses nothing, since the ordinary rules for restarted voters apply.
 
-**Review.** An independent test of this fix showed that case on real processes. The contract forbids it, so it is a known issue. We keep the fix, since without it the only intact copy is out of every command's reach. The excuse would have to name the history in which it was given.
+**Review.** An independent test of this fix showed that case on real processes. The contract forbids it, and [it is now fixed](excused-disks-vote-after-recovery.md).

@@ -15,4 +15,4 @@
 **Cost.** One more read for each quarantined copy, and no format changes.
 
 **Left.** A change of the config takes no version, so a copy cannot show whether it came before the fork or on it. That would take a new row. The controller makes such changes by itself, so the row would also stop the catalog for forks on which nobody has written.
-We have not staged a fork that changes its config, nor one whose epoch overtakes the present one.
+A fork whose epoch overtakes the present one [has its own entry](fork-overtakes-config.md).

@@ -18,11 +18,14 @@ struct Cluster<'a> {
     password: String,
     ports: BTreeMap<String, u16>,
     running: BTreeMap<String, Process>,
+    /// Whether each further start is like one after a reboot.
+    reboots: bool,
 }
 
 impl<'a> Cluster<'a> {
     fn start(env: &'a TestEnv, leaders: usize, survive: &str) -> Cluster<'a> {
-        let mut cluster = Cluster { env, password: String::new(), ports: [].into(), running: [].into() };
+        let mut cluster =
+            Cluster { env, password: String::new(), ports: [].into(), running: [].into(), reboots: false };
         let mut init = format!("init --shards 2 --survive {survive}");
         for (role, count) in [("follower", 2), ("leader", leaders)] {
             for number in 1..=count {
@@ -44,8 +47,9 @@ impl<'a> Cluster<'a> {
     fn serve(&mut self, name: &str, file: &str) {
         let flags = "--keys cluster.keys --threads 1 --memory 32MiB";
         let record = if self.env.path("records").exists() { " --record records" } else { "" };
+        let command = format!("serve --cluster {file} --node {name} --data {name} {flags}{record}");
         let process =
-            self.env.spawn(&format!("serve --cluster {file} --node {name} --data {name} {flags}{record}"));
+            self.env.spawn_with(&command, self.reboots.then_some(("LIANA_PROOF", "none")).as_slice());
         self.running.insert(name.into(), process);
     }
 
@@ -91,6 +95,23 @@ impl<'a> Cluster<'a> {
         fs::remove_dir_all(self.env.path(name)).unwrap();
         fs::copy(self.env.path("cluster.toml"), self.env.path("first.toml")).unwrap();
         self.serve(name, "first.toml");
+    }
+
+    /// Copies the node's disk while it is stopped.
+    fn copy_disk(&mut self, name: &str) {
+        self.kill(name);
+        let folders = [self.env.path(name), self.env.path(&format!("{name}.old"))];
+        assert!(std::process::Command::new("cp").arg("-a").args(folders).status().unwrap().success());
+        self.serve(name, "cluster.toml");
+        self.await_health();
+    }
+
+    /// Starts a stopped node on that copy, with nothing but the cluster's first file.
+    fn restore_machine(&mut self, name: &str) {
+        fs::remove_dir_all(self.env.path(name)).unwrap();
+        fs::rename(self.env.path(&format!("{name}.old")), self.env.path(name)).unwrap();
+        fs::copy(self.env.path("cluster.toml"), self.env.path(&format!("{name}.first"))).unwrap();
+        self.serve(name, &format!("{name}.first"));
     }
 
     fn client(&self, follower: &str) -> Client {
@@ -186,6 +207,70 @@ fn a_follower_that_loses_its_folder_after_its_first_leader_was_replaced_is_sent_
         cluster.replace_machine("a-follower-2");
         cluster.client("a-follower-2").await_data(1, "kept");
     }
+}
+
+#[test]
+fn a_follower_that_knows_no_present_leader_does_not_hold_up_a_cold_start() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.add("a-leader-2", "--replace a-leader-1");
+    assert!(cluster.running.get_mut("a-leader-1").unwrap().wait().success());
+    cluster.reboots = true;
+    cluster.kill("a-leader-2");
+    cluster.replace_machine("a-follower-2");
+    cluster.serve("a-leader-2", "a-leader-2.toml");
+    cluster.client("a-follower-1").write_with_retries("OBJ.PUT 1 note new");
+    cluster.client("a-follower-2").await_data(1, "new");
+}
+
+#[test]
+fn no_shard_is_recovered_until_the_leaders_have_the_config_that_only_the_followers_have_kept() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.reboots = true;
+    cluster.copy_disk("a-leader-1");
+    for minutes in 10..13 {
+        cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
+    }
+    cluster.save_config_as("checked.toml");
+    cluster.kill("a-leader-1");
+    cluster.restore_machine("a-leader-1");
+    eventually("the status asks for the config", || {
+        cluster.attempt("status").is_err_and(|status| status.contains("outdated cluster config"))
+    });
+    let recover = "recover --restored --all --accept-loss --allow-duplicates";
+    assert!(cluster.attempt(recover).unwrap_err().contains("the leaders have lost the later cluster config"));
+
+    cluster.kill("a-leader-1");
+    cluster.serve("a-leader-1", "checked.toml");
+    eventually("the shards are recovered", || cluster.attempt(recover).is_ok_and(|it| it.contains("shard")));
+    cluster.await_health();
+    cluster.kill("a-leader-1");
+    cluster.serve("a-leader-1", "checked.toml");
+    cluster.await_health();
+    cluster.client("a-follower-1").write_with_retries("OBJ.PUT 1 note new");
+    cluster.attempt("reconfigure repair-after 20m").unwrap();
+}
+
+#[test]
+fn a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_leader_reaches_it() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    let first = ["a-leader-1", "a-follower-1", "a-follower-2"];
+    first.into_iter().for_each(|name| cluster.copy_disk(name));
+    cluster.add("a-leader-2", "");
+    first.into_iter().chain(["a-leader-2"]).for_each(|name| cluster.kill(name));
+
+    cluster.reboots = true;
+    first.into_iter().for_each(|name| cluster.restore_machine(name));
+    cluster.await_health();
+    for minutes in 10..30 {
+        cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
+    }
+    cluster.serve("a-leader-2", "a-leader-2.toml");
+    let forked = cluster.running.get_mut("a-leader-1").unwrap();
+    eventually("the fork is found", || forked.output().contains("gone back to before a-leader-2 joined"));
+    assert!(!forked.wait().success());
 }
 
 #[test]

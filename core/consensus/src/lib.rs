@@ -71,6 +71,8 @@ pub struct Standing {
     pub diverged: bool,
     /// The last entry that the member has taken from a learner while it was a voter.
     pub borrowed: Option<(HistoryId, LogPosition)>,
+    /// The history in which the member last heard that one of its voters is excused.
+    pub excused_in: Option<HistoryId>,
 }
 
 /// All that consensus knows of a copy of the state machine.

@@ -236,8 +236,12 @@ impl Report {
 
     /// Whether the node has the primary of the catalog, and so the latest cluster config.
     pub fn leads_catalog(&self) -> bool {
-        let is_catalog = |replica: &ReplicaReport| usize::from(replica.shard) + 1 == self.shards;
-        self.replicas.iter().any(|replica| is_catalog(replica) && replica.primary_term.is_some())
+        self.catalog().is_some_and(|replica| replica.primary_term.is_some())
+    }
+
+    /// The node's replica of the catalog, if it has one.
+    pub fn catalog(&self) -> Option<&ReplicaReport> {
+        self.replicas.iter().find(|replica| usize::from(replica.shard) + 1 == self.shards)
     }
 
     /// Leaves out those that have moved away and answer nothing. A node keeps such a replica until an operator discards its

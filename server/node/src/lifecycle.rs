@@ -36,9 +36,16 @@ pub struct Lifecycle {
     config: watch::Sender<Arc<Topology>>,
     /// The id of another cluster, whose node has dialled this process as one of its own leaders.
     claimant: watch::Sender<Option<String>>,
+    /// The leader that has shown this process's config to be on a fork.
+    witness_of_fork: watch::Sender<Option<String>>,
     leaving: AtomicBool,
     /// Whether the process has a leader that is not yet ready to stop.
     leader_is_busy: AtomicBool,
+}
+
+async fn first_value(sender: &watch::Sender<Option<String>>) -> String {
+    let value = sender.subscribe().wait_for(Option::is_some).await.map(|it| it.clone());
+    value.ok().flatten().expect("the sender outlives the wait")
 }
 
 impl Lifecycle {
@@ -46,6 +53,7 @@ impl Lifecycle {
         Lifecycle {
             config: watch::Sender::new(config),
             claimant: watch::Sender::new(None),
+            witness_of_fork: watch::Sender::new(None),
             leaving: false.into(),
             leader_is_busy: false.into(),
         }
@@ -73,13 +81,25 @@ impl Lifecycle {
     /// For a standalone server. One that has grown and then lost its disk starts a new cluster, and only its former peers
     /// can show it the mistake. This returns the error with which it must then stop.
     pub async fn claimed_by_another_cluster(&self) -> anyhow::Error {
-        let mut claims = self.claimant.subscribe();
-        let claim = claims.wait_for(Option::is_some).await.map(|claim| claim.clone());
+        let claimant = first_value(&self.claimant).await;
         anyhow!(
-            "the cluster {}, whose nodes are dialling this server, takes it for its own leader, but the data folder has \
+            "the cluster {claimant}, whose nodes are dialling this server, takes it for its own leader, but the data folder has \
              another graph. Keep this data folder. If the server has grown into that cluster, start it with a new folder, \
-             and with --cluster and a file from `liana reconfigure file`. If not, start it with another --peer-port",
-            claim.ok().flatten().unwrap_or_default()
+             and with --cluster and a file from `liana reconfigure file`. If not, start it with another --peer-port"
+        )
+    }
+
+    pub fn note_fork(&self, witness: String) {
+        self.witness_of_fork.send_replace(Some(witness));
+    }
+
+    /// Returns the error with which a leader must stop, once a visitor [shows a fork](liana_protocol::peer::Visitor::shows_fork).
+    pub async fn found_on_fork(&self) -> anyhow::Error {
+        let witness = first_value(&self.witness_of_fork).await;
+        anyhow!(
+            "this node has gone back to before {witness} joined the cluster, and its cluster config has been changed since. \
+             Keep this data folder, which may have writes that the cluster lacks. Start the node with a new folder, without \
+             its record of the config, and with a file from `liana reconfigure file` on the side of {witness}"
         )
     }
 

@@ -19,7 +19,7 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(240);
 /// A shard is reported as lost as soon as one replica says so. Another replica may still consider itself current for
 /// this long, and declines to recover the shard until then.
-const LOSS_PROPAGATION_TIME: Duration = Duration::from_secs(3);
+pub(crate) const LOSS_PROPAGATION_TIME: Duration = Duration::from_secs(3);
 
 /// The list of a cluster's nodes, with a client for their HTTP addresses.
 pub struct Nodes {
@@ -89,6 +89,18 @@ impl Nodes {
         let leaders = self.members.iter().filter(|member| member.role == Role::Leader).cloned().collect();
         let reports = survey::reports(leaders, &self.node_client).await;
         reports.into_iter().filter_map(|(_, report)| report.ok()).collect()
+    }
+
+    /// The followers that have a later cluster config than every leader that answers.
+    pub(crate) async fn followers_ahead(&self) -> Vec<String> {
+        // The leaders are asked last, so that a config which is still spreading does not count.
+        let all = survey::reports(self.members.clone(), &self.node_client).await;
+        let latest = self.leaders_reports().await.iter().map(|it| it.epoch).max().unwrap_or(u64::MAX);
+        all.into_iter()
+            .flat_map(|(_, report)| report)
+            .filter(|it| it.epoch > latest)
+            .map(|it| it.node)
+            .collect()
     }
 
     /// Fetches every node's inventory. Fails only if a node rejects the credentials.

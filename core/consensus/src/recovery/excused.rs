@@ -9,6 +9,8 @@
 //!
 //! If most of a shard's voters are excused, no recovery could find a majority to join it, and no voter can be replaced while the
 //! catalog is among such shards. So in a recovered history they count as usual, until enough of them have been replaced.
+//!
+//! Both exceptions rest on an operator's having recovered the shard in spite of the excuse. So they end with the next excuse of a voter.
 
 use liana_model::NodeId;
 use liana_model::cluster::Members;
@@ -21,10 +23,10 @@ impl Consensus {
     pub(crate) fn is_excused(&self, leader: NodeId) -> bool {
         let Members { voters, outgoing, awaits_voters, .. } = self.members();
         let is_founder = || *outgoing == [leader] || (*awaits_voters && *voters == [leader]);
+        let was_recovered_since = self.is_recovered && self.standing.excused_in != Some(self.history());
         self.node.excused.contains(&leader)
             && self.applied().index > 0
-            && !is_founder()
-            && !self.needs_excused_voters()
+            && !(was_recovered_since && (is_founder() || self.needs_excused_voters()))
     }
 
     fn needs_excused_voters(&self) -> bool {
@@ -33,7 +35,7 @@ impl Consensus {
         let needs_them =
             |set: &[NodeId]| 2 * set.iter().filter(|it| self.node.excused.contains(it)).count() >= set.len();
         // A sole outgoing voter is the history's founder.
-        self.is_recovered && (needs_them(incoming) || (outgoing.len() > 1 && needs_them(outgoing)))
+        needs_them(incoming) || (outgoing.len() > 1 && needs_them(outgoing))
     }
 
     /// Whether this member may take more than a status from the peer.

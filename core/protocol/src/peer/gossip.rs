@@ -123,7 +123,7 @@ impl Gossip {
 }
 
 /// Decodes a config, and returns it if it is a valid successor of `topology`.
-pub(super) fn later_config(bytes: &[u8], topology: &Topology) -> Option<Topology> {
+fn later_config(bytes: &[u8], topology: &Topology) -> Option<Topology> {
     Topology::decode(bytes).ok().filter(|next| topology.is_succeeded_by(next))
 }
 

@@ -14,7 +14,6 @@
 use liana_model::ShardId;
 use liana_model::cluster::{Role, Topology};
 
-use super::gossip::later_config;
 use super::message::{HeartbeatEntry, Message};
 use super::stream::Health;
 
@@ -36,13 +35,13 @@ impl Visitor {
         (known.is_none() || is_removed).then_some(Visitor { name, may_be_leader: false, is_removed })
     }
 
-    /// What the leader sends straight after its greeting. A node asks for a config by sending its own epoch.
+    /// What the leader sends straight after its greeting. Epoch 0 asks for a whole config, and not for a difference.
     pub fn first_message(&self, topology: &Topology) -> Option<Message> {
         if self.is_removed {
             fail::fail_point!("removed-node-not-told", |_| None);
             return Some(Message::ClusterConfig(topology.encode().into()));
         }
-        self.is_asked_for_config().then(|| Message::Epoch(topology.epoch()))
+        self.is_asked_for_config().then_some(Message::Epoch(0))
     }
 
     /// Only such a visitor has reason to send a large message.
@@ -53,11 +52,22 @@ impl Visitor {
 
     /// The config in the visitor's message, if the leader should adopt it.
     pub fn later_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
+        self.fuller_config(message, topology).filter(|config| config.epoch() > topology.epoch())
+    }
+
+    /// Whether the message shows that the leader's own config is on a fork. A config names every node of all earlier ones, so
+    /// one that names more cannot be earlier. The leader would never adopt it, and so must stop.
+    pub fn shows_fork(&self, message: &Message, topology: &Topology) -> bool {
+        self.fuller_config(message, topology).is_some_and(|config| config.epoch() <= topology.epoch())
+    }
+
+    /// The config in the message, if it adds the visitor as a leader to the nodes of `topology`.
+    fn fuller_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
         let Message::ClusterConfig(bytes) = message else { return None };
-        let is_its_leader = |config: &Topology| {
-            config.present_nodes().any(|node| node.name == self.name && node.role == Role::Leader)
-        };
-        self.is_asked_for_config().then(|| later_config(bytes, topology))?.filter(is_its_leader)
+        let is_asked = self.is_asked_for_config() && topology.find_node(&self.name).is_none();
+        let config = is_asked.then(|| Topology::decode(bytes))?.ok()?;
+        let is_its_leader = config.present_nodes().any(|it| it.name == self.name && it.role == Role::Leader);
+        (is_its_leader && topology.check_successor(&config).is_ok()).then_some(config)
     }
 
     /// The reply to a request for a heartbeat, if it asks about any of the shards that `lost` lists.

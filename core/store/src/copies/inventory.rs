@@ -23,10 +23,13 @@ pub struct Inventory {
     /// The copy that a recovery is working on. Its rows must stay, and its number must not be used again.
     #[serde(skip)]
     pub pinned: Option<CopyNumber>,
-    /// The last entry that the replica has taken from a learner while it was a voter. Only format 10 sets this, and it is saved
+    /// The last entry that the replica has taken from a learner while it was a voter. It is saved
     /// after the other fields, if at all.
     #[serde(skip)]
     pub borrowed: Option<(HistoryId, LogPosition)>,
+    /// The history in which the replica last heard that one of its voters is excused. From format 12 on, it is saved after `borrowed`.
+    #[serde(skip)]
+    pub excused_in: Option<HistoryId>,
 }
 
 /// A damaged or superseded copy that the node keeps, and does not use.
@@ -52,13 +55,20 @@ impl Inventory {
             quarantined: Vec::new(),
             pinned: None,
             borrowed: None,
+            excused_in: None,
         }
     }
 
     pub(crate) fn load(engine: &dyn Read, shard: ShardId) -> Result<Option<Inventory>> {
         let Some(bytes) = engine.get(Space::Log, &keys::inventory(shard).start)? else { return Ok(None) };
         let with_borrowed = |(inventory, borrowed)| Inventory { borrowed: Some(borrowed), ..inventory };
-        decode(&bytes).map(with_borrowed).or_else(|_| decode(&bytes)).map(Some)
+        let with_both = |(inventory, borrowed, excused_in): (_, (HistoryId, _), _)| Inventory {
+            borrowed: (borrowed.0 != HistoryId::NONE).then_some(borrowed),
+            excused_in: Some(excused_in),
+            ..inventory
+        };
+        let with_more = decode(&bytes).map(with_both).or_else(|_| decode(&bytes).map(with_borrowed));
+        with_more.or_else(|_| decode(&bytes)).map(Some)
     }
 
     /// Replaces an inventory that cannot be read or trusted. Every prefix that has a row counts as a copy, and is
@@ -88,9 +98,12 @@ impl Inventory {
 
     pub(crate) fn save(&self, batch: &mut WriteBatch) {
         let key = keys::inventory(self.shard).start;
-        match self.borrowed {
-            Some(borrowed) => batch.save(Space::Log, key, &(self, borrowed)),
-            None => batch.save(Space::Log, key, self),
+        match (self.borrowed, self.excused_in) {
+            (borrowed, Some(history)) => {
+                batch.save(Space::Log, key, &(self, borrowed.unwrap_or_default(), history))
+            }
+            (Some(borrowed), None) => batch.save(Space::Log, key, &(self, borrowed)),
+            (None, None) => batch.save(Space::Log, key, self),
         }
     }
 

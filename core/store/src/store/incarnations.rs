@@ -29,10 +29,11 @@ impl Store {
 
     /// Writes are kept in order, so the record is durable before any entry that arrives later is acknowledged.
     pub fn save_incarnations(&mut self, incarnations: &Incarnations) -> Result<()> {
-        if incarnations.excused().any(|leader| !self.node.excused.contains(&leader)) {
-            let mut node = (*self.node).clone();
-            node.excused.extend(incarnations.excused());
-            self.set_node(node);
+        let newly_excused =
+            Vec::from_iter(incarnations.excused().filter(|it| !self.node.excused.contains(it)));
+        if !newly_excused.is_empty() {
+            self.note_excused_voters(&newly_excused);
+            self.adopt_excuses(incarnations);
         }
         // The dispatcher hears of an operator's order only after the store has.
         let mut incarnations = incarnations.clone();
@@ -43,6 +44,24 @@ impl Store {
             self.sync += 1;
         }
         Ok(())
+    }
+
+    pub(super) fn adopt_excuses(&mut self, incarnations: &Incarnations) {
+        let mut node = (*self.node).clone();
+        node.excused.extend(incarnations.excused());
+        self.set_node(node);
+    }
+
+    fn note_excused_voters(&mut self, excused: &[NodeId]) {
+        if self.topology().format() < Format::STRICT || !self.is_writable() {
+            return;
+        }
+        for replica in self.replicas.values_mut() {
+            if replica.members().all_voters().any(|voter| excused.contains(&voter)) {
+                replica.note_excused_voter();
+                replica.inventory().save(&mut self.batch);
+            }
+        }
     }
 
     /// Takes an operator's word that a node is [gone for good](liana_consensus::recovery::excused).

@@ -205,6 +205,8 @@ impl Store {
             is_reading_chunks: false,
         };
         store.restore()?;
+        let saved = store.saved_incarnations()?;
+        store.adopt_excuses(&saved);
         Ok(store)
     }
 

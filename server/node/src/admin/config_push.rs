@@ -12,8 +12,8 @@ use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use liana_health::Report;
 use liana_health::admin::CONFIG_PATH;
+use liana_health::{Condition, Report};
 use liana_http::survey::{NodeClient, REPORT_PATH};
 use liana_model::NodeId;
 use liana_model::cluster::{ClusterSpec, Role, Topology};
@@ -59,6 +59,11 @@ fn claims_server(offered: &Topology, own: &Topology) -> bool {
     offered.spec().id != own.spec().id && offered.node(0).name == own.node(0).name && !offered.is_removed(0)
 }
 
+/// Restarted voters elect no primary until they have heard every node, so while the catalog may have none, each of its replicas pushes.
+fn must_push(report: &Report) -> bool {
+    report.leads_catalog() || report.catalog().is_some_and(|it| it.condition == Condition::CatchingUp)
+}
+
 /// Runs for the life of the process.
 pub async fn push_configs(context: NodeContext) {
     let mut leaders = Vec::new();
@@ -69,7 +74,7 @@ pub async fn push_configs(context: NodeContext) {
     for round in 0.. {
         tokio::time::sleep(PAUSE_BETWEEN_ROUNDS).await;
         let config = context.lifecycle.config();
-        if config.epoch() == 0 || !context.metrics.reports.latest().any(|(_, it)| it.leads_catalog()) {
+        if config.epoch() == 0 || !context.metrics.reports.latest().any(|(_, it)| must_push(&it)) {
             continue;
         }
         while let Some(Ok((node, if_informed))) = requests.try_join_next() {

@@ -255,7 +255,6 @@ fn a_shard_is_recovered_although_most_of_its_voters_were_excused_and_they_can_th
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.clients.allow_failures();
@@ -273,7 +272,19 @@ fn excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse() -
     cluster.run_for(10 * SECOND)?;
     cluster.clients.allow_failures();
     let reply = data_or_error(cluster.write(HOME.follower, put(id, "with their votes"))?);
-    assert_eq!(reply, "UNAVAILABLE", "the defect: the excused disks have voted");
+    assert_eq!(reply, "UNAVAILABLE", "the excused disks have voted");
+
+    [HOME.leader, NEAR.leader, FAR.leader].into_iter().for_each(|leader| cluster.world.cut_power(leader));
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.write(HOME.follower, put(id, "after a restart"))?), "UNAVAILABLE");
+
+    for shard in cluster.lost_shards(&cluster.world.nodes()) {
+        let copy = find_copy(&cluster, HOME.leader, shard, CopyState::Live).unwrap();
+        cluster.recover(shard, (HOME.leader, copy), &cluster.world.nodes())?;
+    }
+    cluster.run_for(20 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "after another recovery"))?;
     Ok(())
 }
 

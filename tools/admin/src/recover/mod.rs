@@ -37,7 +37,7 @@ use serde::Serialize;
 
 use self::assessment::Assessment;
 use self::plan::{Request, Step};
-use crate::nodes::{Nodes, Survey};
+use crate::nodes::{LOSS_PROPAGATION_TIME, Nodes, Survey};
 
 /// The arguments of `liana recover`.
 #[derive(clap::Args)]
@@ -85,6 +85,9 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     async fn run(&self) -> Result<()> {
         let nodes = Nodes::discover(&self.connect, Credentials::from_environment()?).await?;
+        if self.accept_loss {
+            check_leaders_have_config(&nodes).await?;
+        }
         let mut status = nodes.status().await;
         let mut survey = nodes.survey().await?;
         if self.restored {
@@ -146,6 +149,23 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// A recovered catalog would give a lost config's epoch to another, and restarted voters would wait for the lost one for ever.
+async fn check_leaders_have_config(nodes: &Nodes) -> Result<()> {
+    if nodes.followers_ahead().await.is_empty() {
+        return Ok(());
+    }
+    // Without keys, leaders that find the catalog empty take a follower's config by themselves.
+    tokio::time::sleep(LOSS_PROPAGATION_TIME).await;
+    let ahead = nodes.followers_ahead().await;
+    ensure!(
+        ahead.is_empty(),
+        "the leaders have lost the later cluster config of {}, and nothing was changed. Check the file that \
+         `liana reconfigure file` prints there, restart the leaders with it, and run this again",
+        ahead.join(", ")
+    );
+    Ok(())
 }
 
 async fn send_orders(

@@ -64,6 +64,8 @@ impl Mesh {
                     "a leader that this node did not know has a later config"
                 );
                 self.later_config = Some(Arc::new(config));
+            } else if visitor.shows_fork(&message, &self.topology) {
+                self.lifecycle.note_fork(visitor.name.clone());
             } else if connection.greeting.len() < MAX_BUFFERED
                 && let Some(notice) = Visitor::notice_of_loss(&message, &lost_shards)
             {

@@ -9,7 +9,7 @@ It now is, and sends new evidence to a peer that [knows](../core/protocol/src/pe
 |---|---|---|
 | [Old disks serve until a probe's turn](bugs/old-disk-serves-until-probe.md) | Restarted voters [ask](cursor-inquiries.md) every leader of the new release. An older leader counts as out of reach, and the probes still cover it. | Both inquiries and probes run. |
 | [A late recovery supersedes a working one](two-branches.md) | The id has counted recoveries in either format, so a replica refuses a sibling in either. It tells only a peer that can decode the refusal. | An older program's id has an arbitrary count. If such a node recovers a shard for the second time, about one id in 32 passes for a sibling, and the shard needs another recovery. |
-| [A suspended former primary acknowledges a one-sided retype](bugs/suspended-former-primary-acknowledges-retype.md) | The reply [waits until its row is trimmed](../core/leader/src/outbox/untrimmed.rs) in the retype's own term. No successor can then have sent the move. | A retype of over 256 bytes, or the retry of a write to a link with an inverse, waits for a heartbeat tick and one more commit. It gets `UNKNOWN` if the term ends first, so a handover waits for it, as a stopping leader's does. We had forgotten that, and two seeds showed `UNKNOWN` with no fault. |
+| [A suspended former primary acknowledges a one-sided retype](bugs/suspended-former-primary-acknowledges-retype.md) | The reply waits until its row is trimmed in the retype's own term. No successor can then have sent the move. | A retype of over 256 bytes, or the retry of a write to a link with an inverse, waits for a heartbeat tick and one more commit. It gets `UNKNOWN` if the term ends first, so a handover waits for it, as a stopping leader's does. We had forgotten that, and two seeds showed `UNKNOWN` with no fault. |
 
 The third rule replaces the holder's clock, and the time at which each entry was appended. A successor still waits 5 s in format 10, for a predecessor of the earlier release.
 

@@ -33,3 +33,6 @@ A token with one lost entry is also refused on shards that have lost nothing.
 ## What it cannot show
 
 If only folded shards went back, or the lost entries were folded by a follower that did not know of the loss, nothing in the token shows the loss.
+
+Since [restarted voters hear every node](bugs/old-majority-overlooks-absent-witness.md), this takes a loss with no other witness. No token can then be one: 1,024 characters cannot hold a version for each of thousands of shards, so two sessions that differ in one write to a shard
+can have the same token. To refuse both would refuse sessions after every power cut that has lost nothing.

@@ -5,7 +5,7 @@ use liana_model::cluster::ClusterSpec;
 use liana_model::format::{Format, Formats};
 use liana_protocol::peer::Message;
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
@@ -75,8 +75,11 @@ fn a_leader_that_has_not_heard_of_the_finalising_passes_nothing_new_to_the_previ
         cluster.world.start(leader)?;
     }
     cluster.world.take_captured();
-    let is_cut = |cluster: &Cluster| cluster.world.peers_of(unaware).all(|peer| peer != old);
-    assert!(!cluster.run_until(5 * SECOND, is_cut)?);
+    // A message that the peer could not decode would close the connection, which is soon made again.
+    for _ in 0..50_000 {
+        cluster.run_for(MS / 10)?;
+        assert!(cluster.world.peers_of(unaware).any(|peer| peer == old));
+    }
     let is_to_pass_on = |(_, to, message): &(NodeId, NodeId, Message)| {
         *to == unaware && matches!(message, Message::FollowerQuestion(asked) if asked.follower == old)
     };

@@ -36,7 +36,7 @@ pub struct Request {
     /// Go ahead although some leaders do not answer. They may hold better copies
     #[arg(long, requires = "action", conflicts_with = "discard")]
     pub ignore_unreachable: bool,
-    /// Do not wait up to six minutes for the ONCE keys that the copy may lack. A write that a client retries
+    /// Do not wait six minutes for the ONCE keys that the copy may lack. A write that a client retries
     /// may then be made twice
     #[arg(long, env = "LIANA_ALLOW_DUPLICATES")]
     pub allow_duplicates: bool,

@@ -25,7 +25,7 @@ pub use self::status::Statuses;
 /// The flags of a bulk load.
 #[derive(Clone, clap::Args)]
 pub struct BulkArgs {
-    /// Where a bulk load sorts its rows. It needs about twice their size. [default: $TMPDIR, or /tmp]
+    /// Where a bulk load sorts its rows. It needs up to twice their size. [default: $TMPDIR, or /tmp]
     #[arg(long, value_name = "DIR")]
     pub(crate) sort_dir: Option<PathBuf>,
     /// The memory in which a bulk load sorts its rows, in MiB

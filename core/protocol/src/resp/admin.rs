@@ -3,7 +3,7 @@
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Fence, Operation};
 use liana_model::feed::FeedId;
-use liana_model::format::Formats;
+use liana_model::format::{Format, Formats};
 use liana_model::load::{Load, LoadCommand, chunk};
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{Key, NodeId, ShardId};
@@ -57,7 +57,7 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         }
         b"SHARD.OPENCUT" => AdminCommand::OpenCut(arguments.number("the cut's number")?),
         b"SHARD.HISTORY" => AdminCommand::History,
-        b"SHARD.SETTLE" => AdminCommand::Settle,
+        b"SHARD.SETTLE" => check_reader_of_rows(arguments).map(|()| AdminCommand::Settle)?,
         b"SHARD.READCUT" => AdminCommand::ReadCut {
             view: arguments.number("the read view")?,
             page: arguments.number("the page")?,
@@ -65,6 +65,23 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })
+}
+
+/// A backup names the newest format whose rows it can read. That of format 11 names none, and would try those of a later format
+/// for ever. The refusal of `SHARD.SETTLE` is the one that ends it.
+fn check_reader_of_rows(arguments: &mut Arguments) -> Parsed<()> {
+    let known = match arguments.next() {
+        None => Format::FLEET.0.into(),
+        Some(word) if Keyword::new(word).as_bytes() == b"FORMAT" => arguments.number("the format")?,
+        Some(word) => return Err(unexpected(word)),
+    };
+    let format = arguments.topology.format();
+    if known < format.0.into() {
+        return Err(invalid(format!(
+            "the cluster is in format {format}, whose changes a program of format {known} cannot save; run the cluster's release"
+        )));
+    }
+    Ok(())
 }
 
 pub(super) fn load(arguments: &mut Arguments) -> Parsed<Operation> {

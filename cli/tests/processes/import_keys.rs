@@ -168,3 +168,15 @@ fn a_purged_key_cannot_be_read_but_keeps_its_id_through_a_restore_or_an_export()
         assert_first_keeps_its_id(&env);
     }
 }
+
+#[test]
+fn the_first_row_of_a_csv_file_with_text_keys_is_not_taken_for_a_header() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    std::fs::write(env.path("users.csv"), "ann,x\nbob,y\n").unwrap();
+    let users = format!("--connect {} --objects user", env.address());
+    let import = format!("import {users} --id-space user --id 1 --data 2 users.csv");
+    assert!(env.run_failing(&import).contains("add --no-header"));
+    env.run(&format!("{import} --no-header"));
+    assert!(env.run(&format!("export {users} out.csv")).contains("Exported 2 "));
+}

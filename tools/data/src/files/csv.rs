@@ -175,12 +175,11 @@ impl ColumnMap {
             let flags = if is_links { "--id1 and --id2" } else { "--id" };
             for name in columns.id_names(is_links) {
                 locate(name, &names).map_err(|error| anyhow!("{error}; give {flags}, or --no-header"))?;
-                // A dump usually has no header, so a column's number is not enough.
-                ensure!(
-                    columns.dump().is_none() || name.parse::<usize>().is_err(),
-                    "the first line could be a row; add --no-header, or if it is a header, give {flags} by name"
-                );
             }
+            ensure!(
+                columns.id_names(is_links).iter().any(|name| name.parse::<usize>().is_err()),
+                "the first line could be a row; add --no-header, or if it is a header, give {flags} by name"
+            );
         }
         let (id, id2, time, data);
         if is_links {

@@ -244,6 +244,31 @@ fn an_id_stays_erased_for_its_earlier_ttl_only_if_its_object_is_gone() {
 }
 
 #[test]
+fn no_ttl_is_put_back_whose_purge_would_delete_a_later_link() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE fans INVERSE likes");
+    db.call::<()>("LINK.DEFINE inbox");
+    let _backup = start_backup(&env, "");
+    let ids @ [liked, updated, delivered, purged] = [1, 2, 3, 4];
+    db.write_all(ids.map(|id| format!("OBJ.PUT {id} story draft TTL 3600000")));
+    db.write(&format!("LINK.ADD 10 likes {purged}"));
+    let from = now();
+    db.write_all([liked, delivered].map(|id| format!("OBJ.PUT {id} story kept")));
+    db.write_all([format!("OBJ.UPDATE {updated} bad"), format!("OBJ.PURGE {purged}")]);
+    let to = now();
+    db.write_all([liked, updated].map(|id| format!("LINK.ADD 10 likes {id}")));
+    db.write(&format!("LINK.ADD 10 inbox {delivered}"));
+    await_covered(&env, "place", to);
+
+    env.run(&(undo(from, to, &env.address()) + " --type likes"));
+    let report = env.run(&undo(from, to, &env.address()));
+    assert!(report.contains(&format!("left alone: object {liked}")), "{report}");
+    assert_eq!(ids.map(|id| db.data(format!("{id} FRESH")).unwrap()), ["kept", "draft", "draft", "draft"]);
+}
+
+#[test]
 fn the_clock_of_the_undo_s_machine_changes_no_ttl() {
     let env = TestEnv::with_fault_injection();
     let _server = env.serve("");

@@ -41,6 +41,8 @@ pub struct Plan {
     /// The ids that a write after the window has named, as far as it matters. A hashed id's record must stay, so that the id
     /// still leads to its key. An object must not be made to expire, since its purge would delete the later links.
     used_since: HashSet<Id>,
+    /// Those of them in whose lists a client has set a link. Their objects must not get an earlier deadline either.
+    linked_since: HashSet<Id>,
 }
 
 #[derive(Default)]
@@ -108,6 +110,10 @@ impl Value {
         self.hash == earlier.hash && (0..SAME_EXPIRY).contains(&expires.saturating_sub(expired))
     }
 
+    fn expires_before(self, other: Value) -> bool {
+        self.expires.is_some_and(|own| other.expires.is_none_or(|other| other - own >= SAME_EXPIRY))
+    }
+
     fn has_expired_at(self, age: Age) -> bool {
         self.expires.is_some_and(|expires| expires <= age)
     }
@@ -127,7 +133,16 @@ impl Plan {
         let items = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
         let (ages, purged_since, used_since) = (moment.ages, HashSet::new(), HashSet::new());
         let present_ages = ages.iter().map(|ages| ages.moment).collect();
-        let mut plan = Plan { window, items, ages, present_ages, erased, purged_since, used_since };
+        let mut plan = Plan {
+            window,
+            items,
+            ages,
+            present_ages,
+            erased,
+            purged_since,
+            used_since,
+            linked_since: HashSet::new(),
+        };
         for shard in 0..history.manifest.shards {
             history.events(shard, |event| {
                 plan.note(shard, &event);
@@ -142,14 +157,24 @@ impl Plan {
         let (shard, is_later) = (usize::from(shard), !self.window.to.has_decided(event));
         self.present_ages[shard] = event.age.map_or(self.present_ages[shard], Age::from);
         match event.what {
-            What::Change { ref change, ttl, .. } => {
+            What::Change { ref change, ttl, version, .. } => {
+                let mut is_undo = false;
                 if let Some(planned) = self.items.get_mut(&item_of(change)) {
                     let expires = ttl.map(|ttl| self.ages[shard].deadline_after(event, ttl).age);
                     planned.present_value = Value::of(change, expires);
                     planned.changes_since += u64::from(is_later);
+                    is_undo = planned.is_revived && planned.changes_since == 1;
                 }
                 if is_later && matches!(change, FeedChange::Put { .. } | FeedChange::Link { .. }) {
                     self.note_use(item_of(change));
+                }
+                if is_later
+                    && !is_undo
+                    && let FeedChange::Link { list, id2, .. } = *change
+                {
+                    // Only a link with an inverse has a version.
+                    let ids = std::iter::once(list.id).chain(version.map(|_| id2));
+                    self.linked_since.extend(ids.filter(|id| self.used_since.contains(id)));
                 }
             }
             What::Mark(Mark::Unchanged(key, id2)) if is_later => {
@@ -203,6 +228,11 @@ impl Plan {
             }
             Planned { is_named_since: true, .. } => Verdict::WrittenSince,
             _ if would_go && self.used_since.contains(&key.id) => Verdict::WrittenSince,
+            _ if planned.earlier_value.expires_before(planned.present_value)
+                && self.linked_since.contains(&key.id) =>
+            {
+                Verdict::WrittenSince
+            }
             _ => Verdict::Undo,
         }
     }

@@ -22,7 +22,6 @@ The options that lost were judged on paper.
 A folder's name is later than every name before it, whatever the time. A manifest names each chain's newest segment, which shows without a clock that the changes up to there are older. Times are
 compared only between backups that were written side by side. The moment of a SIGTERM is the latest time of the next round's `SHARD.SETTLE`.
 
-## What is left
+## The newest files
 
-If the newest files of a stopped backup are lost together, `--verify` prints an earlier end, and succeeds. A marker in the place would be among those files, and `--verify` needs no cluster. A running
-backup notices, and one that starts again fetches those changes anew, or reports a gap.
+Their loss leaves no hole, so [a file records each chain's end](bugs/lost-end-of-backup-goes-unnoticed.md).

@@ -1,6 +1,6 @@
 # A backup covered the future after a server's clock had been ahead
 
-**It is fixed,** but for the case under its cost, which is a known issue.
+**It is fixed.**
 
 **Found by.** An independent test of restores.
 
@@ -12,4 +12,11 @@
 
 **Test.** `a_servers_clock_that_was_ahead_leaves_a_gap_and_no_covered_future` and `a_write_that_was_dated_ahead_while_the_backup_was_stopped_is_restored` fail with the program of 0404238f.
 
-**Cost.** Such a correction costs a full backup, and an undo cannot cross it. If the backup stops while the clock is ahead, and never runs again within the leap, the place keeps no evidence: once those times have passed, they look idle.
+**A backup that stopped within the leap** at first kept no evidence of it, so those times looked idle once they had passed. Now [the record of a chain's end](lost-end-of-backup-goes-unnoticed.md)
+has the time of the backup's machine, which counts as such a later reading. The tests are `a_backup_that_stopped_while_the_clock_was_ahead_does_not_cover_the_time_since` and
+`a_full_backup_that_was_taken_while_the_clock_was_ahead_covers_no_time_either`.
+
+If the backup's clock leaps together with the cluster's, and it stops before the correction, nothing can tell. Two slow clocks that are corrected leave the same files, and then those times are rightly covered.
+Nor can a cluster that stays ahead for longer than its leap be told from a backup's clock that is behind. In both cases times hold give or take that skew.
+
+**Cost.** Such a correction costs a full backup, and an undo cannot cross it. If the backup's clock is over ten seconds behind, a longer pause just before its stop is taken for a leap, and `--until` refuses the times since the pause began.

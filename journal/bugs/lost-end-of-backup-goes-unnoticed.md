@@ -1,9 +1,18 @@
-# The loss of a stopped backup's newest files goes unnoticed
+# The loss of a stopped backup's newest files went unnoticed
 
-**It is open.** An independent reading of the documents found it.
+**It is fixed.** An independent reading of the documents found it.
 
-**How it shows.** A continuous backup stops, and its newest segments are deleted. `--verify` exits with 0, and prints an earlier end. `the_loss_of_a_stopped_backups_newest_files_is_reported` is an expected failure.
+**How it showed.** A continuous backup stopped, and its newest segments were deleted. `--verify` exited with 0, and printed an earlier end.
 
-**Cause.** A hole shows only if a later file survives. The place is exactly what it was before those segments were written.
+**Cause.** A hole shows only if a later file survives. The place was exactly what it had been before those segments were written.
 
-**Not tried.** A file that names the last segment would show the loss, unless it goes back too. Only a record in the cluster would show every case, and a restore is often needed because the cluster is gone.
+**Fix.** After each round, the process replaces one small file with the number of its newest segment. A full backup's manifest says that this file exists, so its own loss shows too.
+`--verify` then fails, and a restore needs `--until`. A backup that starts again fetches those changes anew, or reports a gap.
+
+**Not chosen.** A new file at each stop would be lost with the segments.
+
+**What no file can show.** A place that goes back as a whole, with the earlier contents of that file, is an older backup in every byte. The program of 0404238f writes no such file.
+
+**Test.** `the_loss_of_a_stopped_backups_newest_files_is_reported`.
+
+**Cost.** One more write in each round, and the store must allow replacing that file. A copy of a running backup's place counts as partial if it takes that file after the segments.

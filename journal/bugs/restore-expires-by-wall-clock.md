@@ -6,11 +6,8 @@
 
 **Cause.** The restore took the difference of two wall times off each TTL.
 
-**Fix.** From format 12 on, [the feed has the shard's age](../restores-without-clocks.md), and the restore goes by that. For the changes of format 11, it counts only those steps between two of the backup's rounds
-that are a round long, less four seconds.
+**Fix.** From format 12 on, [the feed has the shard's age](../restores-without-clocks.md), and the restore goes by that. For the changes of format 11, it counts only [the time that cannot have been a jump](restored-ttl-grows-by-pause.md).
 
 **Test.** `a_clock_that_jumps_ahead_shortens_no_restored_ttl`, in both formats. The previous release left an object 1 ms of an hour.
 
-**Cost.** An object of format 11 lives up to about six seconds longer, plus the time in which the backup was stopped or delayed.
-An independent test of the fix showed that: 29 s in place of 4 s, after a stop of 21 s. The previous release gave 4 s. This stays open, because a stop and a clock that jumps ahead
-leave the same times in the files of format 11, and to count that time would purge live objects again.
+**Cost.** An object of format 11 can live longer, by the time that is not counted.

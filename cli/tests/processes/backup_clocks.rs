@@ -114,7 +114,6 @@ fn a_write_that_was_dated_ahead_while_the_backup_was_stopped_is_restored() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_backup_that_stopped_while_the_clock_was_ahead_does_not_cover_the_time_since() {
     let (env, _server, mut db) = set_up();
     let backup = start_backup(&env, "");
@@ -127,5 +126,19 @@ fn a_backup_that_stopped_while_the_clock_was_ahead_does_not_cover_the_time_since
 
     shift_clock(&env.path("place"), 2 * HOUR);
     let verified = env.run("backup place --verify");
-    assert!(covered(&verified).iter().all(|(_, end)| **end < *unsaved), "the defect: {verified}");
+    assert!(covered(&verified).iter().all(|(_, end)| **end < *unsaved), "{verified}");
+}
+
+#[test]
+fn a_full_backup_that_was_taken_while_the_clock_was_ahead_covers_no_time_either() {
+    let (env, _server, mut db) = set_up();
+    let backup = start_backup(&env, "--full-every 1s");
+    shift_clock(&env.path("data"), HOUR);
+    db.write("OBJ.PUT 1 post ahead");
+    let before = fulls(&env).len();
+    eventually("a full backup has begun since", || fulls(&env).len() > before + 1);
+    stop(backup);
+    shift_clock(&env.path("place"), 2 * HOUR);
+    assert_future_is_refused(&env);
+    assert_eq!(restored(&env, None), "ahead");
 }

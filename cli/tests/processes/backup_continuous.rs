@@ -136,23 +136,20 @@ fn any_damaged_or_missing_file_is_found_and_nothing_is_restored() {
     let (_second, mut empty, connect) = empty_server(&env);
     let end = covered(&env.run("backup place --verify"))[0].1.to_owned();
     let files = env.contents("place");
-    let newest =
-        files.keys().rfind(|path| path.is_file() && path.starts_with(env.path("place/changes"))).unwrap();
     for (path, whole) in files.iter().filter(|(_, bytes)| !bytes.is_empty()) {
         let mut flipped = whole.clone();
         flipped[whole.len() / 2] ^= 1;
         for damaged in [Some(&flipped[..]), Some(&whole[..whole.len() - 1]), None] {
             damaged.map_or_else(|| fs::remove_file(path), |bytes| fs::write(path, bytes)).unwrap();
-            let refusal = env.run_failing(&format!("restore place {connect} --until {end}"));
+            // Only a restore of the latest moment needs the record of the chain's end.
+            let until = if path.ends_with("1-of-1.end") { String::new() } else { format!("--until {end}") };
+            let refusal = env.run_failing(&format!("restore place {connect} {until}"));
             assert!(refusal.contains("nothing was written"), "{}: {refusal}", path.display());
-            // Without its newest segment, a backup is only a little older.
-            if damaged.is_some() || path != newest {
-                assert!(
-                    env.run_failing("backup place --verify").contains("damaged or partial"),
-                    "{}",
-                    path.display()
-                );
-            }
+            assert!(
+                env.run_failing("backup place --verify").contains("damaged or partial"),
+                "{}",
+                path.display()
+            );
         }
         fs::write(path, whole).unwrap();
     }

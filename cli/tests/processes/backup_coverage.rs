@@ -262,7 +262,6 @@ fn no_backup_has_the_manifest_of_format_10s_release() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn the_loss_of_a_stopped_backups_newest_files_is_reported() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -272,6 +271,45 @@ fn the_loss_of_a_stopped_backups_newest_files_is_reported() {
     stop(start_backup(&env, ""));
     segments(&env)[kept..].iter().for_each(|newer| fs::remove_file(newer).unwrap());
 
-    let mut verify = env.spawn("backup place --verify");
-    assert!(!verify.wait().success(), "the defect: {}", verify.output());
+    let assert_is_reported = || {
+        assert!(env.run_failing("backup place --verify").contains("is missing"));
+        let (_server, _, connect) = empty_server(&env);
+        assert!(env.run_failing(&format!("restore place {connect}")).contains("the latest time is unknown"));
+    };
+    assert_is_reported();
+    fs::remove_file(env.path("place/changes/1-of-1.end")).unwrap();
+    assert_is_reported();
+
+    // The feed still has those changes.
+    assert!(!stop(start_backup(&env, "")).contains("gap"));
+    assert_eq!(restored(&env, None), "last");
+}
+
+#[test]
+fn a_backup_is_not_ready_before_it_has_read_back_what_it_builds_on() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    stop(start_backup(&env, ""));
+    // The file is sparse, and takes longer to read than the process takes for its first rounds.
+    let rows = fs::File::options().write(true).open(fulls(&env)[0].join("shard-0.jsonl.gz"));
+    rows.unwrap().set_len(4 << 30).unwrap();
+    let _backup = start_backup(&env, "");
+    assert_eq!(fulls(&env).len(), 2);
+}
+
+/// That program sends `SHARD.SETTLE` without a format, and ends only if every shard answers `ERR`.
+#[test]
+fn the_finalising_ends_a_backup_of_format_11_and_not_a_present_one() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 11");
+    let (mut db, backup) = (dev.client("a"), start_backup(&env, ""));
+    db.write("SHARD.SETTLE 0");
+    env.run(&format!("upgrade finalize --connect {}", env.address()));
+    for shard in 0..=2 {
+        let refusal = db.try_call::<redis::Value>(&format!("SHARD.SETTLE {shard}")).unwrap_err();
+        assert_eq!(refusal.code(), Some("ERR"));
+    }
+    db.write_with_retries("OBJ.PUT 1 post later");
+    stop(backup);
+    assert_eq!(restored(&env, None), "later");
 }

@@ -113,7 +113,6 @@ fn a_link_that_raced_a_clear_and_was_written_again_outlives_it_in_format_11() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
     let env = TestEnv::new();
     let (_dev, [mut db, _]) = two_regions(&env, 11);
@@ -124,7 +123,7 @@ fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
     let (_backup, moment) = (start_backup(&env, ""), now());
     await_covered(&env, "place", moment);
     let (_server, mut restored) = restored_at(&env, "place", Some(moment));
-    assert!(time_left(&mut restored, 1) < HOUR - 14_000, "the defect: the object has gained time");
+    assert!(time_left(&mut restored, 1) < HOUR - 14_000, "the object has gained time");
 }
 
 /// The cluster never has that link with that data. But nothing else has the whole block, and no write from after the moment.
@@ -222,6 +221,8 @@ fn a_clock_that_jumps_ahead_shortens_no_restored_ttl() {
         let dev = DevCluster::start(&env, &["a"], 0, &flags);
         let (mut db, began) = (dev.client("a"), now());
         db.write(&format!("OBJ.PUT 1 story full TTL {HOUR}"));
+        // The clock of a process can be shifted only if its folder exists when it starts.
+        std::fs::create_dir(env.path("place")).unwrap();
         let mut backup = start_backup(&env, "");
         db.write(&format!("OBJ.PUT 2 story change TTL {HOUR}"));
         std::thread::sleep(Duration::from_millis(3000 + slack));

@@ -5,6 +5,8 @@ use std::time::Duration;
 use redis::Value;
 
 use crate::backup::count;
+use crate::backup_continuous::{empty_server, start_backup};
+use crate::backup_coverage::stop;
 use crate::harness::{Client, TestEnv, eventually};
 
 #[test]
@@ -48,5 +50,34 @@ fn an_overdue_object_is_absent_for_reads_and_writes_before_it_has_been_deleted()
     for id in stories {
         assert_eq!(db.data(id).is_some(), (4..=10).contains(&id), "{id}");
         assert_eq!(count(&mut db, id, "seen_by"), u64::from(id > 10), "{id}");
+    }
+}
+
+#[test]
+fn a_restore_brings_back_neither_an_expired_object_nor_its_links() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE saw INVERSE seen_by");
+    db.call::<()>("LINK.DEFINE tag");
+    db.write_all((10..30).map(|reader| format!("LINK.ADD {reader} saw 1")));
+    db.write_all(["1 tag 2", "2 tag 1", "10 saw 2"].map(|link| format!("LINK.ADD {link}")));
+    let shards: u16 = db.call::<redis::InfoDict>("INFO").get("shards").unwrap();
+    let pause = |db: &mut Client| db.write_all((0..shards).map(|shard| format!("SHARD.PAUSE {shard} 30000")));
+    let backup = start_backup(&env, "");
+    pause(&mut db);
+    db.write("OBJ.PUT 1 story expired TTL 100");
+    db.write("OBJ.PUT 2 story lasting TTL 3600000");
+    eventually("the story is hidden", || db.data("1 FRESH").is_none());
+    env.run(&format!("backup single --connect {}", env.address()));
+    stop(backup);
+
+    for place in ["single", "place"] {
+        let (_second, mut restored, connect) = empty_server(&env);
+        pause(&mut restored);
+        assert!(env.run(&format!("restore {place} {connect}")).contains("Restored 1 objects and 2 links"));
+        assert_eq!([1, 2].map(|id| restored.data(id)), [None, Some("lasting".into())]);
+        let lists = [(1, "seen_by"), (1, "tag"), (2, "tag"), (10, "saw")];
+        assert_eq!(lists.map(|(id, kind)| count(&mut restored, id, kind)), [0, 0, 1, 1]);
     }
 }

@@ -183,3 +183,18 @@ fn the_ids_are_found_by_name_and_a_doubt_stops_the_import() {
     assert!(output.contains("give --id1 and --id2"), "{output}");
     assert_eq!(db.call::<Vec<redis::Value>>("LINK.TYPES"), []);
 }
+
+#[test]
+fn an_export_outlasts_a_reader_that_stops_for_longer_than_an_unused_read_view_lasts() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let data = "x".repeat(100_000);
+    Client::connect(&env.address()).write_all((0..300).map(|id| format!("OBJ.PUT {id} user {data}")));
+    assert!(std::process::Command::new("mkfifo").arg(env.path("pipe")).status().unwrap().success());
+    let mut export =
+        env.spawn(&format!("export --objects user --format jsonl pipe --connect {}", env.address()));
+    let pipe = std::fs::File::open(env.path("pipe")).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(65));
+    assert_eq!(std::io::read_to_string(pipe).unwrap().lines().count(), 300);
+    assert!(export.wait().success());
+}

@@ -1,11 +1,12 @@
 //! `liana export`: writes all objects or links of one type to a file that `liana import` can read.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
+use tokio::sync::mpsc;
 
 use crate::cluster::{Cluster, Page};
 use crate::files::{Dialect, Writer};
@@ -36,20 +37,35 @@ pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
             let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == row_type.kind());
             ensure!(is_defined, "the link type '{}' is not defined", row_type.kind());
         }
-        let writer =
-            RefCell::new(Writer::create(&file, &dialect, row_type.is_links()).with_context(cannot_write)?);
+        let mut writer = Writer::create(&file, &dialect, row_type.is_links()).with_context(cannot_write)?;
         eprintln!("Exporting {row_type} from {} shards to {}", cluster.shards.len(), file.display());
         let progress = Progress::new(cluster.shards.len() as u64);
         let written = Cell::new(0);
-        let save = |page: Page| {
-            progress.add_rows(page.rows());
-            let rows = select(page, &row_type);
-            written.update(|written| written + rows.len() as u64);
-            rows.iter().try_for_each(|row| writer.borrow_mut().write(row)).with_context(cannot_write)
+        // A slow pipe blocks only this thread, so the read views can be kept open meanwhile.
+        let (sender, mut pages) = mpsc::channel::<Vec<Row>>(1);
+        let writing = tokio::task::spawn_blocking(move || {
+            while let Some(rows) = pages.blocking_recv() {
+                rows.iter().try_for_each(|row| writer.write(row))?;
+            }
+            std::io::Result::Ok(writer)
+        });
+        let export = async |shard| {
+            let mut scan = cluster.start_scan(shard).await?;
+            let views = [scan.read_view];
+            while let Some(page) = scan.next_page().await? {
+                progress.add_rows(page.rows());
+                let rows = select(page, &row_type);
+                written.update(|written| written + rows.len() as u64);
+                tokio::select! { sent = sender.send(rows) => sent?, never = cluster.keep_open(&views) => never }
+            }
+            progress.bar.inc(1);
+            Ok(())
         };
-        let export = async |shard| cluster.scan(shard, save).await.inspect(|()| progress.bar.inc(1));
-        cluster.for_each_shard(cluster.shards.clone(), export).await?;
-        writer.into_inner().finish().with_context(cannot_write)?;
+        let scanned = cluster.for_each_shard(cluster.shards.clone(), export).await;
+        drop(sender);
+        let writer = writing.await?.with_context(cannot_write)?;
+        scanned?;
+        writer.finish().with_context(cannot_write)?;
         let time = progress.finish();
         eprintln!("Exported {} {row_type}, having read the whole graph {time}", HumanCount(written.get()));
         Ok(())
@@ -63,8 +79,7 @@ fn select(page: Page, row_type: &RowType) -> Vec<Row> {
             .flat_map(|list| list.links.into_iter().map(move |link| Row::link(list.id, link)))
             .collect();
     }
-    // A scan gives an object whose TTL has passed one millisecond.
-    let objects = page.objects.into_iter().filter(|(id, _)| page.ttls.get(id) != Some(&1));
+    let objects = page.objects.into_iter().filter(|(id, _)| page.ttls.get(id) != Some(&Row::EXPIRED));
     let objects = objects.filter(|(_, object)| object.kind == row_type.kind());
     objects.map(|(id, object)| Row::Object { id, data: object.data, ttl: None }).collect()
 }

@@ -23,6 +23,9 @@ pub struct RowType {
 }
 
 impl Row {
+    /// A scan and a backup give this TTL to an object whose time has passed.
+    pub const EXPIRED: u64 = 1;
+
     pub fn link(id1: Id, Link { id2, time, data }: Link) -> Row {
         Row::Link { id1, id2, time: Some(time), data }
     }

@@ -3,28 +3,42 @@
 //!
 //! The rows of format 11 have no ages. There the backup's own [pace](Pace) stands in, which counts too little time if anything.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use liana_model::Millis;
 
 use super::boundary::{Boundary, Entry};
 use super::history::History;
 use super::records::Event;
-use super::time::Time;
+use super::time::{Time, Uptime};
 use crate::cluster::Shard;
 
-/// A backup begins a round this often, by its machine's monotonic clock.
-const ROUND: Millis = 2_000;
-/// A longer step between two rounds may be a jump of a clock.
+/// A backup begins a round every two seconds. A longer step than this between two times of the cluster may be a jump.
 const LONGEST_STEP: Millis = 2_500;
-/// A change is made at most this long after the pace that is noted for it, which is that of the round before it.
-const PACE_SLACK: Millis = 2 * ROUND;
+/// A round's two clocks are read up to this far apart.
+const JITTER: Millis = 500;
+/// The times of changes are kept no more exactly, which bounds their memory.
+const GRAIN_US: u64 = 100_000;
 
 /// An age in milliseconds. One that stands in for a missing age can be negative.
 pub type Age = i128;
 
-/// The time that one chain's rounds show to have passed. A step of the cluster's clock counts only if it is a round's length.
+/// The time that one chain's rounds show to have passed. A step of the cluster's clock counts as far as something shows that it
+/// was no jump: the monotonic clock of the backup's machine, or else changes that were made all along it.
 #[derive(Default)]
-pub struct Pace(Vec<(Time, Millis)>);
+pub struct Pace {
+    rounds: Vec<Reading>,
+    /// When the changes since the last round were made.
+    changes: BTreeSet<Time>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    settled: Time,
+    uptime: Option<Uptime>,
+    pace: Millis,
+}
 
 /// When an object expires. It is never before the deadline that the shard has.
 #[derive(Clone, Copy)]
@@ -46,20 +60,66 @@ pub struct Ages {
 }
 
 impl Pace {
-    /// Takes the time at which the next segment's round has settled.
-    pub fn push(&mut self, settled: Time) {
-        let step = self.0.last().map_or(0, |&(before, _)| settled.since(before).as_millis() as Millis);
-        self.0.push((settled, self.end().1 + if step <= LONGEST_STEP { step.min(ROUND) } else { 0 }));
+    /// Takes the next segment. One that ends no round has the time of the round before it. `changes` gives its changes' times.
+    pub fn push(
+        &mut self,
+        settled: Time,
+        uptime: Option<Uptime>,
+        changes: impl FnOnce() -> Result<Vec<Time>>,
+    ) -> Result<()> {
+        let before = self.rounds.last().copied().unwrap_or_default();
+        let (step, ends_round) = (millis_between(before.settled, settled), settled != before.settled);
+        if !ends_round || step > LONGEST_STEP {
+            self.changes.extend(changes()?.into_iter().map(|time| Time(time.0 - time.0 % GRAIN_US)));
+        }
+        if !ends_round {
+            return Ok(());
+        }
+        let changes = std::mem::take(&mut self.changes);
+        let counted = match uptime.zip(before.uptime).and_then(|(now, then)| now.millis_since(then)) {
+            Some(measured) if step <= measured + JITTER => step,
+            Some(measured) => measured,
+            None => {
+                let within = changes.into_iter().filter(|time| (before.settled..settled).contains(time));
+                let times = Vec::from_iter([before.settled].into_iter().chain(within).chain([settled]));
+                let steps = times.windows(2).map(|pair| millis_between(pair[0], pair[1]));
+                steps.filter(|&step| step <= LONGEST_STEP).sum()
+            }
+        };
+        self.rounds.push(Reading { settled, uptime, pace: before.pace + counted });
+        Ok(())
     }
 
-    /// The last round's time and pace.
-    pub fn end(&self) -> (Time, Millis) {
-        self.0.last().copied().unwrap_or_default()
+    pub fn rounds(&self) -> usize {
+        self.rounds.len()
     }
 
+    /// The last round's time.
+    pub fn end(&self) -> Time {
+        self.rounds.last().map(|last| last.settled).unwrap_or_default()
+    }
+
+    /// The lowest pace that this time can have.
     fn at(&self, time: Time) -> Millis {
-        self.0.iter().rfind(|&&(settled, _)| settled <= time).map_or(0, |&(_, pace)| pace)
+        let Some(round) = self.rounds.iter().rposition(|it| it.settled <= time) else { return 0 };
+        let by_next = |next: &Reading| next.pace.saturating_sub(millis_between(time, next.settled));
+        self.rounds.get(round + 1).map_or(0, by_next).max(self.rounds[round].pace)
     }
+
+    /// The highest pace of a change that was made at this time, and saved after so many rounds. It was made before the second
+    /// of the later rounds.
+    pub fn of_change(&self, time: Time, rounds: usize) -> Millis {
+        let around = &self.rounds[rounds.saturating_sub(1)..self.rounds.len().min(rounds + 2)];
+        let Some(before) = around.iter().take(2).rposition(|it| it.settled <= time) else {
+            return around.last().map_or(0, |it| it.pace);
+        };
+        let by_clock = around[before].pace + millis_between(around[before].settled, time);
+        around.get(before + 1).map_or(by_clock, |next| next.pace.min(by_clock))
+    }
+}
+
+fn millis_between(earlier: Time, later: Time) -> Millis {
+    (later.0 / 1000).saturating_sub(earlier.0 / 1000)
 }
 
 impl Deadline {
@@ -71,9 +131,10 @@ impl Deadline {
 
 impl Ages {
     pub fn read(history: &History, shard: Shard, boundary: &Boundary) -> Result<Ages> {
-        let (mut offset, mut view) = (None, None);
+        let (pace, mut offset, mut view) = (history.pace(shard), None, None);
         history.events(shard, |event| {
-            offset = offset.or(event.age.map(|age| Age::from(age) - Age::from(event.pace)));
+            offset = offset
+                .or_else(|| Some(Age::from(event.age?) - Age::from(pace.at(event.made).min(event.pace))));
             // The full backup has settled each shard just after it opened the views.
             if !history.is_in_base(shard, &event) && event.made <= history.base.from {
                 view = view.or(event.age);
@@ -81,7 +142,7 @@ impl Ages {
             Ok(())
         })?;
         let offset = offset.unwrap_or(0);
-        let paced = |time| offset + Age::from(history.pace(shard).at(time));
+        let paced = |time| offset + Age::from(pace.at(time));
         let pass = boundary.passes[usize::from(shard)];
         let moment = match (pass.last, pass.next.and_then(|next| next.age)) {
             (Entry { age: Some(last), time, .. }, next) => {
@@ -89,7 +150,10 @@ impl Ages {
             }
             (_, next) => paced(boundary.time).min(next.map_or(Age::MAX, Age::from)),
         };
-        let view = view.map_or_else(|| paced(history.base.from) + Age::from(PACE_SLACK), Age::from);
+        let rounds =
+            pace.rounds.iter().rposition(|it| it.settled <= history.base.from).map_or(0, |last| last + 1);
+        let view =
+            view.map_or_else(|| offset + Age::from(pace.of_change(history.base.from, rounds)), Age::from);
         Ok(Ages { offset, view, moment })
     }
 
@@ -100,7 +164,7 @@ impl Ages {
 
     /// For an object that the event has left with this TTL.
     pub fn deadline_after(&self, event: &Event, ttl: Millis) -> Deadline {
-        let written = event.age.map_or(self.offset + Age::from(event.pace + PACE_SLACK), Age::from);
+        let written = event.age.map_or(self.offset + Age::from(event.pace), Age::from);
         Deadline { age: written + Age::from(ttl), ttl }
     }
 }
@@ -109,12 +173,29 @@ impl Ages {
 mod tests {
     use super::*;
 
+    fn at(seconds: u64) -> Time {
+        Time(seconds * 1_000_000)
+    }
+
+    /// Each segment's time, and those of its changes. They have no uptimes, as the program of format 11 wrote them.
+    fn pace_of<'c>(segments: impl IntoIterator<Item = (u64, &'c [u64])>) -> Pace {
+        let mut pace = Pace::default();
+        for (settled, changes) in segments {
+            pace.push(at(settled), None, || Ok(changes.iter().copied().map(at).collect())).unwrap();
+        }
+        pace
+    }
+
     #[test]
     fn the_pace_counts_no_jump_of_the_clock() {
-        let mut pace = Pace::default();
-        for seconds in [0, 100, 102, 104, 3706, 3708, 110, 112, 14, 116] {
-            pace.push(Time(seconds * 1_000_000));
-        }
-        assert_eq!(pace.end().1, 8_000);
+        let pace = pace_of([0, 100, 102, 104, 3706, 3708, 110, 112, 14, 116].map(|it| (it, &[][..])));
+        assert_eq!(pace.at(Time::END), 8_000);
+    }
+
+    #[test]
+    fn a_long_step_counts_as_far_as_changes_were_made_all_along_it() {
+        let pace = pace_of([(100, &[][..]), (100, &[102, 104]), (3710, &[106, 3706, 3708]), (3712, &[])]);
+        assert_eq!([100, 3710, 3712].map(|it| pace.at(at(it))), [0, 10_000, 12_000]);
+        assert_eq!([104, 3708, 3711].map(|it| pace.of_change(at(it), 1)), [4_000, 10_000, 11_000]);
     }
 }

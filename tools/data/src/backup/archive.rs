@@ -4,9 +4,10 @@
 //!   cluster-ID                          an empty file, which keeps other clusters' backups out
 //!   full/TIME-RANDOM/shard-N.jsonl.gz   a full backup, which is complete once it has SHA256SUMS
 //!   changes/1-of-4/000000000123         a segment of the chain of the first of four processes
+//!   changes/1-of-4.end                  the number of that chain's newest segment
 //! ```
 //!
-//! No file is ever replaced, and no two full backups have one name.
+//! No other file is ever replaced, and no two full backups have one name.
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::Write;

@@ -68,17 +68,25 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
             Watcher::new(chain, known)
         };
         let chains = || Part::all(part.count.into()).map(watch).collect::<Vec<_>>();
-        let mut scheduler = None;
+        let (mut scheduler, mut has_read_back) = (None, None);
         if part.index == 0 {
-            scrub::spawn(place.open()?, part.count.into(), findings.clone(), metrics.clone())?;
+            has_read_back =
+                Some(scrub::spawn(place.open()?, part.count.into(), findings.clone(), metrics.clone())?);
             retention::spawn(place.open()?, schedule.keep, part.count.into(), findings, metrics.clone())?;
             scheduler = Some(Scheduler::new(schedule.full_every, connect, place, &cluster.id, &metrics));
         }
         eprintln!("Saving the changes of cluster {} to {place}", cluster.id);
         let (own_chains, watched, stop) = (chains(), chains(), watch::Sender::new(false));
         let saver = Saver::new(cluster, connect, part, own_chains, metrics.clone(), stop.subscribe());
-        let monitor =
-            Monitor::new(inventory, part, &metrics, watched, saver.broken_checkpoint.clone(), scheduler);
+        let monitor = Monitor::new(
+            inventory,
+            part,
+            &metrics,
+            watched,
+            saver.broken_checkpoint.clone(),
+            scheduler,
+            has_read_back,
+        );
         save_until_stopped(saver, monitor, part, stop).await
     })
 }

@@ -3,6 +3,7 @@
 //! A restore, an undo, `--verify`, retention, the schedule of full backups and all that a running backup reports go by
 //! [`Coverage::of`], so none of them can believe in a time that another would refuse.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +51,8 @@ pub struct Reach {
     pub is_current: bool,
     /// The reach might be longer but for this.
     pub damage: Option<String>,
+    /// What the clock of the first part's machine showed once the last segment had been written.
+    written: Option<Time>,
 }
 
 pub enum Latest {
@@ -86,14 +89,19 @@ impl Coverage {
         Ok(coverage)
     }
 
-    /// What a user may ask for. Only here does this machine's clock count, and only to refuse the times that a server's clock
-    /// has shown too early. It never changes [the latest](Coverage::latest).
+    /// What a user may ask for. Only here do the clocks of this machine and of the backup's count, and only to refuse the times
+    /// that a server's clock has shown too early. They never change [the latest](Coverage::latest).
     pub async fn until_now(inventory: &mut Inventory) -> Result<Coverage> {
         let (mut coverage, now) = (Coverage::of(inventory, Scope::All).await?, Time::now());
         let present = coverage.newest().map_or(now, |(_, last)| last.max(now));
+        // By the last segment. A full backup that was taken after a leap shares that with the one that shows the leap.
+        let mut leaps = HashMap::new();
         for backup in &mut coverage.backups {
-            backup.drop_leap_over(now, inventory).await?;
-            backup.reach.end_by(present);
+            let last_segment = backup.reach.ends.first().map(|end| end.checksum);
+            for time in backup.reach.written.into_iter().chain([now]) {
+                leaps.extend(backup.drop_leap_over(time, inventory).await?.map(|leap| (last_segment, leap)));
+            }
+            backup.reach.end_by(leaps.get(&last_segment).copied().unwrap_or(present));
         }
         Ok(coverage)
     }
@@ -241,11 +249,12 @@ impl Backup {
     }
 
     /// `present` is a time that was read after the last segment had been written. If the reach goes beyond it because the
-    /// cluster's clock has leapt over it, nothing since that leap is covered: the changes have wrong dates.
-    async fn drop_leap_over(&mut self, present: Time, inventory: &mut Inventory) -> Result<()> {
+    /// cluster's clock has leapt over it, nothing since that leap is covered: the changes have wrong dates. Returns the
+    /// last time before it.
+    async fn drop_leap_over(&mut self, present: Time, inventory: &mut Inventory) -> Result<Option<Time>> {
         let ahead = self.reach.times.end().since(present);
         if ahead.is_zero() || !self.reach.times.contains(&present) {
-            return Ok(());
+            return Ok(None);
         }
         let (chain, start) = &self.full.chains()[0];
         let (mut before, mut after) = (Header { number: start - 1, ..Header::default() }, self.reach.ends[0]);
@@ -255,28 +264,40 @@ impl Backup {
                 Ok(middle) => after = middle,
                 Err(error) if is_outage(&error) => return Err(error),
                 // No restore gets past this segment anyway.
-                Err(_) => return Ok(()),
+                Err(_) => return Ok(None),
             }
         }
-        if after.covered.since(before.covered) >= ahead.max(SMALLEST_FALL) {
-            self.reach.end_by(before.covered);
-        }
-        Ok(())
+        let is_leap = after.covered.since(before.covered) >= ahead.max(SMALLEST_FALL);
+        Ok(is_leap.then_some(before.covered).inspect(|&time| self.reach.end_by(time)))
     }
 }
 
 impl Reach {
     async fn of(full: &Full, inventory: &mut Inventory) -> Result<Reach> {
         let (mut ends, mut is_current, mut damage) = (Vec::new(), true, None);
+        let (has_ends, mut written) = (full.manifest.base.as_ref().is_some_and(|base| base.has_ends), None);
         for (chain, start) in full.chains() {
-            let run = inventory.run(&chain, start).await?;
+            // In this order, a running backup cannot have noted a segment that the run does not find.
+            let (noted, run) = (chain.end().await?, inventory.run(&chain, start).await?);
+            let loss = match noted {
+                Ok(Some(noted)) => {
+                    // A writer can be killed between a segment and its note.
+                    if ends.is_empty() && noted.number + 1 >= run.end.number {
+                        written = Some(noted.written);
+                    }
+                    (noted.number > run.end.number)
+                        .then(|| format!("{} is missing", chain.name(noted.number)))
+                }
+                Ok(None) => has_ends.then(|| format!("{} is missing", chain.name_of_end())),
+                Err(damage) => Some(format!("{damage:#}")),
+            };
             ends.push(run.end);
             is_current &= run.is_current;
-            damage = damage.or(run.damage);
+            damage = damage.or(run.damage).or(loss.filter(|_| run.is_current));
         }
         let from = full.manifest.base.as_ref().map_or(Time::END, |base| base.from);
         let times = from..=ends.iter().map(|end| end.covered).min().unwrap_or_default();
-        Ok(Reach { times, ends, is_current, damage })
+        Ok(Reach { times, ends, is_current, damage, written })
     }
 
     fn end_by(&mut self, time: Time) {

@@ -18,7 +18,7 @@ use super::inventory::{Findings, Inventory};
 use super::late_writes::{Redo, is_saved_side};
 use super::place::{Place, Store, Upload};
 use super::purged_links::PurgedLinks;
-use super::segment::Chain;
+use super::segment::{Chain, Part};
 use super::time::Time;
 use super::unsaved_links::UnsavedLinks;
 use super::{continuous, tail};
@@ -65,6 +65,7 @@ struct Start {
     format: u32,
     began: Time,
     after: BTreeMap<String, u64>,
+    has_ends: bool,
 }
 
 /// One shard's file.
@@ -122,7 +123,11 @@ pub(super) async fn add_full(
         let known = archive::known_segment(&fulls, &chain.folder);
         after.insert(chain.folder.clone(), chain.last_number(known).await?.unwrap_or(known));
     }
-    let start = Start::now(cluster, after).await?;
+    let mut has_ends = true;
+    for part in Part::all(segments.as_ref().map_or(0, Vec::len)) {
+        has_ends &= store.exists(&Chain::new(store, &cluster.id, part).name_of_end()).await?;
+    }
+    let start = Start { has_ends, ..Start::now(cluster, after).await? };
     let full = NewFull::new(store, start.began).await?;
     let result = back_up(cluster, Target::Archive(&full), start, segments, progress).await;
     if result.is_err() {
@@ -137,7 +142,12 @@ impl Start {
         let format = if_supported(Statuses::read(cluster).await)?.map_or(FORMAT, |_| FORMAT_OF_FLEET);
         // A cluster that cannot tell its time has no continuous backup with whose times this one could be compared.
         let settled = if_supported(tail::settle(cluster, cluster.shards.end).await)?;
-        Ok(Start { format, began: settled.map_or_else(Time::now, |settled| settled.time), after })
+        Ok(Start {
+            format,
+            began: settled.map_or_else(Time::now, |settled| settled.time),
+            after,
+            has_ends: false,
+        })
     }
 }
 
@@ -151,7 +161,7 @@ fn if_supported<T>(result: Result<T>) -> Result<Option<T>> {
 async fn back_up(
     cluster: &Cluster,
     target: Target<'_>,
-    Start { format, began, after }: Start,
+    Start { format, began, after, has_ends }: Start,
     segments: Option<Vec<u64>>,
     progress: &Progress,
 ) -> Result<Manifest> {
@@ -167,7 +177,7 @@ async fn back_up(
                 cluster.on_every_shard(async |shard| Ok(tail::settle(cluster, shard).await?.time)).await?;
             let (from, views) =
                 (times.into_iter().max().unwrap_or_default(), cut.views.iter().map(|it| it.index).collect());
-            base = Some(Base { from, views, segments, rows: Vec::new() });
+            base = Some(Base { from, views, segments, rows: Vec::new(), has_ends });
         }
         Ok((read_shards(cluster, cut, Some(target), progress).await?, base))
     };
@@ -190,6 +200,7 @@ async fn back_up(
         last_id,
         objects: 0,
         links: 0,
+        has_ttls: None,
         base,
     }
     .with_rows(&rows);
@@ -250,7 +261,7 @@ async fn read_shards(
     };
     let counts = tokio::select! {
         counts = copy => counts?,
-        never = cut.keep_open(cluster) => never,
+        never = cluster.keep_open(&cut.views) => never,
     };
     // Most of these links were just being written. Any other would be missing from the backup.
     match unsaved.into_inner().list() {

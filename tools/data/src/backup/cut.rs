@@ -5,8 +5,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 use liana_client::LinkType;
 
 use super::late_writes::Redo;
@@ -15,10 +13,6 @@ use crate::cluster::{Cluster, LateWrite, ReadView, Shard};
 /// An attempt fails if another backup begins at the same moment, or if it takes longer than the shards keep a cut.
 const ATTEMPTS: u32 = 8;
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
-const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
-const CONCURRENT_KEEP_OPENS: usize = 32;
-/// The cursor of an empty last page.
-const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
 
 #[derive(Default)]
 pub struct Cut {
@@ -74,19 +68,5 @@ impl Cut {
     pub fn redo(&self, shard: Shard) -> Result<Redo<'_>> {
         let writes = self.late_writes.get(usize::from(shard)).filter(|_| !self.leaves_blocks_partial);
         Redo::new(writes.map_or(&[], Vec::as_slice), &self.link_types)
-    }
-
-    /// Keeps the views open on every replica, so that a scan that starts late, or that loses its replica, can go on.
-    pub async fn keep_open(&self, cluster: &Cluster) -> ! {
-        let touch = async |&view: &ReadView| {
-            let replicas = cluster.replicas(view.shard).await.unwrap_or_default();
-            let touch_replica =
-                async |node: &String| cluster.page(view, END_OF_SHARD, &["REPLICA", node]).await;
-            join_all(replicas.iter().map(touch_replica)).await;
-        };
-        loop {
-            tokio::time::sleep(KEEP_OPEN_EVERY).await;
-            stream::iter(&self.views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
-        }
     }
 }

@@ -52,6 +52,9 @@ pub struct Manifest {
     pub objects: u64,
     /// The number of links. A link and its inverse count as one.
     pub links: u64,
+    /// Whether any object expires. Older backups do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_ttls: Option<bool>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<Base>,
 }
@@ -68,6 +71,9 @@ pub struct Base {
     pub segments: Vec<u64>,
     /// By shard.
     pub rows: Vec<SavedRows>,
+    /// Every chain has a record of its [end](super::segment::End). The program of format 11 kept none.
+    #[serde(default)]
+    pub has_ends: bool,
 }
 
 /// What one shard's file holds.
@@ -105,15 +111,13 @@ impl Manifest {
 
     /// Sets the totals from what each shard's file holds, and raises the format to what they need.
     pub fn with_rows(self, rows: &[SavedRows]) -> Manifest {
-        let plain = if rows.iter().any(|it| it.has_ttls) {
-            FORMAT_OF_FLEET
-        } else {
-            self.format.min(FORMAT_OF_FLEET)
-        };
+        let has_ttls = rows.iter().any(|it| it.has_ttls);
+        let plain = if has_ttls { FORMAT_OF_FLEET } else { self.format.min(FORMAT_OF_FLEET) };
         Manifest {
             format: if self.base.is_some() { FORMAT_WITH_BASE } else { plain },
             objects: rows.iter().map(|it| it.objects).sum(),
             links: rows.iter().map(|it| it.links).sum(),
+            has_ttls: Some(has_ttls),
             ..self
         }
     }

@@ -39,7 +39,7 @@ pub struct History {
     pub catalog: Catalog,
     /// The highest id that had been handed out.
     pub last_id: Id,
-    /// The runs of records, by shard, each after its [pace](Event::pace). The last shard is the catalog's.
+    /// The runs of records, by shard, each after the number of rounds before it. The last shard is the catalog's.
     runs: Spill,
     /// By part.
     paces: Vec<Pace>,
@@ -74,8 +74,8 @@ impl History {
             let mut segments = std::pin::pin!(archive::segments(&chain, start..=end.number));
             while let Some((header, body)) = segments.try_next().await? {
                 history.last_id = history.last_id.max(body.last_id);
-                history.add(body.changes, body.catalog.as_deref())?;
-                history.paces[part].push(header.delivered);
+                history.add(body.changes.clone(), body.catalog.as_deref())?;
+                history.paces[part].push(header.delivered, body.settled_at, || times_of(&body.changes))?;
                 if header.covered > time {
                     break;
                 }
@@ -90,7 +90,7 @@ impl History {
             self.catalog = catalog;
         }
         runs.into_iter()
-            .try_for_each(|(shard, run)| self.runs.push(shard.into(), &(self.pace(shard).end().1, run)))
+            .try_for_each(|(shard, run)| self.runs.push(shard.into(), &(self.pace(shard).rounds(), run)))
     }
 
     pub fn pace(&self, shard: Shard) -> &Pace {
@@ -99,7 +99,7 @@ impl History {
 
     /// The segments have every shard's events up to this time.
     pub fn complete_until(&self) -> Time {
-        self.paces.iter().map(|pace| pace.end().0).min().unwrap_or_default()
+        self.paces.iter().map(Pace::end).min().unwrap_or_default()
     }
 
     pub fn has_events(&self, shard: Shard) -> bool {
@@ -108,8 +108,10 @@ impl History {
 
     /// The shard's events, in order. The first may be from before the full backup's view.
     pub fn events(&self, shard: Shard, mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
-        self.runs.read(shard.into(), |(pace, run): (_, Bytes)| {
-            records::decode(shard, &run, |event| visit(Event { pace, ..event }))
+        self.runs.read(shard.into(), |(rounds, run): (_, Bytes)| {
+            records::decode(shard, &run, |event| {
+                visit(Event { pace: self.pace(shard).of_change(event.made, rounds), ..event })
+            })
         })
     }
 
@@ -150,6 +152,17 @@ impl History {
         })?;
         (0..count).try_for_each(|number| job(&Slice { share: Some((&events, &rows, number)), ..whole }))
     }
+}
+
+fn times_of(runs: &[(Shard, Bytes)]) -> Result<Vec<Time>> {
+    let mut times = Vec::new();
+    for (shard, run) in runs {
+        records::decode(*shard, run, |event| {
+            times.push(event.made);
+            Ok(())
+        })?;
+    }
+    Ok(times)
 }
 
 impl Slice<'_> {

@@ -2,8 +2,8 @@
 //! so does the call for a full backup. What the process has written counts only once it is found in the place.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -31,8 +31,9 @@ pub struct Monitor {
     /// Those of all parts.
     chains: Vec<Watcher>,
     broken_checkpoint: Arc<AtomicU64>,
-    /// Only the first part has one.
+    /// Only the first part has these two. A listing does not show damage, so nothing is claimed before [the scrub](super::scrub).
     scheduler: Option<Scheduler>,
+    has_read_back: Option<Arc<AtomicBool>>,
     next_listing: Instant,
     has_listed_since_signal: bool,
     /// The newest continuous backup has had this process's number of parts. One of another number that comes later has a
@@ -51,6 +52,7 @@ impl Monitor {
         chains: Vec<Watcher>,
         broken_checkpoint: Arc<AtomicU64>,
         scheduler: Option<Scheduler>,
+        has_read_back: Option<Arc<AtomicBool>>,
     ) -> Monitor {
         Monitor {
             inventory,
@@ -59,6 +61,7 @@ impl Monitor {
             chains,
             broken_checkpoint,
             scheduler,
+            has_read_back,
             next_listing: Instant::now(),
             has_listed_since_signal: false,
             has_taken_over: false,
@@ -93,6 +96,7 @@ impl Monitor {
     async fn look(&mut self, saved: Saved) -> Result<bool> {
         let is_stopping = saved.signal.is_some();
         let is_idle = self.scheduler.as_mut().is_some_and(|scheduler| scheduler.is_idle(is_stopping));
+        let is_checked = self.has_read_back.as_ref().is_none_or(|it| it.load(Acquire));
         let coverage = self.coverage(is_stopping).await?;
         let own = || coverage.backups.iter().filter(|it| it.reach.ends.len() == usize::from(self.part.count));
         let leads_here = |backup: &&Backup| {
@@ -107,7 +111,7 @@ impl Monitor {
         let reaches =
             |time| restorable.filter(|it| it.last() >= Some(time) && coverage.hiding_damage().is_none());
         match (reaches(saved.first), damage) {
-            (Some(backup), _) if !self.is_ready => {
+            (Some(backup), _) if !self.is_ready && is_checked => {
                 println!("ready: the backup covers every moment from {} on", backup.reach.times.start())
             }
             (None, Some(why))
@@ -117,8 +121,8 @@ impl Monitor {
             }
             _ => {}
         }
-        self.is_ready = reaches(saved.first).is_some();
-        if self.is_ready || self.metrics.has_been_ready() {
+        self.is_ready = reaches(saved.first).is_some() && is_checked;
+        if reaches(saved.first).is_some() || self.metrics.has_been_ready() {
             // A time that is ahead of the cluster's says nothing of the lag.
             match self.latest {
                 Some(latest) if latest > saved.now() => {}
@@ -129,7 +133,7 @@ impl Monitor {
         if !self.inventory.run(chain, saved.checkpoint).await?.is_current {
             self.broken_checkpoint.store(saved.checkpoint, Relaxed);
         }
-        let may_stop = saved.signal.and_then(reaches).is_some();
+        let may_stop = saved.signal.and_then(reaches).is_some() && is_checked;
         if self.is_full_due(&coverage, current, saved) && is_idle && !may_stop {
             self.begin_full().await?;
         }

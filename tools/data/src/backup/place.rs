@@ -178,7 +178,7 @@ impl Store {
         }
     }
 
-    /// Writes a file in one step. No other writer may have its name.
+    /// Writes a file in one step, in the place of any other with its name.
     pub async fn write(&self, name: &str, contents: Vec<u8>) -> Result<()> {
         Ok(self.files.put(&name.into(), contents.into()).await.map(drop)?)
     }

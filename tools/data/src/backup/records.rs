@@ -39,7 +39,7 @@ pub struct Event {
     pub made: Time,
     /// The shard's age at that entry, which format 11 lacks.
     pub age: Option<Millis>,
-    /// The backup's [pace](super::ages::Pace) before it saved the event. Only a [history](super::history) knows it.
+    /// The highest [pace](super::ages::Pace) at which it can have been made. Only a [history](super::history) knows it.
     pub pace: Millis,
     pub origin: Origin,
     pub what: What,

@@ -1,15 +1,16 @@
 //! `liana restore`: loads a backup into an empty cluster. It is a [bulk load](crate::bulk), which sorts the rows for
 //! the new cluster's shards, and adds each link's inverse.
 
+use std::collections::HashSet;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use indicatif::HumanCount;
+use anyhow::{Context, Error, Result, ensure};
+use indicatif::{HumanCount, ProgressBar};
 use liana_admin::ConnectArgs;
 use liana_model::command::AdminCommand;
 use liana_model::new_ids::IdClock;
 
-use super::folder::{BackupFolder, Manifest};
+use super::folder::{BackupFolder, Manifest, SavedRows};
 use super::place::Place;
 use super::source::Source;
 use super::time::Time;
@@ -17,6 +18,7 @@ use crate::bulk::{self, BulkArgs, ConfirmArgs, Sorter, Statuses};
 use crate::cluster::{Cluster, InFlightArgs, Page};
 use crate::files::{Lines, json};
 use crate::progress::Progress;
+use crate::row::Row;
 
 /// The arguments of `liana restore`.
 #[derive(clap::Args)]
@@ -41,7 +43,7 @@ pub struct Args {
 pub fn run(Args { place, until, in_flight, sorting, confirm, connect }: Args) -> Result<()> {
     let Source { folder, manifest, temporary: _kept } = Source::open(&place, until, &sorting)?;
     let contents =
-        format!("{} objects and {} links", HumanCount(manifest.objects), HumanCount(manifest.links));
+        |objects, links| format!("{} objects and {} links", HumanCount(objects), HumanCount(links));
     connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::for_load(client, &connect).await?;
         let progress = Progress::new(folder.bytes());
@@ -52,25 +54,27 @@ pub fn run(Args { place, until, in_flight, sorting, confirm, connect }: Args) ->
                 check_empty(cluster, &manifest).await?;
             }
             progress.print(format!(
-                "Restoring {contents} of cluster {} into cluster {}",
-                manifest.cluster, cluster.id
+                "Restoring {} of cluster {} into cluster {}",
+                contents(manifest.objects, manifest.links),
+                manifest.cluster,
+                cluster.id
             ));
             let mut sorter = Sorter::new(cluster.shards.end, &manifest.link_types, &sorting)?;
-            read_rows(&folder, &manifest, &mut sorter, &progress)?;
+            let rows = sort_rows(&folder, &manifest, &mut sorter, &progress)?;
             let sorted = sorter.finish()?;
             if interrupted.is_some_and(|load| !sorted.repeats(&load)) {
                 let is_closed = Statuses::read(cluster).await?.is_closed();
                 ensure!(!is_closed, "the cluster holds part of another backup or bulk import");
                 check_empty(cluster, &manifest).await?;
             }
-            Ok(sorted)
+            Ok((sorted, rows))
         };
-        let sorted = sort.await.context("the restore has not begun")?;
+        let (sorted, rows) = sort.await.context("the restore has not begun")?;
         progress.bar.finish_and_clear();
         let reserve = async || reserve_old_ids(cluster, &manifest).await;
         let confirm = async |load| confirm.confirm_close(load, cluster, &connect).await;
         bulk::load(cluster, sorted, in_flight, reserve, confirm).await?;
-        println!("Restored {contents} {}", progress.finish());
+        println!("Restored {} {}", contents(rows.objects, rows.links), progress.finish());
         Ok(())
     })
 }
@@ -84,19 +88,53 @@ async fn check_empty(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
     bulk::check_link_types(&cluster.link_types().await?, &manifest.link_types)
 }
 
-fn read_rows(
+/// Finishes the expiry of each object whose time had passed, by leaving it out with its lists. Returns what remains.
+fn sort_rows(
     folder: &BackupFolder,
     manifest: &Manifest,
     sorter: &mut Sorter,
     progress: &Progress,
+) -> Result<SavedRows> {
+    let (mut expired, mut sorted) = (HashSet::new(), SavedRows::default());
+    if manifest.has_ttls != Some(false) {
+        read_rows(folder, manifest, &ProgressBar::hidden(), json::may_have_ttl, |_, row| {
+            if let Row::Object { id, ttl: Some(Row::EXPIRED), .. } = row {
+                expired.insert(id);
+            }
+            Ok(())
+        })?;
+    }
+    let has_inverse = |kind: &str| manifest.link_types.get(kind).is_some_and(Option::is_some);
+    let sort = |kind: &str, row| {
+        progress.add_rows(1);
+        match row {
+            Row::Object { id, .. } | Row::Link { id1: id, .. } if expired.contains(&id) => Ok(()),
+            Row::Link { id2, .. } if expired.contains(&id2) && has_inverse(kind) => Ok(()),
+            row => {
+                sorted.count(&row);
+                sorter.put(sorter.check(kind, row).map_err(Error::msg)?)
+            }
+        }
+    };
+    read_rows(folder, manifest, &progress.bar, |_| true, sort)?;
+    Ok(sorted)
+}
+
+fn read_rows(
+    folder: &BackupFolder,
+    manifest: &Manifest,
+    bar: &ProgressBar,
+    is_wanted: impl Fn(&[u8]) -> bool,
+    mut visit: impl FnMut(&str, Row) -> Result<()>,
 ) -> Result<()> {
     for shard in 0..manifest.shards {
-        let mut lines = Lines::open(&folder.rows_path(shard), &progress.bar)?;
+        let mut lines = Lines::open(&folder.rows_path(shard), bar)?;
         while let Some(line) = lines.next()? {
-            let locate = |why| anyhow!("{}:{}: {why}", lines.name, lines.number);
-            let (kind, row) = json::read_typed(&line).map_err(locate)?;
-            sorter.put(sorter.check(&kind, row).map_err(locate)?)?;
-            progress.add_rows(1);
+            if is_wanted(&line) {
+                let visited =
+                    json::read_typed(&line).map_err(Error::msg).and_then(|(kind, row)| visit(&kind, row));
+                visited.with_context(|| format!("{}:{}", lines.name, lines.number))?;
+            }
         }
     }
     Ok(())

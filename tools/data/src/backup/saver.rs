@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::metrics::Metrics;
 use super::segment::{Body, Chain, Header, Part, Watcher};
 use super::tail::{Batch, Gap, Tail};
-use super::time::Time;
+use super::time::{Time, Uptime};
 use crate::cluster::Cluster;
 
 /// A change is covered after two or three rounds. Each round costs every shard a log entry, and the place a file.
@@ -62,6 +62,8 @@ pub struct Saver<'a> {
     /// How many attempts have failed since the last whole round, and how often the process has turned to another address.
     failures: u32,
     moves: usize,
+    /// A shard that has not answered may have had no primary, and then its age has stood still.
+    has_missed_shard: bool,
     part: Part,
     chain: Chain,
     /// The chains of the other parts.
@@ -104,6 +106,7 @@ impl<'a> Saver<'a> {
             connect,
             failures: 0,
             moves: 0,
+            has_missed_shard: false,
             part,
             chain,
             others: chains,
@@ -178,6 +181,7 @@ impl<'a> Saver<'a> {
         let Some(last) = self.chain.last_number(self.head.number).await? else {
             // A number is never used again, since a full backup would take the new segment for the one that it needs.
             ensure!(self.head.number == 0, Gap(format!("{} is gone", self.chain.name(self.head.number))));
+            self.chain.note_end(0).await?;
             return self.start().await;
         };
         match self.chain.positions_after(last).await? {
@@ -212,7 +216,7 @@ impl<'a> Saver<'a> {
         tail.read_catalog(&self.cluster).await?;
         self.check_is_same(&Cluster::new(self.cluster.client.clone()).await?)?;
         let header = Header { unbroken_since: self.head.number + 1, ..Header::default() };
-        Ok(self.append(header, &mut tail, Batch::default()).await?.then_some(tail))
+        Ok(self.append(header, &mut tail, Batch::default(), None).await?.then_some(tail))
     }
 
     async fn save_round(&mut self, mut tail: Tail) -> Result<Option<Tail>> {
@@ -220,17 +224,20 @@ impl<'a> Saver<'a> {
         let delivered =
             others.iter().map(|head| head.unwrap_or_default().delivered).fold(self.head.delivered, Time::min);
         let is_stopping = *self.is_stopping.borrow();
+        let uptime = Uptime::now().filter(|_| !self.has_missed_shard);
+        self.has_missed_shard = true;
         let mut round = tail.begin_round(&self.cluster).await?;
         let settled = (round.latest(), Instant::now());
         let mut batch = tail.next_batch(&self.cluster, &mut round).await?;
         while round.has_more() {
-            if !self.append(self.head, &mut tail, batch).await? {
+            if !self.append(self.head, &mut tail, batch, None).await? {
                 return Ok(None);
             }
             batch = tail.next_batch(&self.cluster, &mut round).await?;
         }
         let mut header = self.head;
         let finished = round.finish().inspect(|_| self.failures = 0);
+        self.has_missed_shard = finished.is_err();
         match finished {
             // Later entries may have the very time at which a shard has settled.
             Ok(time) => {
@@ -239,9 +246,12 @@ impl<'a> Saver<'a> {
             }
             Err(ref error) => self.report(error),
         }
-        let is_saved = self.append(header, &mut tail, batch).await?;
+        let is_saved = self.append(header, &mut tail, batch, uptime.filter(|_| finished.is_ok())).await?;
         // If another writer has come first, its segment serves as well.
         if finished.is_ok() {
+            if is_saved {
+                self.chain.note_end(self.head.number).await?;
+            }
             let Header { number, checkpoint, unbroken_since, .. } = self.head;
             let before = self.rounds.borrow().filter(|before| before.unbroken_since == unbroken_since);
             let first = before.map_or(settled.0, |before| before.first);
@@ -259,7 +269,13 @@ impl<'a> Saver<'a> {
     }
 
     /// Saves the next segment, whose times are those of `header`. Returns false unless it has become the chain's newest.
-    async fn append(&mut self, mut header: Header, tail: &mut Tail, batch: Batch) -> Result<bool> {
+    async fn append(
+        &mut self,
+        mut header: Header,
+        tail: &mut Tail,
+        batch: Batch,
+        settled_at: Option<Uptime>,
+    ) -> Result<bool> {
         (header.number, header.previous) = (self.head.number + 1, self.head.checksum);
         let bytes: usize = batch.runs.iter().map(|(_, run)| run.len()).sum();
         let is_checkpoint = header.number == header.unbroken_since
@@ -276,6 +292,7 @@ impl<'a> Saver<'a> {
             catalog: (is_checkpoint || batch.has_new_catalog).then(|| tail.catalog.clone()),
             positions: positions.map(|(&shard, &position)| (shard, position)).collect(),
             changes: batch.runs,
+            settled_at,
         };
         let Some(size) = self.chain.append(&mut header, &body).await? else { return Ok(false) };
         let previous = std::mem::replace(&mut self.head, header).number;

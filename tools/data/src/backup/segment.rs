@@ -2,7 +2,8 @@
 //!
 //! Each process has a *part* of the shards, and writes a [`Chain`] of numbered segments, one every few seconds. A segment is
 //! created only if its number is free, and names the checksum of the one before it. So two writers of one chain merely take
-//! turns, and a reader notices a segment that is missing or out of place.
+//! turns, and a reader notices a segment that is missing or out of place. Only the loss of the newest segments leaves no hole,
+//! so a file beside the chain records its [`End`].
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -17,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::place::{Store, is_outage};
 use super::tail::Position;
-use super::time::Time;
+use super::time::{Time, Uptime};
 use crate::cluster::Shard;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"liana\0\0\x01");
@@ -60,6 +61,18 @@ pub struct Body {
     pub positions: Vec<(Shard, Position)>,
     /// Runs of [records](super::records), in the order of each shard's feed.
     pub changes: Vec<(Shard, Bytes)>,
+    /// When the shards were settled, if the segment ends a round, and they had answered in the one before. It follows the other fields, and older segments lack it.
+    #[serde(skip)]
+    pub settled_at: Option<Uptime>,
+}
+
+/// What a writer has noted after its last whole round.
+#[derive(Clone, Copy)]
+pub struct End {
+    /// The chain has had a segment with this number.
+    pub number: u64,
+    /// By the writer's own clock.
+    pub written: Time,
 }
 
 /// The segments of one part.
@@ -137,6 +150,30 @@ impl Chain {
         self.store.exists(&self.name(number)).await
     }
 
+    /// It sorts before the segments, so a copy that goes by names has it first.
+    pub fn name_of_end(&self) -> String {
+        format!("{}.end", self.folder)
+    }
+
+    pub async fn note_end(&self, number: u64) -> Result<()> {
+        self.store.write(&self.name_of_end(), self.encode_end(End { number, written: Time::now() })).await
+    }
+
+    /// Returns `None` if none has been noted. The results are as for [`Chain::read`].
+    pub async fn end(&self) -> Result<Result<Option<End>>> {
+        let name = self.name_of_end();
+        let Some(file) = self.store.read(&name).await? else { return Ok(Ok(None)) };
+        let words = file.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes));
+        let end = words.map(|[number, written]| End { number, written: Time(written) });
+        let intact = end.filter(|&end| self.encode_end(end) == file);
+        Ok(intact.with_context(|| format!("{name} does not match its checksum")).map(Some))
+    }
+
+    fn encode_end(&self, End { number, written }: End) -> Vec<u8> {
+        let checked = [number, written.0].map(u64::to_le_bytes).concat();
+        [&checked[..], &xxh3_64_with_seed(&checked, self.seed).to_le_bytes()].concat()
+    }
+
     /// Returns `None` if there is no such segment.
     pub async fn header(&self, number: u64) -> Result<Option<Header>> {
         let start = self.store.read_start(&self.name(number), HEADER_BYTES).await?;
@@ -152,7 +189,10 @@ impl Chain {
             ensure!(xxh3_64(zipped) == body_checksum, "{} does not match its checksum", self.name(number));
             let mut body = DeflateDecoder::new(Vec::new());
             body.write_all(zipped)?;
-            Ok((header, postcard::from_bytes(&body.finish()?)?))
+            let bytes = body.finish()?;
+            let (body, rest) = postcard::take_from_bytes(&bytes)?;
+            let settled_at = if rest.is_empty() { None } else { postcard::from_bytes(rest)? };
+            Ok((header, Body { settled_at, ..body }))
         }))
     }
 
@@ -179,7 +219,7 @@ impl Chain {
     /// Saves the segment, and fills in its checksum. Returns its size, or `None` if its number is taken.
     pub async fn append(&self, header: &mut Header, body: &Body) -> Result<Option<usize>> {
         let mut zipper = DeflateEncoder::new(vec![0; HEADER_BYTES], Compression::new(2));
-        zipper.write_all(&postcard::to_stdvec(body)?)?;
+        zipper.write_all(&postcard::to_stdvec(&(body, body.settled_at))?)?;
         let mut file = zipper.finish()?;
         let Header { number, unbroken_since, checkpoint, delivered, covered, previous, .. } = *header;
         let body = xxh3_64(&file[HEADER_BYTES..]);

@@ -6,7 +6,9 @@ use std::str::FromStr;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use chrono::{DateTime, SecondsFormat};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Unix microseconds. Its text is RFC 3339.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,6 +17,25 @@ pub struct Time(pub u64);
 /// How long ago something was. It grows by the steady clock.
 #[derive(Clone, Copy)]
 pub struct Age(Duration, Instant);
+
+/// A reading of a machine's monotonic clock, which all of its processes share until it restarts. It is stored.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Uptime {
+    boot: u64,
+    millis: u64,
+}
+
+impl Uptime {
+    /// Returns `None` on a system that does not identify its boots.
+    pub fn now() -> Option<Uptime> {
+        let millis = Duration::try_from(clock_gettime(ClockId::Monotonic)).ok()?.as_millis() as u64;
+        Some(Uptime { boot: xxh3_64(&std::fs::read("/proc/sys/kernel/random/boot_id").ok()?), millis })
+    }
+
+    pub fn millis_since(self, earlier: Uptime) -> Option<u64> {
+        self.millis.checked_sub(earlier.millis).filter(|_| self.boot == earlier.boot)
+    }
+}
 
 impl Age {
     pub fn new(at_present: Duration) -> Age {

@@ -3,8 +3,9 @@
 //! A node that has not goes on answering from before the load. A Redis Cluster client has a connection to each follower, so
 //! it would join those answers with loaded ones. The node cannot know that it should refuse, so the load does.
 //!
-//! A vacant seat or a removed node may be running, cut off, so it is asked too. Nothing in the cluster can tell that from its
-//! having stopped. The operator must say so, unless its address is this machine's own, and nothing listens there.
+//! A vacant seat, a removed node, or a process at a node's former address may be running, cut off, so it is asked too. Nothing
+//! in the cluster can tell that from its having stopped. The operator must say so,
+//! unless its address is this machine's own, and nothing listens there.
 
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -27,11 +28,13 @@ const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const CONCURRENT_NODES: usize = 256;
 const PIPELINED_READS: usize = 256;
+const OTHER_CLUSTER: &str = "another cluster answers at its address";
 
 /// The operator's part in the confirmation.
 #[derive(Clone, clap::Args)]
 pub struct ConfirmArgs {
-    /// Vacant seats and removed nodes that you know not to be running. A bulk load waits for every other node
+    /// Vacant seats and removed nodes that you know not to be running, and nodes that no longer run at their former addresses.
+    /// A bulk load waits for every other node
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     stopped: Vec<String>,
 }
@@ -48,7 +51,7 @@ impl std::fmt::Display for Running {
 
 struct Node {
     spec: NodeSpec,
-    /// It is neither removed nor a vacant seat.
+    /// It is neither removed nor a vacant seat, and `spec` has its present address.
     is_member: bool,
     is_said_to_be_stopped: bool,
 }
@@ -57,6 +60,7 @@ struct Node {
 #[derive(Deserialize)]
 struct Report {
     node: String,
+    cluster: Option<String>,
     replicas: Vec<Replica>,
 }
 
@@ -83,7 +87,7 @@ impl ConfirmArgs {
         }
         let former =
             self.nodes(&config).filter(|node| !node.is_member && !node.is_said_to_be_stopped).collect();
-        ask_all(former, Duration::ZERO, |node| dial(address_of(node)).map(drop)).await
+        ask_all(former, Duration::ZERO, |node| dial(node.asked_address()).map(drop)).await
     }
 
     /// Fails unless every replica has applied the close of this load, and every follower refuses every shard because of it.
@@ -96,11 +100,15 @@ impl ConfirmArgs {
             let (credentials, ids) = (connect.settings()?.1, an_id_of_each_shard(shards));
             let cluster_id = cluster.id.clone();
             let ask = move |node: &NodeSpec| {
-                let socket = dial(address_of(node))?;
+                let socket = dial(node.asked_address())?;
                 match role {
-                    Role::Leader => {
-                        confirm_leader(&credentials.get(socket, "/v1/report")?, &node.name, shards, load)
-                    }
+                    Role::Leader => confirm_leader(
+                        &credentials.get(socket, "/v1/report")?,
+                        &cluster_id,
+                        &node.name,
+                        shards,
+                        load,
+                    ),
                     Role::Follower => {
                         confirm_follower(credentials.wrap_and_log_in(socket)?, &cluster_id, &ids)
                     }
@@ -113,16 +121,30 @@ impl ConfirmArgs {
 
     /// The nodes that must be asked.
     fn nodes(&self, config: &Topology) -> impl Iterator<Item = Node> {
+        let listed = (0..)
+            .zip(config.nodes())
+            .map(|(id, spec)| (spec.clone(), !config.is_removed(id), config.is_vacant(id)));
+        let moved = config.changes().former_addresses.iter().map(|(id, address)| {
+            (NodeSpec { client: None, http: address.clone(), ..config.node(*id).clone() }, false, false)
+        });
+        let all = Vec::from_iter(listed.chain(moved));
         // A lone follower has no other to differ from. If it is a standalone server, its listed addresses may not work here.
+        let is_standalone =
+            matches!(config.nodes(), [leader, follower] if leader.shares_process_with(follower));
         let has_several_followers =
-            config.nodes().iter().filter(|node| node.role == Role::Follower).count() > 1;
-        let has_successor = |spec| config.present_nodes().any(|other| address_of(other) == address_of(spec));
-        let must_ask =
-            move |&(id, spec): &_| has_several_followers && !(config.is_removed(id) && has_successor(spec));
-        (0..).zip(config.nodes()).filter(must_ask).map(|(id, spec)| {
-            let is_member = !config.is_removed(id) && !config.is_vacant(id);
-            Node { spec: spec.clone(), is_member, is_said_to_be_stopped: self.stopped.contains(&spec.name) }
-        })
+            !is_standalone && all.iter().filter(|(spec, ..)| spec.role == Role::Follower).count() > 1;
+        let has_successor = |spec: &NodeSpec| {
+            config.present_nodes().any(|other| other.asked_address() == spec.asked_address())
+        };
+        all.into_iter()
+            .filter(move |(spec, is_present, _)| {
+                has_several_followers && (*is_present || !has_successor(spec))
+            })
+            .map(|(spec, is_present, is_vacant)| Node {
+                is_member: is_present && !is_vacant,
+                is_said_to_be_stopped: self.stopped.contains(&spec.name),
+                spec,
+            })
     }
 }
 
@@ -130,12 +152,8 @@ impl Node {
     fn has_stopped(&self, failure: &anyhow::Error) -> bool {
         !self.is_member
             && !failure.is::<Running>()
-            && (self.is_said_to_be_stopped || is_unused_on_this_machine(address_of(&self.spec)))
+            && (self.is_said_to_be_stopped || is_unused_on_this_machine(self.spec.asked_address()))
     }
-}
-
-fn address_of(node: &NodeSpec) -> &str {
-    node.client.as_ref().unwrap_or(&node.http)
 }
 
 async fn ask_all(
@@ -167,12 +185,16 @@ async fn ask_all(
 
 fn explain(absent: &[(Node, anyhow::Error)]) -> String {
     let lines = absent.iter().map(|(node, why)| {
-        format!("\n! {}{}: {why}", node.spec.name, if node.is_member { "" } else { " (vacant or removed)" })
+        format!(
+            "\n! {}{}: {why}",
+            node.spec.name,
+            if node.is_member { "" } else { " (vacant, removed, or at a former address)" }
+        )
     });
     format!(
         "these nodes have not confirmed that the cluster is closed, so a Redis Cluster client could see a part of the load. \
-         Bring them back, or stop them and remove them with `liana reconfigure`. Name a vacant seat or a removed node with \
-         --stopped, once you know that it is not running{}",
+         Bring them back, or stop them and remove them with `liana reconfigure`. Name a vacant seat, a removed node or \
+         one that has moved with --stopped, once you know that it is not running there{}",
         String::from_iter(lines)
     )
 }
@@ -183,7 +205,7 @@ fn confirm_follower(mut socket: impl std::io::Read + Write, cluster_id: &str, id
     let info = redis::Parser::new().parse_value(&mut socket).context("no answer")?;
     let its_cluster: Option<String> =
         redis::from_redis_value::<redis::InfoDict>(info).ok().and_then(|info| info.get("cluster_id"));
-    ensure!(its_cluster.is_none_or(|its| its == cluster_id), "another cluster answers at its address");
+    ensure!(its_cluster.is_none_or(|its| its == cluster_id), OTHER_CLUSTER);
     let mut socket = BufReader::new(socket);
     for ids in ids.chunks(PIPELINED_READS) {
         let mut reads = redis::pipe();
@@ -202,8 +224,9 @@ fn confirm_follower(mut socket: impl std::io::Read + Write, cluster_id: &str, id
     Ok(())
 }
 
-fn confirm_leader(reports: &str, name: &str, shards: Shard, load: u64) -> Result<()> {
+fn confirm_leader(reports: &str, cluster_id: &str, name: &str, shards: Shard, load: u64) -> Result<()> {
     let reports: Vec<Report> = serde_json::from_str(reports)?;
+    ensure!(reports.iter().flat_map(|report| &report.cluster).all(|its| its == cluster_id), OTHER_CLUSTER);
     let report = reports.iter().find(|report| report.node == name).context("it is starting")?;
     // The catalog stays open, and a replica that has moved away never catches up.
     for replica in report.replicas.iter().filter(|it| it.shard < shards && (it.may_answer || !it.is_leaving))

@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::{select_ok, try_join_all};
+use futures_util::future::{join_all, select_ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
@@ -20,6 +21,10 @@ const CONCURRENT_SHARDS: usize = 8;
 const CONCURRENT_FENCES: usize = 128;
 /// A follower takes 8 MiB of writes from a connection before it has answered them, which is 20 MB a second to distant shards.
 const LOAD_CLIENTS: usize = 8;
+const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
+const CONCURRENT_KEEP_OPENS: usize = 32;
+/// The cursor of an empty last page.
+const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
 
 /// A client, with the facts that the commands need about its cluster.
 pub struct Cluster {
@@ -220,6 +225,19 @@ impl Cluster {
     /// Opens a read view of the shard, for a caller that fetches the pages itself.
     pub async fn start_scan(&self, shard: Shard) -> Result<Scan<'_>> {
         Ok(self.scan_view(self.open_read_view(shard).await?))
+    }
+
+    /// Keeps the views open on every replica, so that a scan that starts late, or that loses its replica, can go on.
+    pub async fn keep_open(&self, views: &[ReadView]) -> ! {
+        let touch = async |&view: &ReadView| {
+            let replicas = self.replicas(view.shard).await.unwrap_or_default();
+            let touch_replica = async |node: &String| self.page(view, END_OF_SHARD, &["REPLICA", node]).await;
+            join_all(replicas.iter().map(touch_replica)).await;
+        };
+        loop {
+            tokio::time::sleep(KEEP_OPEN_EVERY).await;
+            stream::iter(views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
+        }
     }
 
     /// Scans the objects and lists of a read view that is already open.

@@ -44,6 +44,11 @@ pub fn write(out: &mut impl Write, kind: Option<&str>, row: &Row) -> std::io::Re
     out.write_all(b"\n")
 }
 
+/// Is true for every line with a TTL, and takes far less time than reading it.
+pub fn may_have_ttl(line: &[u8]) -> bool {
+    memchr::memmem::find(line, TTL.as_bytes()).is_some()
+}
+
 /// Reads a line that was written with its type.
 pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
     let mut fields = Fields::parse(line)?;

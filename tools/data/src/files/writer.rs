@@ -15,7 +15,7 @@ use crate::row::Row;
 /// A file that is written under a temporary name, and renamed once it is complete and synced. It is compressed if its
 /// name ends with `.gz`. Only its owner can read it.
 pub struct OutputFile {
-    destination: Box<dyn Write>,
+    destination: Box<dyn Write + Send>,
     gzip: Option<GzEncoder<Vec<u8>>>,
     /// The locked file, its temporary path and its final path. `None` for a pipe or a device, and once it is renamed.
     partial: Option<(File, PathBuf, PathBuf)>,
@@ -29,7 +29,7 @@ impl OutputFile {
     pub fn create(path: &Path) -> Result<BufWriter<OutputFile>> {
         let mut partial = path.as_os_str().to_owned();
         partial.push(OutputFile::PARTIAL_SUFFIX);
-        let (destination, partial): (Box<dyn Write>, _) = match fs::symlink_metadata(path) {
+        let (destination, partial): (Box<dyn Write + Send>, _) = match fs::symlink_metadata(path) {
             _ if path == Path::new("-") => (Box::new(stdout()), None),
             Ok(found) if !found.is_file() => (Box::new(File::create(path)?), None),
             _ => {

@@ -1,0 +1,19 @@
+# A restored TTL of format 11 grew by the backup's pause
+
+**It is fixed,** but for the case under "What is left".
+
+**Found by** an independent test of [the fix for clocks that jump](restore-expires-by-wall-clock.md), which had caused it.
+
+**How it showed.** After a stop of 21 s, a restored object had 29 s in place of 4 s. The previous release gave 4 s.
+
+**Cause.** Format 11 has no ages, and the restore counted no long step between two rounds, since it might be a jump of the clock. It also added four seconds of slack.
+
+**Fix.** A segment records the monotonic clock of the backup's machine, with the boot's id, and a step counts as far as that clock confirms it. Without that, it counts as far as changes were made
+at most 2.5 s apart. A change is placed within its step by its own time, so the slack is gone. A step in which a shard did not answer has no reading, because that shard's age may have stood still.
+
+**Tests.** `a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11`, and the unit test `a_long_step_counts_as_far_as_changes_were_made_all_along_it`.
+
+**What is left.** An idle time within a pause is not counted if the program of 0404238f saved it, or if the backup went on from another machine or boot.
+A clock that jumps by as much leaves the same times in the files, and to count that would purge live objects.
+
+**Cost.** About 15 bytes in a segment.

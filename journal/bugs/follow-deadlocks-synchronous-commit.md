@@ -15,4 +15,6 @@ once its `xmax` names a transaction that has not aborted. The stream then ends b
 
 **The cost.** One more session in PostgreSQL. A drop of the index that is later rolled back can restart the stream.
 
-**Still open.** If no other standby can confirm a commit that calls for a new copy, it hangs: the copy's slot waits for open transactions, and nothing is confirmed until the copy ends.
+**With no other standby**, a commit that called for a new copy still hung: the next attempt waited for its lock, and a copy's slot waits for open transactions. If such a commit has waited for a second,
+the command now records that it needs a new copy. Until that ends, the old slot [confirms all that it is sent](../../tools/postgres/src/source/old_slot.rs). To confirm only during the copy failed, since the attempt never got so far.
+The test is `a_commit_that_calls_for_a_new_copy_is_confirmed`. A command that starts while such a commit waits notices it only if its user has `pg_read_all_stats`.

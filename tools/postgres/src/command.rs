@@ -47,7 +47,7 @@ struct Action {
     /// Compare every row with Liana. Exits with 1 if they differ
     #[arg(long)]
     compare: bool,
-    /// Remove the replication slot, the publication and the checkpoint. The objects and links stay
+    /// End the migration, and remove the replication slot and the publication. The objects and links stay
     #[arg(long)]
     finish: bool,
 }

@@ -7,11 +7,15 @@
 //! change in that slot's stream until the item was read. It is wrong only if it matches none of them.
 
 use std::collections::{HashMap, HashSet};
+use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
+use std::io::{BufReader, BufWriter, Seek};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
+use liana_client::Id;
+use liana_data::sql::HashedKey;
 
 use crate::changes::{Change, Decoder, Lsn};
 use crate::follow::Migration;
@@ -19,7 +23,7 @@ use crate::projection::{Key, KnownKeys, Projection, Value};
 use crate::source::{ChangeStream, Event, Postgres};
 use crate::target::{Freshness, Target};
 
-/// Suspects are examined whenever there are this many, which bounds the memory. Each examination waits out the lag
+/// Suspects are examined or set aside whenever there are this many, which bounds the memory. Each examination waits out the lag
 /// once, so they should be rare.
 const MAX_SUSPECTS: usize = 100_000;
 /// How many suspects have their values in memory at once.
@@ -28,6 +32,10 @@ const SUSPECTS_PER_READ: usize = 1000;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PRINTED: u64 = 100;
 const MAX_PRINTED_CHARACTERS: usize = 200;
+const CANNOT_SET_ASIDE: &str = "cannot keep the rows that seem to differ in a temporary file";
+
+/// Suspects, and the texts of their hashed ids.
+type Batch = (Vec<Key>, Vec<(Id, String)>);
 
 struct Comparison<'c> {
     migration: &'c Migration,
@@ -37,6 +45,8 @@ struct Comparison<'c> {
     suspects: HashSet<Key>,
     /// What the suspects' hashed ids stand for.
     known: KnownKeys,
+    /// A temporary file with batches of further suspects.
+    set_aside: Option<BufWriter<File>>,
     /// All examinations share it, so that their hashes can be compared.
     hasher: RandomState,
     /// Becomes false once a wait has shown that nothing applies the stream.
@@ -64,6 +74,7 @@ impl Migration {
             postgres: Postgres::connect(&self.server)?,
             suspects: HashSet::new(),
             known: KnownKeys::new(),
+            set_aside: None,
             hasher: RandomState::new(),
             is_following: true,
             differences: 0,
@@ -80,12 +91,12 @@ impl Migration {
                 comparison.check_rows(items, &hashed.drain(..).map(|key| (key.id, key)).collect()).await?;
                 if comparison.suspects.len() >= MAX_SUSPECTS {
                     // An examination could wait for ever behind an `ALTER TABLE` that waits for this scan.
-                    scan.unlock()?;
-                    comparison.examine_suspects().await?;
+                    comparison.set_suspects_aside().context(CANNOT_SET_ASIDE)?;
                 }
             }
             snapshot.end_snapshot()?;
         }
+        comparison.examine_suspects_set_aside().await?;
         target
             .scan_keys(async |projection, keys, known| comparison.check_items(projection, keys, known).await)
             .await?;
@@ -146,6 +157,28 @@ impl Comparison<'_> {
         let ids = [key.id1].into_iter().chain(key.id2);
         self.known.extend(ids.filter_map(|id| Some((id, known.get(&id)?.clone()))));
         self.suspects.insert(key);
+    }
+
+    fn set_suspects_aside(&mut self) -> Result<()> {
+        let file = match &mut self.set_aside {
+            Some(file) => file,
+            empty => empty.insert(BufWriter::new(tempfile::tempfile()?)),
+        };
+        let known = self.known.drain().map(|(id, key)| (id, key.text.to_string()));
+        let batch: Batch = (self.suspects.drain().collect(), known.collect());
+        Ok(serde_json::to_writer(file, &batch)?)
+    }
+
+    async fn examine_suspects_set_aside(&mut self) -> Result<()> {
+        let Some(mut file) = self.set_aside.take() else { return Ok(()) };
+        file.rewind().context(CANNOT_SET_ASIDE)?;
+        for batch in serde_json::Deserializer::from_reader(BufReader::new(file.get_ref())).into_iter() {
+            let (suspects, known): Batch = batch?;
+            self.suspects.extend(suspects);
+            self.known.extend(known.into_iter().map(|(id, text)| (id, HashedKey { id, text: text.into() })));
+            self.examine_suspects().await?;
+        }
+        Ok(())
     }
 
     async fn examine_suspects(&mut self) -> Result<()> {

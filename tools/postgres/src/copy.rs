@@ -11,7 +11,7 @@ use crate::lag::REPORT_INTERVAL;
 use crate::mapping::Mapping;
 use crate::projection::Projection;
 use crate::retry::Temporary;
-use crate::source::Postgres;
+use crate::source::{OldSlot, Postgres, Server};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Step, Target, Writer};
 
 /// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues.
@@ -22,6 +22,7 @@ pub async fn copy(
     postgres: &mut Postgres,
     target: &Target<'_>,
     checkpoints: &mut CheckpointStore,
+    server: &Server,
     mapping: &Mapping,
     is_repeat: bool,
 ) -> Result<Progress> {
@@ -33,7 +34,25 @@ pub async fn copy(
     postgres.publish(name, target.schema)?;
     target.define_link_types().await?;
     checkpoints.save(&Checkpoint::Copying).await?;
-    postgres.drop_slot(name)?;
+    let old_slot = OldSlot::retire(postgres, server, name)?;
+    let copied = copy_snapshot(postgres, target, checkpoints, mapping, is_repeat).await;
+    let dropped = old_slot.finish().await;
+    let (temporary_slot, progress) = copied?;
+    dropped?;
+    postgres.keep_slot(&temporary_slot, name)?;
+    checkpoints.save_progress(&progress).await?;
+    Ok(progress)
+}
+
+/// Also returns the name of the snapshot's temporary slot.
+async fn copy_snapshot(
+    postgres: &mut Postgres,
+    target: &Target<'_>,
+    checkpoints: &mut CheckpointStore,
+    mapping: &Mapping,
+    is_repeat: bool,
+) -> Result<(String, Progress)> {
+    let name = &mapping.name;
     checkpoints.raise_fence(&target.cluster).await?;
     if is_repeat {
         println!("Starting the copy again");
@@ -59,7 +78,6 @@ pub async fn copy(
         copy_table(postgres, projection, &mut writer_for(Step::Write)).await?;
     }
     postgres.end_snapshot()?;
-    postgres.keep_slot(&temporary_slot, name)?;
 
     let progress = Progress {
         copy_id,
@@ -70,8 +88,7 @@ pub async fn copy(
         saved: start,
         writing: start,
     };
-    checkpoints.save_progress(&progress).await?;
-    Ok(progress)
+    Ok((temporary_slot, progress))
 }
 
 async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &mut Writer<'_>) -> Result<()> {

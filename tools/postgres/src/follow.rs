@@ -14,14 +14,15 @@ use crate::lag::LagMeter;
 use crate::mapping::Mapping;
 use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
-use crate::replicate::Replicator;
-use crate::retry::is_temporary;
-use crate::source::{Postgres, Server, Slot};
+use crate::replicate::{Replicator, UNIQUENESS_CHANGED};
+use crate::retry::{Temporary, is_temporary};
+use crate::source::{OldSlot, Postgres, Server, Slot};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure that lasts this long before anything has worked is probably a mistake, such as a wrong address.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(60);
 const GUARD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The two sides, and the mapping between them.
@@ -37,6 +38,7 @@ pub struct Migration {
 struct Attempts {
     must_copy_again: bool,
     has_connected: bool,
+    has_refused_commit: bool,
 }
 
 impl Migration {
@@ -56,27 +58,64 @@ impl Migration {
 
     async fn repeat_attempts(&self, must_copy_again: bool) -> Result<()> {
         let started_at = Instant::now();
-        let mut attempts = Attempts { must_copy_again, has_connected: false };
+        let mut attempts = Attempts { must_copy_again, has_connected: false, has_refused_commit: false };
         loop {
             let Err(error) = self.attempt(&mut attempts).await;
             if !is_temporary(&error) || (!attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT) {
                 return Err(error);
             }
+            attempts.has_refused_commit = error.to_string().starts_with(UNIQUENESS_CHANGED);
             eprintln!("Trying again after this failure: {error:#}");
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    /// A commit that only this command can confirm may have locked a table that it must first read. It then gives up its
+    /// position for a new copy, after which it may confirm anything.
+    async fn end_deadlock(&self, sql: &mut Postgres, is_suspected: bool) -> Result<()> {
+        let name = &self.mapping.name;
+        let first = sql.unconfirmed_commits(name, is_suspected)?;
+        if first.is_empty() {
+            return Ok(());
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        let mut is_stuck =
+            || anyhow::Ok(sql.unconfirmed_commits(name, is_suspected)?.iter().any(|it| first.contains(it)));
+        let mut owner = Postgres::connect(&self.server)?;
+        owner.lock(name)?;
+        let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
+        if !is_stuck()? || !matches!(checkpoint, Some(Checkpoint::Copying | Checkpoint::Following(_))) {
+            return Ok(());
+        }
+        checkpoints.save(&Checkpoint::Copying).await?;
+        let (mut old_slot, started_at) = (OldSlot::retire(&mut owner, &self.server, name)?, Instant::now());
+        while is_stuck().unwrap_or(false) && started_at.elapsed() < CONFIRM_TIMEOUT {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        old_slot.release().await?;
+        bail!(Temporary(
+            "a commit has waited for this command as its synchronous standby, so the tables need a new copy"
+                .to_owned()
+        ))
     }
 
     async fn attempt(&self, attempts: &mut Attempts) -> Result<Infallible> {
         let name = &self.mapping.name;
         let mut sql = Postgres::connect(&self.server)?;
         sql.check_wal_level()?;
+        self.end_deadlock(&mut sql, attempts.has_refused_commit).await?;
         let schema = sql.read_schema(&self.mapping)?;
         let mut replication = Postgres::connect_for_replication(&self.server)?;
         replication.lock(name)?;
         let target = Target::new(&self.client, &schema, self.max_in_flight).await?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         let slot = replication.read_slot(name)?;
+        ensure!(
+            !matches!(checkpoint, Some(Checkpoint::Finished))
+                || (attempts.must_copy_again && !attempts.has_connected),
+            "the migration '{name}' has been finished. To overwrite the later writes to Liana with PostgreSQL's rows, \
+             run again with --copy-again"
+        );
         attempts.has_connected = true;
 
         let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
@@ -96,7 +135,8 @@ impl Migration {
             Some(resumed) => resumed,
             None => {
                 let progress =
-                    copy(&mut replication, &target, &mut checkpoints, &self.mapping, is_repeat).await?;
+                    copy(&mut replication, &target, &mut checkpoints, &self.server, &self.mapping, is_repeat)
+                        .await?;
                 (progress.saved.lsn, progress)
             }
         };

@@ -63,7 +63,7 @@ pub enum Cell<'r> {
 }
 
 /// Identifies an object or a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Key {
     /// The index of the item's projection.
     pub projection: usize,

@@ -24,6 +24,8 @@ use crate::target::{CheckpointStore, Freshness, Progress, Step, Target, Writer};
 /// How often the position is confirmed, which also tells PostgreSQL that this process is alive. While no mapped table
 /// changes, the checkpoint follows the log at the same pace.
 const CONFIRM_INTERVAL: Duration = Duration::from_millis(250);
+/// Begins the failure with which the stream leaves a commit unconfirmed.
+pub const UNIQUENESS_CHANGED: &str = "what kept the ids of";
 
 /// What the reader of the stream and the writer of batches share. Both run in one task.
 pub struct Replicator<'r> {
@@ -81,7 +83,7 @@ impl<'r> Replicator<'r> {
                         let unique_by = &origins[*index].unique_by;
                         ensure!(
                             block_in_place(|| catalog.has_stayed_unique(*table_oid, unique_by))?,
-                            Temporary(format!("what kept the ids of {sql_table} unique has been changed"))
+                            Temporary(format!("{UNIQUENESS_CHANGED} {sql_table} unique has been changed"))
                         );
                     }
                     changes

@@ -79,26 +79,26 @@ impl Migration {
         Ok(None)
     }
 
-    /// Removes the slot, so that PostgreSQL stops keeping log for it, and then the publication and the checkpoint.
+    /// Removes the slot, so that PostgreSQL stops keeping log for it, and then the publication.
     pub async fn finish(&self) -> Result<()> {
         let name = &self.mapping.name;
         let mut postgres = Postgres::connect(&self.server)?;
         postgres.lock(name)?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         ensure!(
-            checkpoint.is_some() || postgres.read_slot(name)?.is_none(),
+            matches!(checkpoint, Some(Checkpoint::Copying | Checkpoint::Following(_)))
+                || postgres.read_slot(name)?.is_none(),
             "this cluster has no checkpoint for the slot '{name}', which may feed another cluster. To remove the slot \
              anyway, run in PostgreSQL: SELECT pg_drop_replication_slot('{name}')"
         );
         postgres.drop_slot(name)?;
         // A late write must not overwrite what the application writes from now on.
-        if let Some(checkpoint) = checkpoint {
-            checkpoints.save(&checkpoint).await?;
+        if checkpoint.is_some() {
+            checkpoints.save(&Checkpoint::Finished).await?;
             checkpoints.raise_fence(&Cluster::new(self.client.clone()).await?).await?;
         }
-        checkpoints.delete().await?;
         postgres.drop_publication(name)?;
-        println!("Removed the replication slot, the publication and the checkpoint '{name}'");
+        println!("Removed the replication slot and the publication '{name}'");
         Ok(())
     }
 

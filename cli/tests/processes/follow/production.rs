@@ -2,8 +2,8 @@
 
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::Migration;
-use crate::harness::{Client, TestEnv, eventually};
+use super::{Migration, USERS, assert_stops_with};
+use crate::harness::{Client, Postgres, TestEnv, eventually};
 
 const SLOTS: &str = "SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical'";
 
@@ -148,5 +148,54 @@ fn a_query_that_gets_no_answer_is_given_up_unless_it_waits_for_a_lock() {
         eventually("the table is locked", || migration.sql(is_locked) == "1");
         migration.run("--wait --postgres-timeout 4");
     });
+    migration.assert_same_data();
+}
+
+/// `--compare` cannot hold all of these suspects until its scan has ended.
+#[test]
+fn a_comparison_with_many_differences_ends_although_a_schema_change_waits_for_its_scan() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    drop(migration.follow(""));
+    migration.sql("INSERT INTO users (id) SELECT generate_series(1, 110000)");
+    let mut compare = env.spawn(&migration.command("--compare"));
+    let has_session =
+        |condition| !migration.sql(&format!("SELECT 1 FROM pg_stat_activity WHERE {condition}")).is_empty();
+    eventually("the scan has begun", || {
+        kill_process(compare.pid(), Signal::CONT).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        kill_process(compare.pid(), Signal::STOP).unwrap();
+        has_session("query LIKE 'FETCH%'")
+    });
+    let url = migration.postgres.url.clone();
+    let change =
+        std::thread::spawn(move || Postgres::try_sql(&url, "ALTER TABLE users ALTER karma SET DEFAULT 1"));
+    eventually("the change waits", || has_session("wait_event_type = 'Lock'") || change.is_finished());
+    assert_eq!(compare.stop(Signal::CONT).code(), Some(1));
+    assert!(compare.output().contains("110,000 differ") && change.join().unwrap(), "{}", compare.output());
+}
+
+#[test]
+fn no_command_that_returns_after_the_finish_overwrites_the_applications_writes() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (migration, mut db) = (Migration::new(&env), Client::connect(&env.address()));
+    migration.sql("INSERT INTO users (id) VALUES (1)");
+    let paused = migration.follow("--copy-again");
+    kill_process(paused.pid(), Signal::STOP).unwrap();
+    eventually("its sessions have ended", || {
+        let end =
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'liana follow'";
+        migration.sql(end).is_empty()
+    });
+    migration.run("--finish");
+    db.write(&format!("OBJ.PUT {} user new", USERS + 1));
+
+    kill_process(paused.pid(), Signal::CONT).unwrap();
+    assert_stops_with(paused, "has been finished");
+    migration.assert_fails_with("", "has been finished");
+    assert_eq!(db.data(USERS + 1).unwrap(), "new");
+    let _follow = migration.follow("--copy-again");
     migration.assert_same_data();
 }

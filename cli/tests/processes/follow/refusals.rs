@@ -164,3 +164,14 @@ fn a_table_that_loses_its_replica_identity_while_it_is_stopped_takes_updates() {
     migration.sql("ALTER TABLE users REPLICA IDENTITY NOTHING");
     assert!(Postgres::try_sql(&migration.postgres.url, "UPDATE users SET karma = 1"), "the defect");
 }
+
+#[test]
+fn a_table_that_has_left_the_mapping_takes_updates_without_a_replica_identity() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    drop(migration.follow(""));
+    migration.set_mapping("[[objects]]\ntable = 'users'\ntype = 'user'\nid_space = 1");
+    let _follow = migration.follow("--copy-again");
+    migration.commit("ALTER TABLE likes DROP CONSTRAINT likes_pkey; UPDATE likes SET stars = 1");
+}

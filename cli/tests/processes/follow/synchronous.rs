@@ -74,7 +74,6 @@ fn no_row_is_taken_from_an_invisible_commit_that_dropped_the_unique_index() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_commit_that_calls_for_a_new_copy_is_confirmed() {
     let env = TestEnv::new();
     let _server = env.serve("");
@@ -82,10 +81,9 @@ fn a_commit_that_calls_for_a_new_copy_is_confirmed() {
     let _follow = follow_as_only_standby(&migration);
     let started_at = std::time::Instant::now();
     commit_until(&migration, &[DUPLICATE], |has_committed| {
-        assert!(
-            started_at.elapsed().as_secs() < 10,
-            "the defect: the commit and the new copy wait for each other"
-        );
+        assert!(started_at.elapsed().as_secs() < 10, "the commit and the new copy wait for each other");
         has_committed
     });
+    migration.run("--wait");
+    migration.assert_same_data();
 }

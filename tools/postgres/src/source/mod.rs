@@ -3,6 +3,7 @@
 
 mod catalog;
 mod deadline;
+mod old_slot;
 mod origin;
 mod refused_writes;
 mod rows;
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pg_walstream::{PgReplicationConnection, PgResult, quote_literal};
 
 use crate::retry::{Temporary, is_temporary};
+pub use old_slot::OldSlot;
 pub use server::Server;
 pub use slot::Slot;
 pub use stream::{ChangeStream, Event};

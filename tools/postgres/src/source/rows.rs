@@ -36,7 +36,7 @@ impl Postgres {
 
     /// Opens a cursor, which needs a snapshot to be open.
     pub fn scan<'s>(&'s mut self, projection: &'s Projection) -> Result<TableScan<'s>> {
-        self.execute(&format!("DECLARE table_scan NO SCROLL CURSOR WITH HOLD FOR {}", select(projection)?))?;
+        self.execute(&format!("DECLARE table_scan NO SCROLL CURSOR FOR {}", select(projection)?))?;
         Ok(TableScan { postgres: self, projection })
     }
 
@@ -87,12 +87,6 @@ impl Postgres {
 }
 
 impl TableScan<'_> {
-    /// Ends the snapshot, which frees the tables' locks. PostgreSQL stores the cursor's remaining rows, so the scan can go on.
-    pub fn unlock(&mut self) -> Result<()> {
-        self.postgres.end_snapshot()?;
-        self.postgres.begin_snapshot()
-    }
-
     /// Returns `None` at the end of the table, and closes the cursor. The keys that it hashes are added to `hashed`.
     pub fn next_page(&mut self, hashed: &mut Vec<HashedKey>) -> Result<Option<Vec<(Key, Value)>>> {
         let rows = self.postgres.execute(&format!("FETCH {ROWS_PER_PAGE} FROM table_scan"))?;

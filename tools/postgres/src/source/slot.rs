@@ -153,7 +153,7 @@ impl Postgres {
     /// administrator may have done so beforehand.
     pub fn publish(&mut self, name: &str, schema: &Schema) -> Result<()> {
         if self.is_published(name, schema)? {
-            return Ok(());
+            return self.unpublish_unmapped_tables(name, schema);
         }
         let tables: BTreeSet<_> =
             schema.projections.iter().map(|projection| format!("ONLY {}", projection.sql_table)).collect();
@@ -162,6 +162,21 @@ impl Postgres {
             Vec::from_iter(tables).join(", ")
         );
         self.execute(&sql).map(drop).with_context(|| format!("ask the tables' owner to run `{sql}`"))
+    }
+
+    /// Nothing watches such a table, and PostgreSQL would refuse its updates if it lost its replica identity.
+    fn unpublish_unmapped_tables(&mut self, name: &str, schema: &Schema) -> Result<()> {
+        let mapped =
+            Vec::from_iter(schema.projections.iter().map(|projection| projection.table_oid.to_string()));
+        let sql = format!(
+            "SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+             WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE') AND prrelid NOT IN ({})",
+            mapped.join(", ")
+        );
+        for [table] in self.query(&sql)? {
+            self.execute(&format!("ALTER PUBLICATION \"{name}\" DROP TABLE ONLY {table}"))?;
+        }
+        Ok(())
     }
 
     pub fn drop_publication(&mut self, name: &str) -> Result<()> {

@@ -21,6 +21,8 @@ pub enum Checkpoint {
     /// A copy has begun, so Liana may hold any part of it.
     Copying,
     Following(Progress),
+    /// The application may since have written to Liana. Without this, a command that returns would take itself for the first.
+    Finished,
 }
 
 /// How far the stream has been applied, since the copy ended.
@@ -117,9 +119,5 @@ impl CheckpointStore {
     /// Two saves are in two log entries, and each entry takes a version of its own, so the steps fit between them.
     fn fence_number(&self, step: Step) -> u64 {
         self.version + step as u64
-    }
-
-    pub async fn delete(self) -> Result<()> {
-        self.client.delete_object(self.id).await.map(drop).context("Liana did not delete the checkpoint")
     }
 }

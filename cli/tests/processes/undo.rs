@@ -350,3 +350,39 @@ fn a_second_run_deletes_the_link_that_an_interrupted_one_brought_back_past_a_pur
     assert!(env.run(&undo(from, to, &env.address())).contains("1 stay erased"));
     assert_eq!(db.call::<(u64, u64)>("LINK.COUNT 1 follows FRESH").1, 0);
 }
+
+#[test]
+fn a_narrower_undo_keeps_the_links_that_the_undo_of_a_purge_has_brought_back() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write_all(["OBJ.PUT 1 user good", "LINK.ADD 1 follows 2"].map(String::from));
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write("LINK.DEL 1 follows 2");
+    let before_purge = now();
+    db.write("OBJ.PURGE 1");
+    let after_purge = now();
+    await_covered(&env, "place", after_purge + 1_000_000);
+    for to in [after_purge, before_purge] {
+        env.run(&undo(from, to, &env.address()));
+        assert_eq!(count(&mut db, 1, "follows"), 1);
+    }
+}
+
+#[test]
+fn a_new_object_does_not_get_the_links_of_an_expired_one_with_its_id() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    let _backup = start_backup(&env, "");
+    db.write_all(["LINK.ADD 1 follows 2", "OBJ.PUT 1 session old TTL 2000"].map(String::from));
+    let from = now();
+    eventually("its links are purged", || count(&mut db, 2, "fans") + count(&mut db, 1, "follows") == 0);
+    let to = now();
+    db.write("OBJ.PUT 1 session new");
+    await_covered(&env, "place", to);
+    env.run(&(undo(from, to, &env.address()) + " --type follows"));
+    assert_eq!(count(&mut db, 1, "follows"), 0);
+}

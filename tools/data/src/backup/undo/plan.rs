@@ -23,6 +23,8 @@ use crate::sql::FIRST_HASHED_ID;
 
 /// A TTL that an undo writes begins a little after it was worked out.
 const SAME_EXPIRY: Age = 5_000;
+/// How far the clocks of two shards normally differ at most. An undo of a purge cannot begin so soon after it.
+const USUAL_SKEW: Millis = 250;
 
 /// A block's shard, log index and number.
 type BlockId = (Shard, u64, u32);
@@ -36,8 +38,8 @@ pub struct Plan {
     /// The ids whose objects and links the operator wants to stay erased.
     erased: HashSet<Id>,
     /// The lists that have been purged after the window, where `None` stands for an object and all of its lists. Such a purge
-    /// finds nothing that the window has deleted, but must not be undone.
-    purged_since: HashSet<(Id, Option<TypeId>)>,
+    /// finds nothing that the window has deleted, but must not be undone. Each has the time of its last purge.
+    purged_since: HashMap<(Id, Option<TypeId>), Time>,
     /// The ids that a write after the window has named, as far as it matters. A hashed id's record must stay, so that the id
     /// still leads to its key. An object must not be made to expire, since its purge would delete the later links.
     used_since: HashSet<Id>,
@@ -57,8 +59,12 @@ pub struct Planned {
     changes_since: u64,
     /// A write after the window has left it as it was.
     is_named_since: bool,
-    /// Some run of an undo has written the link after the window.
-    is_revived: bool,
+    /// When some run of an undo began to watch the link, before its first change after the window.
+    watched_at: Option<Time>,
+    /// The object's last change has deleted it.
+    is_deleted: bool,
+    /// The object was gone after its earlier deadline, and a new one has taken its id.
+    has_successor: bool,
     /// What this run has made of it.
     outcome: Option<Verdict>,
     blocks: Vec<(BlockId, Time)>,
@@ -131,7 +137,7 @@ impl Plan {
             Ok(items)
         };
         let items = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
-        let (ages, purged_since, used_since) = (moment.ages, HashSet::new(), HashSet::new());
+        let (ages, purged_since, used_since) = (moment.ages, HashMap::new(), HashSet::new());
         let present_ages = ages.iter().map(|ages| ages.moment).collect();
         let mut plan = Plan {
             window,
@@ -163,7 +169,10 @@ impl Plan {
                     let expires = ttl.map(|ttl| self.ages[shard].deadline_after(event, ttl).age);
                     planned.present_value = Value::of(change, expires);
                     planned.changes_since += u64::from(is_later);
-                    is_undo = planned.is_revived && planned.changes_since == 1;
+                    is_undo = planned.watched_at.is_some() && planned.changes_since == 1;
+                    planned.has_successor |=
+                        planned.is_deleted && planned.earlier_value.has_expired_at(self.present_ages[shard]);
+                    planned.is_deleted = matches!(change, FeedChange::Delete { .. });
                 }
                 if is_later && matches!(change, FeedChange::Put { .. } | FeedChange::Link { .. }) {
                     self.note_use(item_of(change));
@@ -182,10 +191,12 @@ impl Plan {
                 self.note_use((key, id2));
             }
             What::Mark(Mark::Undoing(list, id2)) if is_later => {
-                self.items.entry((list, id2)).and_modify(|planned| planned.is_revived = true);
+                if let Some(planned) = self.items.get_mut(&(list, id2)).filter(|it| it.changes_since == 0) {
+                    planned.watched_at = Some(event.made);
+                }
             }
             What::Mark(Mark::PurgeBegun(_, target) | Mark::ClearedEmpty(target)) if is_later => {
-                self.purged_since.insert((target.id, target.kind));
+                self.purged_since.insert((target.id, target.kind), event.made);
             }
             _ => {}
         }
@@ -206,7 +217,11 @@ impl Plan {
 
     pub fn verdict(&self, item @ (key, _): Item, catalog: &Catalog) -> Verdict {
         let planned = &self.items[&item];
-        let is_purged = planned.earlier.is_some() && self.is_purged(item, catalog);
+        let purged_at = self.purged_at(item, catalog).filter(|_| planned.earlier.is_some());
+        // Another run has seen a purge from before its watch, so that purge was in its own window.
+        let has_raced = purged_at.zip(planned.watched_at).is_some_and(|(purged, watched)| {
+            planned.outcome.is_some() || watched <= purged.plus_millis(USUAL_SKEW)
+        });
         let is_erased = |id| self.erased.contains(&id) || self.has_expired(id, item, catalog);
         let would_go = match planned.earlier {
             None => catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE),
@@ -214,16 +229,14 @@ impl Plan {
         };
         let is_as_before = planned.present_value.is_like(planned.earlier_value);
         match planned {
-            Planned { is_revived: true, changes_since: 1, is_of_type: true, .. }
-                if is_purged && is_as_before =>
-            {
+            Planned { changes_since: 1, is_of_type: true, .. } if has_raced && is_as_before => {
                 Verdict::EraseAgain
             }
             Planned { outcome: Some(outcome), .. } => *outcome,
             _ if is_as_before => Verdict::AsBefore,
             Planned { is_of_type: false, .. } => Verdict::OtherType,
             Planned { changes_since: 1.., .. } => Verdict::WrittenSince,
-            Planned { earlier: Some(_), .. } if is_purged || ids_of(item).any(is_erased) => {
+            Planned { earlier: Some(_), .. } if purged_at.is_some() || ids_of(item).any(is_erased) => {
                 Verdict::StaysErased
             }
             Planned { is_named_since: true, .. } => Verdict::WrittenSince,
@@ -237,11 +250,15 @@ impl Plan {
         }
     }
 
-    /// Whether an id of the item, or a list that has it, has been purged after the window.
-    fn is_purged(&self, item @ (key, id2): Item, catalog: &Catalog) -> bool {
+    /// When an id of the item, or a list that has it, was last purged after the window.
+    fn purged_at(&self, item @ (key, id2): Item, catalog: &Catalog) -> Option<Time> {
         let inverse = catalog.inverse_name(key.kind).and_then(|name| catalog.find(name.as_bytes()));
         let lists = [(key.id, Some(key.kind))].into_iter().chain(inverse.map(|it| (id2, Some(it.id))));
-        ids_of(item).map(|id| (id, None)).chain(lists).any(|target| self.purged_since.contains(&target))
+        ids_of(item)
+            .map(|id| (id, None))
+            .chain(lists)
+            .filter_map(|target| self.purged_since.get(&target).copied())
+            .max()
     }
 
     /// Whether this id of the item would have expired by now, and is gone. For a link, it is also gone if this undo ends its life.
@@ -252,7 +269,8 @@ impl Plan {
             planned.earlier_value.has_expired_at(age)
                 && (present.hash.is_none()
                     || present.has_expired_at(age)
-                    || (item != object && self.verdict(object, catalog) <= Verdict::Undone))
+                    || (item != object
+                        && (planned.has_successor || self.verdict(object, catalog) <= Verdict::Undone)))
         })
     }
 

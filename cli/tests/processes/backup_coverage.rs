@@ -313,3 +313,26 @@ fn the_finalising_ends_a_backup_of_format_11_and_not_a_present_one() {
     stop(backup);
     assert_eq!(restored(&env, None), "later");
 }
+
+#[test]
+fn a_restore_does_not_take_the_empty_state_that_follows_a_recovery() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2");
+    dev.client("a").write("OBJ.PUT 1 post kept");
+    let backup = start_backup(&env, "");
+    dev.fault("kill a-leader-1");
+    fs::remove_dir_all(dev.data_folder("a-leader-1")).unwrap();
+    dev.fault("start a-leader-1");
+    let connect = format!("--connect {}", env.address());
+    eventually("the shards are lost", || {
+        env.run_failing(&format!("status {connect}")).contains("shards 0-2: lost")
+    });
+    env.run(&format!("recover --all --empty --accept-loss {connect}"));
+    eventually("the emptied cluster is saved", || backup.output().matches("ready:").count() == 2);
+    stop(backup);
+
+    let (_server, mut db, connect) = empty_server(&env);
+    let refusal = env.run_failing(&format!("restore place {connect}"));
+    env.run(&format!("restore place {connect} --until {}", refusal.split("--until").last().unwrap()));
+    assert_eq!(db.data(1).unwrap(), "kept");
+}

@@ -147,6 +147,16 @@ impl Coverage {
         })
     }
 
+    /// What can be restored from before the newest backup's run, such as from before a recovery, in words.
+    pub fn before_last_gap(&self) -> Option<String> {
+        let (newest, _) = self.newest()?;
+        let is_earlier = |backup: &&Backup| !backup.reach.times.is_empty() && newest.follows(backup);
+        let end = self.backups.iter().rfind(is_earlier)?.reach.times.end();
+        Some(format!(
+            "the backup has a gap, as after a recovery; the state before it is that of --until {end}"
+        ))
+    }
+
     /// What a restore takes if it is given no time.
     pub fn latest(&self) -> Result<Latest> {
         if let Some(why) = self.hiding_damage() {

@@ -94,6 +94,11 @@ impl Source {
                 bring_forward(&history, time)?
             }
         };
+        // A backup that runs on after a cluster has given up its data saves the emptied cluster.
+        if let Some(earlier) = coverage.before_last_gap().filter(|_| until.is_none()) {
+            ensure!(manifest.objects + manifest.links > 0, "the latest state is empty, and {earlier}");
+            eprintln!("warning: {earlier}");
+        }
         Ok(Source { folder, manifest, temporary: Some(temporary) })
     }
 }

@@ -11,4 +11,4 @@
 **The test.** `a_snapshot_scans_one_shard_at_a_time`, in [changes.rs](../../cli/tests/processes/changes.rs). It checks the order of the scan, since a reader that paused once for 13 s did not show the bug.
 The original case now prints its 68,000 objects once each, in 227 s.
 
-**The cost.** A snapshot for a fast reader takes longer, which we have not measured. A reader that stops for longer than a read view lasts still makes that one shard begin again.
+**The cost.** A snapshot for a fast reader takes longer, which we have not measured. A reader that was slower still needed [a further fix](export-fails-behind-slow-reader.md).

@@ -184,17 +184,41 @@ fn the_ids_are_found_by_name_and_a_doubt_stops_the_import() {
     assert_eq!(db.call::<Vec<redis::Value>>("LINK.TYPES"), []);
 }
 
-#[test]
-fn an_export_outlasts_a_reader_that_stops_for_longer_than_an_unused_read_view_lasts() {
-    let env = TestEnv::new();
-    let _server = env.serve("");
+/// Starts the command, and reads one line of its output. The result reads the rest, and gives all lines and the success.
+fn with_paused_reader(env: &TestEnv, arguments: &str) -> impl FnOnce() -> (usize, bool) + use<> {
+    use std::io::{BufRead, BufReader};
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_liana"));
+    command.args(arguments.split(' ')).args(["--connect", &env.address()]);
+    let mut child = command.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    move || (1 + lines.count(), child.wait().unwrap().success())
+}
+
+/// Each shard gets several pages.
+fn put_300_large_objects(env: &TestEnv) {
     let data = "x".repeat(100_000);
     Client::connect(&env.address()).write_all((0..300).map(|id| format!("OBJ.PUT {id} user {data}")));
-    assert!(std::process::Command::new("mkfifo").arg(env.path("pipe")).status().unwrap().success());
-    let mut export =
-        env.spawn(&format!("export --objects user --format jsonl pipe --connect {}", env.address()));
-    let pipe = std::fs::File::open(env.path("pipe")).unwrap();
+}
+
+#[test]
+fn an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unused_read_view_lasts() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    put_300_large_objects(&env);
+    let commands = ["export --objects user --format jsonl", "changes --from snapshot --until-caught-up"];
+    let readers = commands.map(|command| with_paused_reader(&env, command));
     std::thread::sleep(std::time::Duration::from_secs(65));
-    assert_eq!(std::io::read_to_string(pipe).unwrap().lines().count(), 300);
-    assert!(export.wait().success());
+    assert_eq!(readers.map(|finish| finish()), [(300, true); 2]);
+}
+
+#[test]
+fn an_export_that_a_bulk_load_has_overtaken_fails() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    put_300_large_objects(&env);
+    let finish = with_paused_reader(&env, "export --objects user --format jsonl");
+    std::fs::write(env.path("rows.csv"), "id,data\n1000,x\n").unwrap();
+    env.run(&format!("import --bulk --objects user rows.csv --connect {}", env.address()));
+    assert!(!finish().1);
 }

@@ -8,6 +8,7 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use tokio::sync::mpsc;
 
+use crate::backup::histories::Histories;
 use crate::cluster::{Cluster, Page};
 use crate::files::{Dialect, Writer};
 use crate::progress::Progress;
@@ -37,6 +38,7 @@ pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
             let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == row_type.kind());
             ensure!(is_defined, "the link type '{}' is not defined", row_type.kind());
         }
+        let histories = Histories::read(cluster).await?;
         let mut writer = Writer::create(&file, &dialect, row_type.is_links()).with_context(cannot_write)?;
         eprintln!("Exporting {row_type} from {} shards to {}", cluster.shards.len(), file.display());
         let progress = Progress::new(cluster.shards.len() as u64);
@@ -65,6 +67,7 @@ pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
         drop(sender);
         let writer = writing.await?.with_context(cannot_write)?;
         scanned?;
+        histories.check_unchanged(cluster).await.context("the export is incomplete; run it again")?;
         writer.finish().with_context(cannot_write)?;
         let time = progress.finish();
         eprintln!("Exported {} {row_type}, having read the whole graph {time}", HumanCount(written.get()));

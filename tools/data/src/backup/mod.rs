@@ -22,7 +22,7 @@ mod coverage;
 pub mod create;
 mod cut;
 mod folder;
-mod histories;
+pub(crate) mod histories;
 mod history;
 mod inventory;
 mod late_writes;

@@ -111,7 +111,6 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Goes on from the checkpoint, with what is left of the snapshot and then with the feed.
 async fn print_changes(cluster: &Cluster, until_caught_up: bool, output: &RefCell<Output>) -> Result<()> {
-    // A slow reader blocks this task. Any other shard's request would time out meanwhile, and its view expire.
     for shard in cluster.shards.clone() {
         snapshot(cluster, shard, output).await?;
     }
@@ -149,7 +148,12 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
     output.borrow_mut().checkpoint.begin_snapshot(shard, position);
     output.borrow_mut().save()?;
     while let Some(page) = scan.next_page().await? {
-        output.borrow_mut().print(&Event::all_of_page(shard, page))?;
+        let (mut out, lines) =
+            (output.borrow().out.try_clone()?, lines_of(&Event::all_of_page(shard, page))?);
+        tokio::select! {
+            written = tokio::task::spawn_blocking(move || write_lines(&mut out, &lines)) => written??,
+            never = cluster.keep_open(std::slice::from_ref(&scan.read_view)) => never,
+        }
     }
     output.borrow_mut().checkpoint.end_snapshot(shard);
     output.borrow_mut().save()
@@ -204,6 +208,23 @@ fn end_unfinished_line(stdout: &mut File) -> std::io::Result<()> {
     if read.is_ok() && last == *b"\n" { Ok(()) } else { stdout.write_all(b"\n") }
 }
 
+fn lines_of(events: &[Event]) -> Result<Vec<u8>> {
+    let mut lines = Vec::new();
+    for event in events {
+        serde_json::to_writer(&mut lines, event)?;
+        lines.push(b'\n');
+    }
+    Ok(lines)
+}
+
+/// Writes whole lines, with no buffer that a kill could lose.
+fn write_lines(out: &mut File, lines: &[u8]) -> Result<()> {
+    match out.write_all(lines) {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => bail!(OutputClosed),
+        result => result.context("cannot write the changes"),
+    }
+}
+
 impl Output {
     fn new(checkpoint: Checkpoint, path: Option<PathBuf>) -> Result<Output> {
         let mut out = std::io::stdout().as_fd().try_clone_to_owned()?.into();
@@ -211,18 +232,9 @@ impl Output {
         Ok(Output { out, checkpoint, path, saved_at: Instant::now(), has_unsaved_lines: false })
     }
 
-    /// Writes whole lines, with no buffer that a kill could lose.
     fn print(&mut self, events: &[Event]) -> Result<()> {
-        let mut lines = Vec::new();
-        for event in events {
-            serde_json::to_writer(&mut lines, event)?;
-            lines.push(b'\n');
-            self.has_unsaved_lines = true;
-        }
-        match self.out.write_all(&lines) {
-            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => bail!(OutputClosed),
-            result => result.context("cannot write the changes"),
-        }
+        self.has_unsaved_lines |= !events.is_empty();
+        write_lines(&mut self.out, &lines_of(events)?)
     }
 
     fn save(&mut self) -> Result<()> {

@@ -1,0 +1,15 @@
+# An export and a snapshot failed behind a slow reader
+
+**It is fixed.**
+
+**Found by** a review of [an earlier fix](snapshot-restarts-behind-slow-reader.md), and then shown by an independent test of the connectors.
+
+**How it showed.** Behind a reader that paused for 75 s, `liana export` exited with 1 after 4,160 of 30,000 rows. At 50 lines a second, `liana changes --from snapshot` printed one page again and again.
+
+**Cause.** Both wrote in the task that scans. While the pipe blocked it, other requests timed out, and read views expired after a minute.
+
+**Fix.** Another thread writes, and the scans keep their views open meanwhile, as a backup does.
+
+**Test.** `an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unused_read_view_lasts`.
+
+**Cost.** A reader that hangs keeps those views open, and deletes free no space on their replicas meanwhile.

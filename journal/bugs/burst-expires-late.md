@@ -1,6 +1,6 @@
 # Objects that were due together were read long after their TTL
 
-**Status: fixed, but for objects that were last written in format 11.**
+**Status: fixed, from format 12 on.**
 
 **Found by** an independent test of writes, and for large objects by one of the limits.
 
@@ -23,9 +23,12 @@ deadline, deleted or not. The script then read none over 2.4 s late. That also c
 To refuse puts whose deadline is crowded would rest on a guess at the machine's speed, and was not built.
 
 **Cost.** During a burst a worker deletes as fast as it can, and a client's write may wait behind 16 such commands. Other purges of the worker then run at once too, each at the old rate.
-An object with a TTL takes 8 bytes more, and a shard with deadlines logs a small command every second or two. Followers cannot hide an object that was last written in format 11, so it has only the faster deletes.
+An object with a TTL takes 8 bytes more, and a shard with deadlines logs a small command every second or two.
 
-**Still open.** Format 11 has no message that carries a deadline to a follower (`objects_of_format_11_expire_late.py`). After the upgrade, leaders could add it to an older row's state as they read it.
-Every cache would have to be emptied once for that, at the finalisation. That has not been tried.
+**Objects from format 11** at first had only the faster deletes, even after the upgrade. Now a leader adds the deadline to such a row's state as it reads it. Each shard that has ever had a deadline also makes its caches
+drop it once, as many seconds after the finalising as its number, so that the refills are spread out. A replica that restarts before its turn skips that. Rewriting the rows would have changed their versions.
+The tests are `objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not` and `objects_of_format_11_expire_late.py`.
+
+Before the finalising, nothing can be hidden: format 11's log lets a write find an overdue object, so a read that had hidden it would be undone.
 
 **Tests.** The two stories `expiries::a_burst_of_*`, in format 11, and the process test `an_overdue_object_is_absent_for_reads_and_writes_before_it_has_been_deleted`.

@@ -7,7 +7,7 @@ use redis::Value;
 use crate::backup::count;
 use crate::backup_continuous::{empty_server, start_backup};
 use crate::backup_coverage::stop;
-use crate::harness::{Client, TestEnv, eventually};
+use crate::harness::{Client, DevCluster, TestEnv, eventually};
 
 #[test]
 fn an_overdue_object_is_absent_for_reads_and_writes_before_it_has_been_deleted() {
@@ -80,4 +80,19 @@ fn a_restore_brings_back_neither_an_expired_object_nor_its_links() {
         let lists = [(1, "seen_by"), (1, "tag"), (2, "tag"), (10, "saw")];
         assert_eq!(lists.map(|(id, kind)| count(&mut restored, id, kind)), [0, 0, 1, 1]);
     }
+}
+
+#[test]
+fn objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 11");
+    let mut db = dev.client("a");
+    let pause = |db: &mut Client| db.write_all((0..2).map(|shard| format!("SHARD.PAUSE {shard} 30000")));
+    pause(&mut db);
+    db.write_all((1..=8).map(|id| format!("OBJ.PUT {id} story old TTL 100")));
+    assert!((1..=4).all(|id| db.data(id).is_some()));
+    env.run(&format!("upgrade finalize --connect {}", env.address()));
+    pause(&mut db);
+    std::thread::sleep(Duration::from_millis(5100));
+    assert!((1..=8).all(|id| db.data(format!("{id} FRESH")).is_none()));
 }

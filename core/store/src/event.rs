@@ -115,8 +115,9 @@ pub enum Event {
         shard: ShardId,
     },
     /// Takes the place of `Advanced` when a bulk load has closed the shard. The load will add items without announcing any
-    /// change, so every cache must drop the shard. None is filled again until the shard has opened.
-    ClosedForLoad {
+    /// change, so every cache must drop the shard. None is filled again until the shard has opened. Caches also drop a shard
+    /// once after its change to format 12, if they may hold objects without their deadlines.
+    CachesOutdated {
         /// The replica's shard.
         shard: ShardId,
     },

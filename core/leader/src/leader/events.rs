@@ -40,7 +40,7 @@ impl Leader {
                 self.snapshots_installed += 1;
                 self.restart_stream(shard, now);
             }
-            Event::ClosedForLoad { shard } => self.restart_stream(shard, now),
+            Event::CachesOutdated { shard } => self.restart_stream(shard, now),
             Event::Reset { shard } => {
                 self.outbox.abandon(shard, &mut self.router);
                 self.inquiries.note_new_copy();

@@ -7,9 +7,11 @@ use bytes::Bytes;
 use liana_engine::{CopyPrefix, Engine, RawKey, Read, Result, Space, decode, keys};
 use liana_model::command::LinkAssignment;
 use liana_model::list::{Capacity, Link, LinkPosition, Links, List};
+use liana_model::object::Object;
 use liana_model::query::Query;
-use liana_model::{Id, Key};
+use liana_model::{Id, Key, Millis, expiry};
 
+use crate::AppliedState;
 use crate::list_rows::{LinkTime, cached_state, state_range};
 
 /// A view of the store as it was after one flush. It is cheap to clone, and may be used on any thread.
@@ -69,15 +71,17 @@ impl Reader {
     ) -> Result<Vec<StoredItem<'_>>> {
         let keys: Vec<_> = wanted.clone().map(|(prefix, key)| prefix.item(key)).collect();
         let heads = self.read_heads(&keys, max_bytes)?.into_iter().map(Option::unwrap_or_default);
-        Ok(wanted
-            .zip(heads)
-            .map(|((prefix, key), head)| StoredItem {
-                reader: self,
-                prefix,
-                key,
-                head: cached_state(key, head),
-            })
-            .collect())
+        let item = |((prefix, key), row): (_, Bytes)| {
+            let head = match lacking_deadline(key, &row) {
+                Some((object, deadline)) => {
+                    let format = AppliedState::load(&*self.view, prefix)?.format;
+                    object.encode_with_deadline(Some(deadline), format).into()
+                }
+                None => cached_state(key, row),
+            };
+            Ok(StoredItem { reader: self, prefix, key, head })
+        };
+        wanted.zip(heads).map(item).collect()
     }
 
     /// The time and data of the link whose inverse the assignment sets, if the link exists.
@@ -110,7 +114,7 @@ impl Reader {
 }
 
 /// Visits the index and the state of those items whose first row the engine has in memory, as
-/// [`Engine::get_from_memory`] does.
+/// [`Engine::get_from_memory`] does. It leaves out the objects whose states depend on the shard's format.
 pub fn states_from_memory(
     engine: &dyn Engine,
     wanted: &[(CopyPrefix, Key)],
@@ -119,8 +123,15 @@ pub fn states_from_memory(
     let keys: Vec<_> = wanted.iter().map(|&(prefix, key)| prefix.item(key)).collect();
     engine.get_from_memory(&keys, &mut |at, row| {
         let row = row.unwrap_or_default();
-        visit(at, &row[state_range(wanted[at].1, row)])
+        lacking_deadline(wanted[at].1, row).is_some() || visit(at, &row[state_range(wanted[at].1, row)])
     });
+}
+
+/// The object and its deadline, if the row is from format 11, and so has the deadline only outside the state.
+#[inline]
+fn lacking_deadline(key: Key, row: &[u8]) -> Option<(Object<'_>, Millis)> {
+    let (Some(deadline), state) = key.is_object().then(|| expiry::split(row))? else { return None };
+    Object::decode(state).filter(|_| Object::deadline_in(state).is_none()).map(|object| (object, deadline))
 }
 
 impl StoredItem<'_> {

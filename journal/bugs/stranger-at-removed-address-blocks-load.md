@@ -1,6 +1,6 @@
 # Another server at a removed node's address blocks every bulk load
 
-**Status: fixed for followers and seats, and open for leaders.**
+**Status: fixed.**
 
 **Found by** an independent test of [the fix for seats and removed nodes](load-skips-former-members.md).
 
@@ -10,6 +10,6 @@
 
 **Fix.** It asks each follower for its cluster's id first. Another cluster's answer counts as none, so `--stopped` excuses it. That costs one round trip.
 
-**Still open.** A leader's report names the node and not the cluster. So without keys, another cluster's leader of the same name passes for the removed one. No fix for that has been tried.
+A leader's report now names its cluster too. Before that, without keys, another cluster's leader of the same name passed for the removed one.
 
-**Tests.** The process test `a_load_waits_for_a_vacant_seat_and_a_removed_follower_unless_they_have_stopped`. `testing/defects/known/stranger_at_removed_leaders_address_blocks_load.py` is an expected failure.
+**Tests.** `a_load_waits_for_a_vacant_seat_and_a_removed_follower_unless_they_have_stopped` and `a_removed_leader_counts_as_stopped_although_another_clusters_has_its_name_and_address`.

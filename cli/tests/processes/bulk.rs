@@ -261,6 +261,79 @@ fn a_load_waits_for_a_vacant_seat_and_a_removed_follower_unless_they_have_stoppe
     assert_eq!(db.data("3 FRESH"), Some("x".into()));
 }
 
+/// Starts a cluster without keys. Each node has its kind, and the number of its address.
+fn start_nodes(env: &TestEnv, cluster: &str, nodes: &[(&str, u16)]) -> Vec<Process> {
+    let flag = |(name, at): &(&str, u16)| {
+        format!(" --{} eu={}", name.split('-').nth(1).unwrap(), address_of(env, *at))
+    };
+    let flags = String::from_iter(nodes.iter().map(flag));
+    env.run(&format!("init --insecure --survive nothing --shards 2 --cluster {cluster}.toml {flags}"));
+    let start = |(name, _): &(&str, u16)| {
+        env.spawn(&format!(
+            "serve --cluster {cluster}.toml --node {name} --data {cluster}-{name} --threads 1"
+        ))
+    };
+    let processes = nodes.iter().map(start).collect();
+    env.run(&format!("bootstrap --cluster {cluster}.toml"));
+    processes
+}
+
+fn await_healthy(env: &TestEnv) {
+    eventually("it is healthy", || {
+        env.spawn(&format!("status --connect {}", env.address())).wait().success()
+    });
+}
+
+fn address_of(env: &TestEnv, node: u16) -> String {
+    format!("127.0.0.1:{}", env.port + 5 * node)
+}
+
+fn load_of_one_row(env: &TestEnv) -> String {
+    fs::write(env.path("rows.csv"), "id,data\n1,x\n").unwrap();
+    format!("import --bulk --objects user rows.csv --connect {}", env.address())
+}
+
+#[test]
+fn a_load_waits_for_a_follower_at_its_former_address_unless_it_has_stopped_there() {
+    let env = TestEnv::new();
+    let nodes =
+        start_nodes(&env, "cluster", &[("eu-follower-1", 0), ("eu-follower-2", 1), ("eu-leader-1", 2)]);
+    await_healthy(&env);
+    rustix::process::kill_process(nodes[1].pid(), Signal::STOP).unwrap();
+    let [client, http, cluster_client] = [3, 4, 5].map(|at| address_of(&env, at));
+    env.run(&format!(
+        "reconfigure add eu-follower-2 --role follower --region eu --address {client} --http {http} \
+         --cluster-address {cluster_client} --connect {}",
+        env.address()
+    ));
+    let _moved =
+        env.spawn("serve --cluster eu-follower-2.toml --node eu-follower-2 --data moved --threads 1");
+    await_healthy(&env);
+
+    let load = load_of_one_row(&env);
+    assert!(env.run_failing(&load).contains("! eu-follower-2"));
+    env.run(&format!("{load} --stopped eu-follower-2"));
+}
+
+#[test]
+fn a_removed_leader_counts_as_stopped_although_another_clusters_has_its_name_and_address() {
+    let env = TestEnv::new();
+    let nodes = |first| {
+        [
+            ("eu-follower-1", first),
+            ("eu-follower-2", first + 1),
+            ("eu-leader-1", first + 2),
+            ("eu-leader-2", 3),
+        ]
+    };
+    let mut ours = start_nodes(&env, "cluster", &nodes(0));
+    await_healthy(&env);
+    env.run(&format!("reconfigure remove eu-leader-2 --connect {}", env.address()));
+    ours.pop();
+    let _theirs = start_nodes(&env, "other", &nodes(4));
+    env.run(&format!("{} --stopped eu-leader-2", load_of_one_row(&env)));
+}
+
 #[test]
 fn replicas_that_are_down_restart_or_move_during_an_import_end_up_equal() {
     let env = TestEnv::new();

@@ -36,6 +36,9 @@ pub struct Member {
 pub struct Report {
     /// The node's name.
     pub node: String,
+    /// The id of the node's cluster. The release of format 11 does not give it.
+    #[serde(default)]
+    pub cluster: Option<String>,
     /// The release of Liana that the node runs.
     pub version: String,
     /// The formats that this release knows.

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::command::{Command, Operation, Outcome, Write};
+use liana_model::format::Format;
 use liana_model::load::{Load, LoadCommand, LoadStatus, Phase};
 use liana_model::{Millis, Now, ShardId};
 use liana_store::Replica;
@@ -42,6 +43,7 @@ enum Round {
     AskFirstShard,
     AskAll,
     Abandon,
+    AbandonAll,
     Ingest,
     OpenOthers,
     OpenFirstShard,
@@ -64,7 +66,11 @@ impl Request {
 impl LoadWatchdog {
     pub fn tick(&mut self, router: &mut Router, now: Now) {
         self.watches.retain(|&shard, watch| {
-            router.store.replica(shard).and_then(load_to_watch) == Some(watch.number)
+            router.store.replica(shard).is_some_and(|replica| {
+                let status = replica.load_status();
+                let is_needed = status.phase.is_under_way() || watch.tells_of_abandonment(router);
+                is_needed && replica.is_primary() && status.number == watch.number
+            })
         });
         for replica in router.store.replicas() {
             let Some(number) = load_to_watch(replica) else { continue };
@@ -102,6 +108,13 @@ fn load_to_watch(replica: &Replica) -> Option<u64> {
 }
 
 impl Watch {
+    /// A primary of format 11's release never asks shard 0.
+    fn tells_of_abandonment(&self, router: &Router) -> bool {
+        self.shard == 0
+            && matches!(self.round, Some(Round::Abandon | Round::AbandonAll))
+            && router.topology.format() < Format::STRICT
+    }
+
     fn unattended_for(&self, replica: &Replica, now: Now) -> Millis {
         now.since(self.since.max(replica.load_attended_at()))
     }
@@ -137,6 +150,7 @@ impl Watch {
             Round::AskFirstShard => (0..1, LoadCommand::Status),
             Round::AskAll => (0..end, LoadCommand::Status),
             Round::Abandon => return self.abandon(0),
+            Round::AbandonAll => (0..end, LoadCommand::Abandon),
             Round::Ingest => {
                 tracing::warn!(load = self.number, "finishing a bulk load whose command has gone");
                 (0..end, LoadCommand::Commit)
@@ -177,6 +191,9 @@ impl Watch {
             (Round::Abandon, None) if from != self.shard && status.number > self.number => {
                 return self.abandon(self.shard);
             }
+            (Round::Abandon, Some(Phase::Absent)) if self.tells_of_abandonment(router) => {
+                return self.begin(Round::AbandonAll, router);
+            }
             (Round::Ingest, _) => {
                 let next = status.next_to_ingest(self.number);
                 self.pending.extend(next.map(|command| (from, Request::new(command, answered.attempt))));
@@ -192,7 +209,7 @@ impl Watch {
             Round::AskAll => self.begin(Round::Abandon, router),
             Round::Ingest => self.begin(Round::OpenOthers, router),
             Round::OpenOthers => self.begin(Round::OpenFirstShard, router),
-            Round::AskFirstShard | Round::Abandon | Round::OpenFirstShard => {
+            Round::AskFirstShard | Round::Abandon | Round::AbandonAll | Round::OpenFirstShard => {
                 (self.round, self.rested_at) = (None, now.steady)
             }
         }

@@ -30,6 +30,10 @@ pub struct ConfigChanges {
     /// Lists a follower each time that it is added or removed, in order. Format 10 computes the slots' owners from this.
     #[serde(default, skip_serializing_if = "Vec::is_empty", rename = "turnover")]
     pub follower_changes: Vec<NodeId>,
+    /// The [asked addresses](super::NodeSpec::asked_address) that nodes have had before their present ones. A process may still
+    /// run there, cut off, so a bulk load asks there too. Formats before 12 have none.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_addresses: BTreeSet<(NodeId, String)>,
     /// The regions that should hold no primary, and should vote only where too few other regions can.
     pub drained: BTreeSet<RegionId>,
     /// The new regions that are still being given their copies. Until they have them all, they count as drained.

@@ -326,6 +326,10 @@ impl Draft {
                 "{} was removed, and a name is never used twice",
                 node.name
             );
+            if before.format() >= Format::STRICT {
+                self.changes.former_addresses.insert((id, before.node(id).asked_address().into()));
+                self.changes.former_addresses.remove(&(id, node.asked_address().into()));
+            }
             self.spec.nodes[usize::from(id)] = node.clone();
             return Ok(());
         }

@@ -113,6 +113,11 @@ pub struct NodeSpec {
 }
 
 impl NodeSpec {
+    /// Where a tool asks the node about itself: a follower's client address, or a leader's HTTP address.
+    pub fn asked_address(&self) -> &str {
+        self.client.as_ref().unwrap_or(&self.http)
+    }
+
     /// Describes a node whose `service` address is its peer address if it is a leader, and otherwise its client
     /// address.
     pub fn new(name: String, role: Role, region: &str, service: String, http: String) -> NodeSpec {

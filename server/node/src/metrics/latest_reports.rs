@@ -82,6 +82,7 @@ impl LatestReports {
         let node = topology.node(me);
         let report = Report {
             node: node.name.clone(),
+            cluster: Some(topology.spec().id.clone()),
             shards: topology.shards().len(),
             format: topology.format(),
             epoch: topology.epoch(),

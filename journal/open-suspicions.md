@@ -4,11 +4,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- A continuous backup of 0404238f keeps running once format 12 is finalised, saves nothing, and exits with 0. An independent test of backups showed that three times. The upgrade's steps say to replace it first, but `finalize` does not check. A test needs that release's program.
-- A CSV file with text keys and no header, imported with `--id 1` and without `--no-header`, has its first row taken for the header.
 - A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
-- An undo once put back a TTL that had not run out, and the expiry then deleted a link that was added after the window. The report listed nothing.
-- A backup's file that is present but damaged counts as intact until the first part has read it back, and the other parts never learn of it.
 - On a link with one side, `LINK.RETYPE` and `NX` once gave results that contradicted a `FRESH` read.
 - `liana reconfigure` counts vacant seats, and followers that have never started, when it checks that a region keeps a follower.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
@@ -18,8 +14,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - With one of three leaders down and another's clock 30 s ahead, a restart of the third voids its proof, and writes stop until the first returns. An independent test of restarts showed that twice. 0404238f resumed in 2.5 s.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
-- `liana export` into a slow pipe may keep starting again, as [`liana changes` did](bugs/snapshot-restarts-behind-slow-reader.md).
-- The cursor of `liana follow --compare` may exceed the deadline of a query on a huge table.
 - Bursts of writes once took the proxy 6% to 13% over its bound on memory. Idle clients that have not logged in can fill its `--max-clients`.
 - Large blocks of `KEEP` and `LINK.INCR` once got `UNKNOWN` with no fault.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.

@@ -84,6 +84,16 @@ fn a_restore_brings_back_neither_an_expired_object_nor_its_links() {
 
 #[test]
 fn objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not() {
+    check_objects_from_format_11(true);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn an_overdue_object_is_hidden_in_format_11() {
+    check_objects_from_format_11(false);
+}
+
+fn check_objects_from_format_11(is_finalised: bool) {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 11");
     let mut db = dev.client("a");
@@ -91,8 +101,10 @@ fn objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not
     pause(&mut db);
     db.write_all((1..=8).map(|id| format!("OBJ.PUT {id} story old TTL 100")));
     assert!((1..=4).all(|id| db.data(id).is_some()));
-    env.run(&format!("upgrade finalize --connect {}", env.address()));
+    if is_finalised {
+        env.run(&format!("upgrade finalize --connect {}", env.address()));
+    }
     pause(&mut db);
     std::thread::sleep(Duration::from_millis(5100));
-    assert!((1..=8).all(|id| db.data(format!("{id} FRESH")).is_none()));
+    assert!((1..=8).all(|id| db.data(format!("{id} FRESH")).is_none()), "the defect");
 }

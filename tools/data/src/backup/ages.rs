@@ -193,6 +193,13 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "a known issue"]
+    fn an_idle_pause_counts_without_uptimes() {
+        let pace = pace_of([100, 102, 123].map(|it| (it, &[][..])));
+        assert_eq!(pace.at(Time::END), 23_000, "the defect");
+    }
+
+    #[test]
     fn a_long_step_counts_as_far_as_changes_were_made_all_along_it() {
         let pace = pace_of([(100, &[][..]), (100, &[102, 104]), (3710, &[106, 3706, 3708]), (3712, &[])]);
         assert_eq!([100, 3710, 3712].map(|it| pace.at(at(it))), [0, 10_000, 12_000]);

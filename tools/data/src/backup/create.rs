@@ -12,7 +12,7 @@ use liana_model::new_ids::follows_lost_history;
 
 use super::archive::{self, NewFull};
 use super::cut::Cut;
-use super::folder::{BackupFolder, Base, FORMAT, FORMAT_OF_FLEET, LockedFolder, Manifest, SavedRows};
+use super::folder::{BackupFolder, Base, FORMAT_OF_FLEET, LockedFolder, Manifest, SavedRows};
 use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::inventory::{Findings, Inventory};
 use super::late_writes::{Redo, is_saved_side};
@@ -22,7 +22,6 @@ use super::segment::{Chain, Part};
 use super::time::Time;
 use super::unsaved_links::UnsavedLinks;
 use super::{continuous, tail};
-use crate::bulk::Statuses;
 use crate::check::{check_inverses, check_suspects};
 use crate::cluster::{Cluster, Scan};
 use crate::files::{OutputFile, json};
@@ -62,7 +61,6 @@ enum Target<'t> {
 
 /// What is noted before a backup reads anything. The fields are the [`Manifest`]'s.
 struct Start {
-    format: u32,
     began: Time,
     after: BTreeMap<String, u64>,
     has_ends: bool,
@@ -138,30 +136,19 @@ pub(super) async fn add_full(
 
 impl Start {
     async fn now(cluster: &Cluster, after: BTreeMap<String, u64>) -> Result<Start> {
-        // Bulk loads came with format 11.
-        let format = if_supported(Statuses::read(cluster).await)?.map_or(FORMAT, |_| FORMAT_OF_FLEET);
-        // A cluster that cannot tell its time has no continuous backup with whose times this one could be compared.
-        let settled = if_supported(tail::settle(cluster, cluster.shards.end).await)?;
-        Ok(Start {
-            format,
-            began: settled.map_or_else(Time::now, |settled| settled.time),
-            after,
-            has_ends: false,
-        })
-    }
-}
-
-fn if_supported<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => Ok(None),
-        result => result.map(Some),
+        let began = match tail::settle(cluster, cluster.shards.end).await {
+            // A cluster without a feed has no continuous backup with whose times this one could be compared.
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => Time::now(),
+            settled => settled?.time,
+        };
+        Ok(Start { began, after, has_ends: false })
     }
 }
 
 async fn back_up(
     cluster: &Cluster,
     target: Target<'_>,
-    Start { format, began, after, has_ends }: Start,
+    Start { began, after, has_ends }: Start,
     segments: Option<Vec<u64>>,
     progress: &Progress,
 ) -> Result<Manifest> {
@@ -190,7 +177,7 @@ async fn back_up(
     let (cluster, shards) = (cluster.id.clone(), cluster.shards.end);
     let base = base.map(|base| Base { rows: rows.clone(), ..base });
     let manifest = Manifest {
-        format,
+        format: FORMAT_OF_FLEET,
         cluster,
         began: began.0 / 1_000_000,
         began_exactly: Some(began),

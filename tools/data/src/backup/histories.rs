@@ -14,7 +14,7 @@ pub struct Histories(Vec<u64>, Statuses);
 
 impl Histories {
     pub async fn read(cluster: &Cluster) -> Result<Histories> {
-        let loads = Statuses::read_in_any_format(cluster).await?;
+        let loads = Statuses::read(cluster).await?;
         ensure!(!loads.is_closed(), "this cluster is half restored or half loaded; finish that first");
         Ok(Histories(
             try_join_all((0..=cluster.shards.end).map(|shard| cluster.history(shard))).await?,

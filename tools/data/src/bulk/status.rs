@@ -56,16 +56,6 @@ impl Statuses {
         cluster.on_every_shard(async |shard| any.send(shard, "STATUS").await).await.map(Statuses)
     }
 
-    /// The same, but a cluster whose format has no loads is not an error.
-    pub async fn read_in_any_format(cluster: &Cluster) -> Result<Statuses> {
-        match Statuses::read(cluster).await {
-            Err(error) if matches!(error.downcast_ref(), Some(liana_client::Error::Invalid(_))) => {
-                Ok(Statuses(vec![LoadStatus::default(); cluster.shards.len()]))
-            }
-            statuses => statuses,
-        }
-    }
-
     /// Whether some shard refuses clients.
     pub fn is_closed(&self) -> bool {
         self.0.iter().any(|status| status.phase.is_closed())

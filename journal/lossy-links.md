@@ -61,7 +61,7 @@ We tried other conditions only while the machine had a load average of 200 to 55
 | 10% lost | 6.1, 7.7, 11.2 s | 6.4, 6.5, 10.5 s |
 
 In both builds, a tenth to two thirds of those renders failed. Such links probably break connections, and so count as partitions, during which promise 4 sets no bound.
-One run of the new build at 1% had a read that was 17 s stale, while the machine's load made 61% of its renders fail. We did not trace it. Confining a cluster to one or two cores, or stopping its processes at random, did not reproduce it with either build.
+One run of the new build at 1% had a read that was 17 s stale, while the machine's load made 61% of its renders fail. We [traced it later](bugs/lossy-links-leave-stale-reads.md). Confining a cluster to one or two cores, or stopping its processes at random, did not reproduce it with either build.
 
 ## What is left
 

@@ -28,13 +28,13 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A keyed add [whose shards have moved between many retries](bugs/refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
 - A conditional block on 1,000 large objects [reads a gigabyte on its worker's thread](bugs/conditional-block-exhausts-leaders.md), and [a recovery renumbers its outbox](bugs/recovery-pauses-workers.md) while the workers are paused. Other shards wait for both.
 - A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
+- `no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are` once saw an idle primary move, with reads of up to 20 s on every disk, when further messages had shifted the story's random numbers. It was not traced.
 - On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.
 - If a cache below the page cache answers [the disk's probe](bugs/hung-reads-fail-idle-node.md), the first write to a leader whose reads hang still fails.
 - Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
 - The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.
-- On [lossy links](lossy-links.md) and an overloaded machine, reads were up to 17 s stale.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 - With [one of a region's two followers killed](../docs/benchmarks.md#a-killed-follower), 92% to 94% of renders are on time, where older builds kept 99% or more at similar rates. The builds have not been compared on one machine.
 

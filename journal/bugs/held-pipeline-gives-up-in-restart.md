@@ -1,6 +1,6 @@
 # A deep pipeline that has been held gives up while its region's leader restarts
 
-**Status: open.** The test is `stale_followers::a_deep_pipeline_that_has_been_held_waits_for_a_leader_that_restarts_at_once`.
+**Found by** the simulator. The test, which was an expected failure, is `stale_followers::a_deep_pipeline_that_has_been_held_waits_for_a_leader_that_restarts_at_once`.
 
 **How it shows.** In seed 460001663, at 98715fb3, a follower heard of a newer remote replica just before its region was cut off, and so held its reads. A `READ` of 60 objects arrived with the cut.
 The region's leader lost power 1.8 s later, and restarted at once. After another 0.1 s the read got `UNAVAILABLE`, with 2.7 s left until its deadline. That breaks promise 7.
@@ -11,4 +11,6 @@ The rule is the same in d155d02d. In the story, a single read on another connect
 
 **Attempts.** With a wait of 3 s, the story passes. The seed's run is the same up to the refusal, and the read is answered 0.3 s later. That was only a test of the cause, since it delays every deep pipeline that must fail.
 
-**Left to try.** The 1.5 s could count from the later of the read's arrival and the last time that a replica was allowed to answer.
+**Fix.** The misses give up only once [no replica has been allowed to answer](../../core/follower/src/source/route.rs) for 1.5 s.
+
+**Cost.** If the leader does not return, such a pipeline fails up to 1.5 s later.

@@ -1,13 +1,23 @@
-# Remote leaders that get no CPU look like a partition
+# Remote leaders that got no CPU looked like a partition
 
-**This is within the contract.** A paused leader is a fault, so the five seconds of promise 4 had not begun. `a_follower_serves_no_stale_copy_once_starved_remote_leaders_are_heard_again` demands no stale answer
-from five seconds after they resume, even if they then run for only a tenth of each second.
+**Found by** a review of what the documents admit. An earlier entry had called it within the contract, and its story's assertion had been removed.
 
-**How it shows.** A region has missed a write. The network heals while the other regions' leaders get no CPU. Six seconds later its follower still serves the stale copy. Promise 4 allows only `OVERLOADED` for a lack of CPU.
+**How it showed.** Region c misses a write. The network heals while the other regions' leaders run for 20 ms in every 4 s. In `slow_remote_leaders_leave_stale_reads.py`, all 60 reads from 5 s to 20 s after the heal got the old value. Promise 4 allows only `OVERLOADED`.
 
-**Cause.** A follower listens only to leaders, and takes 2.4 s of silence from all the remote ones for a partition.
+**Cause.** A follower listened only to the heartbeats of the shard's replicas, and took 2.4 s without a timely remote one for a partition.
 
-**It is impossible only in part.** In one execution the region is cut off, and promise 7 demands an answer. In the other every remote machine is stalled, kernel included, and promise 4 forbids that answer. The region receives nothing in both.
-But if only the leaders' processes are starved, their kernels still accept connections and acknowledge packets, and the remote followers still answer. Either would show that the region is not cut off.
+**Fix.** Reads are held while [a remote voter is slow](../../core/follower/src/source/contacts.rs): it owes a heartbeat, its machine accepts connections, and some node of its region is heard in the follower's region. The leaders' network threads report the last of these.
 
-**Not tried.** A follower could hold its reads on such a sign. That needs the state of its sockets or a new message. A follower that is not behind could not tell so, and would then refuse its hits whenever the remote leaders hang.
+| Option | Result |
+|---|---|
+| Hold reads whenever a dial is accepted. | Not built. A proxy on this side of a partition accepts too, as the relay of `liana dev` does, so no region behind one would keep promise 7. |
+| Hold reads whenever the voter's region is heard. | Not built. Two dead leaders would stop the third region's reads. |
+| Count a leader as down after one refused dial. | The stories passed, but the script still got 49 to 60 old values. A leader that wakes drops the dials that have waited. The refusals must now last for 1.5 s. |
+
+**Tests.** `a_follower_serves_no_stale_copy_once_starved_remote_leaders_are_heard_again` has its assertion back. `a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off` catches *slow-voter-taken-for-partition*.
+The script holds with pauses of 2.6, 4 and 8 s.
+
+**Cost.** While a remote voter hangs and the shard has no current replica, reads get `OVERLOADED` from the third second on, even if the follower lacks nothing. It cannot tell. Behind a TCP proxy, so they do for a voter that alone is cut off.
+
+**What cannot be told.** If every process of a region stops for over 2.4 s, followers included, the other regions receive what they would in a partition behind a proxy, and promise 7 demands an answer.
+A leader of the release of format 11 reports nothing, so beside one the follower goes only by what it hears itself.

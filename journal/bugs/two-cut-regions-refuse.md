@@ -1,6 +1,6 @@
 # Two regions that were cut off together refused a shard, if one had a newer replica that had restarted
 
-**Status: partly fixed.** The refusal remains beside [a restarted voter](#a-voter-behind-a-learner), in a region with [no working replica](#no-working-replica), and in one with [a stalled disk](stalled-disk-in-two-cut-regions.md).
+**Status: [fixed in small clusters](#while-a-region-is-away).** In a large one, the refusal remains beside [a restarted voter](#a-voter-behind-a-learner), in a region with [no working replica](#no-working-replica), and in one with [a stalled disk](stalled-disk-in-two-cut-regions.md).
 
 **How it showed.** Seeds 4762, 50001552, 50002175 and 50002209 broke promise 7 with `OVERLOADED this follower is catching up`, and so did `two_cut_regions_refuse_reads.py`.
 
@@ -49,7 +49,7 @@ It could not have won without them either. If both other voters report less for 
 If the other voters have the entries, but cannot apply them or cannot hear this one, the shard is reported as lost until they can. The model in `testing/model-check` does not have this step.
 
 **What is left.** Only one of three voters may borrow, and only if it has not restarted and the shard is not moving. Otherwise several could borrow, and each would take the others' positions for their own, so a loss would stop the shard without being named.
-A fix would have to put the mark into the replicas' status messages. `restarted_voter_behind_a_learner_refuses_reads.py` shows this case, which **is still open**.
+A fix would have to put the mark into the replicas' status messages. `restarted_voter_behind_a_learner_refuses_reads.py` shows this case.
 
 **Review.** Nothing was found. Borrowed entries were committed, so they can only make the voter's log longer and its vote stricter. Two stories cut the voter's power from 0 ms after it has borrowed, by log and by snapshot.
 In `a_voter_that_has_borrowed_reports_no_loss_while_one_other_voter_is_intact`, one other voter returns with an old or empty disk, and the intact one 8 s later: no loss is reported, and the write is kept.
@@ -57,7 +57,7 @@ In `a_power_cut_while_a_voter_borrows_leaves_no_loss_unnamed` both have old disk
 
 ## No working replica
 
-`region_without_replica_beside_a_newer_one_refuses_hits.py` shows that a follower whose own replica is down refuses even its hits. No fix is possible there. These two executions begin alike. Region c is cut off, its follower restarts and caches an object,
+`region_without_replica_beside_a_newer_one_refuses_hits.py` shows that a follower whose own replica is down refuses even its hits. No fix is possible there while b's follower may be silent after a heal. These two executions begin alike. Region c is cut off, its follower restarts and caches an object,
 and a and b commit a write to it. All of a and b, and c's leader, are then killed, and the links between a and c are restored. All of a and b's leader are started, and a's leader opens its store. b's follower stays silent in both, being cut off in the first and slow to start in the second.
 
 1. **b is cut off, and c's leader stays down.** Promise 7, if it covers regions that are cut off together, demands that c answers the object from its cache.
@@ -70,3 +70,14 @@ That is only on a's replica, which promise 7 forbids to answer: it has restarted
 And it covers the objects that a's replica shows as unchanged as well, since a's disk may be old, and b's may hold a later write to any of them.
 
 It does not cover a replica that runs, but [cannot save the write](stalled-disk-in-two-cut-regions.md).
+
+## While a region is away
+
+The argument above needs a region all of whose processes are silent although they have been started. A follower opens no store, and [such a region cannot be told from one that is cut off](starved-leaders-look-like-partition.md) anyway.
+
+**The fix.** The follower asks the leaders within reach, the newer replica's among them, whom they hear. If a region with a follower has been silent to all of them for 2.4 s, while one of them was listening, the faults have not healed, and promise 4 sets no bound.
+A newer replica that gives the follower no stream then [holds no reads](../../core/follower/src/source/health.rs).
+
+**The tests.** `a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away`. The three scripts of the cases above hold, and so does `stale_beside_an_unproven_replica.py`, in which b's follower runs.
+
+**What is left.** In a cluster of over 50 nodes or 256 shards, followers connect to other regions only when they must, so a region's silence at a few leaders shows nothing. The refusal remains there.

@@ -98,3 +98,28 @@ async fn after_a_fallback_the_rust_client_does_not_go_back_on_a_fresh_read() -> 
     assert!(client.read(item::object(1)).await.ok().is_none_or(|post| post.unwrap().data == b"during"));
     Ok(())
 }
+
+#[test]
+fn a_follower_serves_no_stale_copy_while_remote_leaders_hang() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    dev.client("c").write_with_retries("OBJ.PUT 1 post old");
+    dev.fault("isolate c");
+    dev.client("a").write_with_retries("OBJ.PUT 1 post new");
+    // What the relay still holds for the old connections is then lost.
+    eventually("the connections are closed", || {
+        let log = dev.log("c-leader-1");
+        ["a", "b"].iter().all(|region| {
+            log.contains(&format!(r#"link down peer="{region}-leader-1" reason="it fell silent""#))
+        })
+    });
+    dev.fault("pause a-leader-1");
+    dev.fault("pause b-leader-1");
+    dev.fault("heal");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(dev.client("c").error_code("OBJ.GET 1"), "OVERLOADED");
+
+    dev.fault("kill a-leader-1");
+    dev.fault("kill b-leader-1");
+    eventually("dead leaders hold no read", || dev.client("c").try_call::<redis::Value>("OBJ.GET 1").is_ok());
+}

@@ -20,9 +20,9 @@ use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
-use crate::source::{CatalogWords, HeartbeatRequests, LocalLeaders, Outage, Source};
+use crate::source::{CatalogWords, Contacts, HeartbeatRequests, LocalLeaders, Outage, Source};
 use crate::subscriptions::ActiveShards;
-use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY};
+use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK};
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
@@ -47,6 +47,7 @@ pub struct PartitionContext {
     pub connections: Connections,
     pub local_leaders: LocalLeaders,
     pub catalog_words: CatalogWords,
+    pub contacts: Contacts,
     /// Indexed by shard. Only the sources of this partition's shards are used.
     pub sources: Vec<Source>,
     /// Whether any shard has two replicas in this region.
@@ -54,6 +55,8 @@ pub struct PartitionContext {
     pub active_shards: ActiveShards,
     /// The shards whose sources the next flush must poll.
     pub to_poll: BTreeSet<ShardId>,
+    /// The shards whose reads a poll has begun or ceased to hold. No message may come to tell the view.
+    pub changed_holds: BTreeSet<ShardId>,
     /// The period of [`INACTIVE_HEARTBEAT_EVERY`] in which the inactive shards were last polled.
     inactive_polled_in: u64,
     pub heartbeat_requests: HeartbeatRequests,
@@ -100,10 +103,12 @@ impl PartitionContext {
             connections: Connections::new(topology.nodes().len()),
             local_leaders: LocalLeaders::new(topology, me),
             catalog_words: CatalogWords::default(),
+            contacts: Contacts::default(),
             has_second_copies: sources.iter().any(Source::has_second_copy),
             sources,
             active_shards: ActiveShards::new(stream_policy, topology, owns, now),
             to_poll: BTreeSet::new(),
+            changed_holds: BTreeSet::new(),
             inactive_polled_in: 0,
             heartbeat_requests: HeartbeatRequests::default(),
             written: SeenVersions::new(CONNECTION_ITEMS.max(FOLLOWER_ITEMS / shared.partitions())),
@@ -232,9 +237,15 @@ impl PartitionContext {
                     view,
                     &mut self.heartbeat_requests,
                     &self.shared.scouts,
+                    &mut self.contacts,
                     &mut self.connections,
                     self.now,
                 );
+                // The view is updated on the next tick at the latest.
+                let soon = self.now.steady + 2 * TICK;
+                if source.reads_held().contains(&soon) != view.shard(shard).reads_held.contains(&soon) {
+                    self.changed_holds.insert(shard);
+                }
             } else {
                 source.request_heartbeats_while_inactive(
                     &mut self.local_leaders,

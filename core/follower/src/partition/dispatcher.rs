@@ -1,6 +1,7 @@
 //! Routes each message from a leader to the partition that it concerns.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -14,6 +15,7 @@ use super::{Input, Output};
 use crate::mutex::lock;
 use crate::shared::directory::FollowerDirectory;
 use crate::shared::{PartitionLayout, Shared};
+use crate::timeouts::SILENT_AFTER;
 
 /// Connects all of a follower's partitions to the node's one connection to each leader.
 pub struct Dispatcher {
@@ -26,6 +28,8 @@ pub struct Dispatcher {
     idle_connections: IdleConnections,
     /// In a small cluster no connection is closed, because a failover is quicker when it need not dial.
     connects_lazily: bool,
+    /// The period in which each leader's machine has accepted none of the latest dials.
+    refusals: BTreeMap<NodeId, Range<Millis>>,
 }
 
 impl Dispatcher {
@@ -45,6 +49,7 @@ impl Dispatcher {
             is_clock_checked: shared.is_clock_checked.clone(),
             idle_connections: IdleConnections::default(),
             connects_lazily: shared.settings.stream_policy.connects_lazily(),
+            refusals: BTreeMap::new(),
         }
     }
 
@@ -86,12 +91,11 @@ impl Dispatcher {
                     self.pass(self.partition_of(shard), peer, Message::Stream { shard, event });
                 }
             }
-            ConnectionEvent::Message(Message::ForwardingFailed { leader }) => self.mux.tell_all(|| {
-                ConnectionInput::Connection(
-                    peer,
-                    ConnectionEvent::Message(Message::ForwardingFailed { leader }),
-                )
-            }),
+            ConnectionEvent::Message(
+                message @ (Message::ForwardingFailed { .. } | Message::Contacts { .. }),
+            ) => self
+                .mux
+                .tell_all(|| ConnectionInput::Connection(peer, ConnectionEvent::Message(message.clone()))),
             ConnectionEvent::Message(Message::Followers(followers)) => {
                 lock(&self.directory).note(peer, peer, Some(followers))
             }
@@ -105,6 +109,23 @@ impl Dispatcher {
             ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
             ConnectionEvent::Up(format) => self.connection_changed(peer, Some(format)),
             ConnectionEvent::Down => self.connection_changed(peer, None),
+        }
+    }
+
+    /// Must be called whenever a dial ends without a connection. It `was_accepted` if the leader's machine kept it open until the
+    /// handshake timed out. One refusal shows nothing, because a leader that has been without the CPU drops the dials that waited.
+    pub fn dial_failed(&mut self, leader: NodeId, was_accepted: bool, now: Millis) {
+        let is_unreachable =
+            |refusals: Option<&Range<Millis>>| refusals.is_some_and(|it| it.end >= it.start + SILENT_AFTER);
+        let was_unreachable = is_unreachable(self.refusals.get(&leader));
+        match was_accepted {
+            true => _ = self.refusals.remove(&leader),
+            false => self.refusals.entry(leader).or_insert(now..now).end = now,
+        }
+        if is_unreachable(self.refusals.get(&leader)) != was_unreachable {
+            for partition in 0..self.mux.workers() {
+                self.mux.inputs(partition).push(Input::AcceptsDials(leader, was_accepted));
+            }
         }
     }
 
@@ -128,6 +149,7 @@ impl Dispatcher {
     }
 
     fn connection_changed(&mut self, peer: NodeId, format: Option<Format>) {
+        self.refusals.remove(&peer);
         lock(&self.directory).forget_sender(peer);
         self.idle_connections.connection_changed(peer, format.is_some());
         self.mux.connection_changed(peer, format);

@@ -54,7 +54,7 @@ use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, 
 pub use self::dispatcher::Dispatcher;
 pub use self::owner::Partition;
 
-/// What the [`Dispatcher`] passes to a partition: a [`ConnectionInput`], or a mark.
+/// What the [`Dispatcher`] passes to a partition: a [`ConnectionInput`], news of dials, or a mark.
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly every input is a message")]
 pub enum Input {
@@ -64,6 +64,8 @@ pub enum Input {
     Congested(NodeId, bool),
     /// See [`ConnectionInput::ClusterConfig`].
     ClusterConfig(Arc<Topology>),
+    /// Says whether the machine of a leader that is not connected now accepts connections.
+    AcceptsDials(NodeId, bool),
     /// Every message that had reached the process by this time has been passed on.
     ReadThrough(Millis),
 }

@@ -82,12 +82,13 @@ impl Partition {
             false
         };
         let mut inputs = inputs.into_iter().filter(take_mark).peekable();
-        if inputs.peek().is_some() {
+        if inputs.peek().is_some() || self.state.has_unpublished_holds() {
             self.is_unflushed = true;
             let (state, view) = self.withdraw();
             for input in inputs {
                 state.handle(input, view, now);
             }
+            state.publish_holds(view);
         }
         self.stalls = stalls;
     }

@@ -30,9 +30,12 @@ pub(super) fn catching_up(shard: ShardId) -> Error {
 }
 
 /// The error for a read that has timed out although its shard has a stream. Clients back off when they are told of a load,
-/// so the leader is blamed only if it has had most of the read's time.
+/// so the leader is blamed only if it has had most of the read's time, or if the follower has spent it in catching up.
 pub fn unanswered(shard: ShardId, context: &PartitionContext) -> Error {
-    if context.now.since(context.source(shard).opened_at()) > READ_TIMEOUT / 2 {
+    let (source, now) = (context.source(shard), context.now);
+    if now.since(source.opened_at()) > READ_TIMEOUT / 2
+        || (source.is_remote() && source.has_lately_held_reads(now))
+    {
         Code::Overloaded.because(format!("the leader of shard {shard} is too busy; try again later"))
     } else {
         Code::Unavailable.because(format!("a copy of shard {shard} was reached too late; try again"))

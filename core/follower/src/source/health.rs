@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use liana_model::history::ShardPosition;
 use liana_model::{Millis, Now};
 
 use super::Source;
 use super::replica::{Replica, reaches};
-use crate::timeouts::{FALL_BACK_AFTER, HOLD_READS_AFTER, SILENT_AFTER};
+use crate::timeouts::{FALL_BACK_AFTER, HOLD_READS_AFTER, READ_TIMEOUT, SILENT_AFTER};
 
 impl Source {
     /// The period in which reads must wait for a better stream, unless a later heartbeat changes it. It is
@@ -16,12 +17,44 @@ impl Source {
     /// stale cache. It ends when the follower would conclude that its region is cut off, because such a
     /// region must keep answering reads (promise 7).
     pub fn reads_held(&self) -> Range<Millis> {
-        // A first stream that was not current may be of any age, so it gets no time to catch up.
+        // A first stream or a fallback that was not current may be of any age, so it gets no time to catch up.
         let is_of_unknown_age = !self.awaits_first_stream && !self.has_been_current;
-        let start = if is_of_unknown_age { 0 } else { self.behind_since + HOLD_READS_AFTER };
-        let doubted_at =
-            self.newer_seen_at.max(self.behind_heard_at).max(self.known_behind_at()).max(self.resumed_at);
-        start..doubted_at.map_or(0, |at| at + FALL_BACK_AFTER)
+        let start = if is_of_unknown_age { 0 } else { self.catching_up_since() + HOLD_READS_AFTER };
+        let doubts = [
+            self.newer_seen_at,
+            self.backlog_at,
+            self.behind_heard_at,
+            self.known_behind_at(),
+            self.slow_voter_at,
+            self.resumed_at,
+        ];
+        start..doubts.into_iter().flatten().max().map_or(0, |at| at + FALL_BACK_AFTER)
+    }
+
+    /// Only the first heal earns time to catch up. Each gap on a lossy link looks like another partition, so the cache could
+    /// otherwise age without bound.
+    pub(super) fn catching_up_since(&self) -> Millis {
+        fail::fail_point!("each-gap-earns-time", |_| self.behind_since);
+        self.first_healed_at.unwrap_or(self.behind_since)
+    }
+
+    /// Whether a hold may have taken some of the time of a read that is now due.
+    pub fn has_lately_held_reads(&self, now: Now) -> bool {
+        self.held_at.is_some_and(|at| now.since(at) < READ_TIMEOUT)
+    }
+
+    /// If the follower is about to go back to this position, that it was lately up to date no longer counts.
+    pub(super) fn note_fallback(&mut self, position: &ShardPosition) {
+        fail::fail_point!("fallback-passes-for-recent", |_| ());
+        self.has_been_current &= reaches(position, &self.position);
+    }
+
+    /// The follower had what a current replica had at that time.
+    pub(super) fn note_up_to_date(&mut self, at: Millis) {
+        if at >= self.behind_since {
+            (self.behind_since, self.first_healed_at) = (at, None);
+            self.has_been_current = true;
+        }
     }
 
     /// The follower has been kept from listening, so it assumes that it is behind until it has had time to find out.
@@ -36,11 +69,15 @@ impl Source {
 
     /// When the follower last knew both that some replica is ahead of it, and that its region is not cut off. That
     /// replica need not be current, or allowed to answer: whatever it has applied was committed.
+    ///
+    /// But while a region is away, promise 4 sets no bound, and a replica that gives no stream may stay so until the heal. To wait
+    /// for it would break promise 7.
     fn known_behind_at(&self) -> Option<Millis> {
         let (mut ahead_at, mut remote_at) = (None, None);
         for replica in &self.replicas {
             let Some(heartbeat) = &replica.heartbeat else { continue };
-            if !reaches(&self.position, &heartbeat.status.position) {
+            let is_awaited = heartbeat.may_stream() || !self.is_a_region_away;
+            if is_awaited && !reaches(&self.position, &heartbeat.status.position) {
                 ahead_at = ahead_at.max(Some(heartbeat.dated));
             }
             if !replica.is_local() {
@@ -58,13 +95,14 @@ impl Source {
             && !self.has_stalled(now)
     }
 
-    /// Whether the stream has stalled, no replica is current, and no remote replica answers.
+    /// Whether the stream has stalled, no replica is current, and no remote replica answers or is only slow.
     pub fn is_cut_off(&self, now: Now) -> bool {
         let is_remote_and_reachable =
             |replica: &Replica| !replica.is_local() && replica.recent_heartbeat(now).is_some();
         self.has_stalled(now)
             && !self.knows_current_replica(now)
             && !self.replicas.iter().any(is_remote_and_reachable)
+            && self.slow_voter_at.is_none_or(|at| now.since(at) >= FALL_BACK_AFTER)
     }
 
     /// Whether the stream's replica has lately sent a heartbeat, however delayed. A replica that is only busy has.

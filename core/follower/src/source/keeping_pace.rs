@@ -39,8 +39,9 @@ impl Source {
             return;
         }
         let own = self.position;
-        for reached in self.current_positions.iter().filter(|it| has_reached(&own, &it.position)) {
-            self.behind_since = self.behind_since.max(reached.asked_at.min(self.advanced_at));
+        let reached = self.current_positions.iter().filter(|it| has_reached(&own, &it.position));
+        if let Some(asked_at) = reached.map(|it| it.asked_at).max() {
+            self.note_up_to_date(asked_at.min(self.advanced_at));
         }
         self.current_positions.retain(|it| it.asked_at > self.behind_since);
     }

@@ -18,6 +18,8 @@ pub struct Replica {
     /// The replica is moving to another node, so followers should switch to its replacement before it is
     /// deleted.
     pub is_leaving: bool,
+    /// The replica is a voter, or may still be one because it is leaving.
+    pub is_voter: bool,
     /// The replica is in the shard's home region.
     pub is_at_home: bool,
     /// The replica is the first of the shard's local replicas. Clients send a slot's reads to a follower that
@@ -33,6 +35,8 @@ pub struct Replica {
     pub unsaved_evidence: Option<ShardPosition>,
     /// The number of the period in which the replica was last asked for a heartbeat.
     pub asked_in: Option<u64>,
+    /// Since when the follower has been waiting for a heartbeat, or for the connection on which to ask for one.
+    pub awaited_since: Option<Millis>,
     /// When the follower asked for the last heartbeat, if that showed that the replica may answer.
     pub sound_at: Option<Millis>,
     /// The follower has stopped asking the replica since then, so what it knows may be of any age.
@@ -75,6 +79,7 @@ impl Replica {
                 region: topology.region_of(node),
                 round_trip: topology.distance(me, node),
                 is_leaving: !topology.group(shard).has(node),
+                is_voter: !topology.group(shard).learners.contains(&node),
                 is_at_home: topology.region_of(node) == topology.primary_region(shard),
                 is_paired: Some(node) == paired,
                 heartbeat: known.and_then(|known| known.heartbeat),
@@ -82,6 +87,7 @@ impl Replica {
                 sealed: known.and_then(|known| known.sealed),
                 unsaved_evidence: known.and_then(|known| known.unsaved_evidence),
                 asked_in: None,
+                awaited_since: known.and_then(|known| known.awaited_since),
                 sound_at: known.and_then(|known| known.sound_at),
                 has_rested: known.is_some_and(|known| known.has_rested),
                 reminded_from: known.map_or(0, |known| known.reminded_from),
@@ -103,6 +109,7 @@ impl Replica {
         own: Version,
         now: Now,
     ) -> Heartbeat {
+        self.awaited_since = (self.asked_in > Some(asked_at / HEARTBEAT_EVERY)).then_some(asked_at);
         let holds_reported = reaches(&status.position, &self.reported);
         let has_restarted =
             !status.may_answer && matches!(status.health, Health::Recovering | Health::ReadOnly);
@@ -162,6 +169,15 @@ impl Replica {
         self.heartbeat.is_some_and(|heartbeat| now.since(heartbeat.dated) < 2 * HEARTBEAT_EVERY)
     }
 
+    pub fn owes_heartbeat(&self, now: Now) -> bool {
+        self.has_been_awaited(SILENT_AFTER, now)
+    }
+
+    /// Whether a heartbeat is this late.
+    pub fn has_been_awaited(&self, delay: Millis, now: Now) -> bool {
+        self.awaited_since.is_some_and(|since| now.since(since) >= delay + self.round_trip)
+    }
+
     pub fn may_answer(&self, now: Now) -> bool {
         self.recent_heartbeat(now).is_some_and(|heartbeat| heartbeat.status.may_answer)
     }
@@ -172,6 +188,11 @@ impl Replica {
 }
 
 impl Heartbeat {
+    /// Whether the replica would open a stream to this follower.
+    pub fn may_stream(&self) -> bool {
+        self.status.may_answer || self.is_known_intact
+    }
+
     pub fn is_current(&self) -> bool {
         self.current_streak > 0
     }

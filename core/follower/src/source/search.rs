@@ -44,6 +44,7 @@ impl Source {
                 } else if self.keeps_remote_connections {
                     connections.want(replica.node);
                 }
+                replica.awaited_since = None;
             } else if replica.is_local()
                 || !takes_turns
                 || needed.contains(&Some(replica.node))
@@ -51,6 +52,9 @@ impl Source {
             {
                 requests.add(self.shard, replica, connections, now);
             } else {
+                if !replica.owes_heartbeat(now) {
+                    replica.awaited_since = None;
+                }
                 awaiting_turn.push(*replica);
             }
         }
@@ -95,8 +99,12 @@ impl Source {
         let mut remote = self.replicas.iter().filter(|replica| !replica.is_local());
         let heard_at = remote.clone().filter_map(|replica| Some(replica.recent_heartbeat(now)?.dated)).max();
         let Some(round_trip) = remote.next().map(|nearest| nearest.round_trip) else { return };
-        scouts.remote_heard_at =
-            scouts.remote_heard_at.max(heard_at).max(self.peers_reported_at).filter(is_recent);
+        scouts.remote_heard_at = scouts
+            .remote_heard_at
+            .max(heard_at)
+            .max(self.peers_reported_at)
+            .max(self.slow_voter_at)
+            .filter(is_recent);
         if scouts.remote_heard_at.is_none() && now.steady >= self.fall_back_at {
             scouts.cut_off_at = Some(now.steady);
         }

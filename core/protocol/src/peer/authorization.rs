@@ -45,7 +45,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
-        SeenInEarlierEra { .. } | Attendance { .. } => Ok(()),
+        SeenInEarlierEra { .. } | Attendance { .. } | ContactRequest { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
         Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),
@@ -72,7 +72,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) | CatalogWord { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        DeliveryWatch(_) | AbsenceTimers(_) => Err(Forbidden::LeadersOnly),
+        DeliveryWatch(_) | AbsenceTimers(_) | Contacts { .. } => Err(Forbidden::LeadersOnly),
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }
 }

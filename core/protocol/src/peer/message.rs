@@ -5,7 +5,7 @@
 //!
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
-//! | Choosing a source | `HeartbeatRequest` | `CatalogWord`, `Heartbeat`, `LastReported` |
+//! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
 //! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
@@ -29,7 +29,7 @@ use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::token_keys::TokenKey;
-use liana_model::{Key, Millis, NodeId, ShardId, Version};
+use liana_model::{Key, Millis, NodeId, RegionId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::config_delta::ConfigDelta;
@@ -363,13 +363,28 @@ pub enum Message {
     FollowerAnswer(Box<FollowerAnswer>),
     /// The controller tells the catalog's other replicas what it has counted, if they know [`Format::STRICT`].
     AbsenceTimers(Vec<AbsenceTimers>),
+    /// A follower asks which regions a leader hears, if that leader knows [`Format::STRICT`].
+    ContactRequest {
+        /// A timestamp from the follower's monotonic clock, which the reply echoes.
+        stamp: Millis,
+    },
+    /// The reply, which does not wait for the leader's workers.
+    Contacts {
+        /// The request's stamp.
+        stamp: Millis,
+        /// Each region that the leader has heard from since it started, and how long ago it last did.
+        silences: Vec<(RegionId, Millis)>,
+    },
 }
 
 impl Message {
     /// Whether the message is sent on every open connection, and so does not show that the connection is needed.
     pub fn is_periodic(&self) -> bool {
         use Message::*;
-        matches!(self, Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | FullDisks(_))
+        matches!(
+            self,
+            Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | FullDisks(_) | Contacts { .. }
+        )
     }
 
     /// The format that a peer must know in order to decode this kind of message.
@@ -378,6 +393,7 @@ impl Message {
             Message::FollowerQuestion(_) | Message::FollowerAnswer(_) | Message::AbsenceTimers(_) => {
                 Format::STRICT
             }
+            Message::ContactRequest { .. } | Message::Contacts { .. } => Format::STRICT,
             _ => Format::FLEET,
         }
     }

@@ -23,6 +23,7 @@ mod introduction;
 mod message;
 mod multiplexer;
 pub mod raft;
+mod regions_heard;
 mod stream;
 mod survey;
 pub mod timing;

@@ -17,6 +17,7 @@ use super::clock_exchange::ClockExchange;
 use super::connections::{ConnectionEvent, Connections, Outgoing};
 use super::gossip::Gossip;
 use super::message::Message;
+use super::regions_heard::RegionsHeard;
 
 /// What a worker is told about its node's connections.
 #[derive(Debug)]
@@ -44,6 +45,7 @@ pub struct Multiplexer<Input> {
     /// How many of the keys the connected peers have been sent.
     keys_announced: usize,
     clocks: ClockExchange,
+    regions_heard: RegionsHeard,
 }
 
 impl<Input: From<ConnectionInput>> Multiplexer<Input> {
@@ -62,6 +64,7 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
             token_keys,
             keys_announced: 0,
             clocks: ClockExchange::new(me),
+            regions_heard: RegionsHeard::default(),
         }
     }
 
@@ -76,6 +79,7 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     #[inline]
     pub fn exchange(&mut self, steady: Millis, read_clocks: impl FnOnce() -> Now) -> bool {
         self.announce_new_keys();
+        self.regions_heard.now = steady;
         let is_due = self.clocks.is_due(steady);
         if is_due {
             self.clocks.run(read_clocks(), &self.topology, &mut self.connections);
@@ -161,6 +165,18 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         self.tell_all(|| {
             ConnectionInput::Connection(peer, format.map_or(ConnectionEvent::Down, ConnectionEvent::Up))
         });
+    }
+
+    /// A leader must call this for each message, so that it can [report](Multiplexer::report_contacts) whom it hears.
+    #[inline]
+    pub fn note_heard(&mut self, peer: NodeId) {
+        self.regions_heard.note(peer, &self.topology);
+    }
+
+    /// Answers a [`Message::ContactRequest`].
+    pub fn report_contacts(&mut self, follower: NodeId, stamp: Millis) {
+        self.connections
+            .send(follower, &Message::Contacts { stamp, silences: self.regions_heard.silences() });
     }
 
     /// Handles a message about cluster configs, keys or clocks, and ignores any other.

@@ -87,6 +87,8 @@ struct TcpConnection {
     /// When the last packet that has been sent will arrive, in each direction.
     last_arrival: [Micros; 2],
     broken: bool,
+    /// The kernel of the dialled machine has completed TCP's handshake.
+    accepted: bool,
 }
 
 pub struct Environment {
@@ -182,7 +184,7 @@ impl Environment {
     pub fn dial(&mut self, from: NodeId, to: NodeId, formats: Formats) -> ConnectionId {
         let connection = self.connections.len();
         let handshake_ends = self.now() + 2 * self.latency(from, to);
-        self.connections.push(TcpConnection { last_arrival: [handshake_ends; 2], broken: false });
+        self.connections.push(TcpConnection { last_arrival: [handshake_ends; 2], ..Default::default() });
         if !self.blocked_paths.contains(&(from, to)) {
             self.send(Packet { connection, from, to, payload: Payload::Hello(formats) });
         }
@@ -227,6 +229,19 @@ impl Environment {
             let packet = Packet { connection, from, to, payload: Payload::Close };
             self.queue.after(self.random.skewed(RESET_WITHIN), Event::Packet(packet));
         }
+    }
+
+    /// Notes that the packet has reached a machine whose process exists, even if that is paused.
+    pub fn note_accepted(&mut self, packet: &Packet) {
+        if matches!(packet.payload, Payload::Hello(_))
+            && !self.blocked_paths.contains(&(packet.to, packet.from))
+        {
+            self.connections[packet.connection].accepted = true;
+        }
+    }
+
+    pub fn was_accepted(&self, connection: ConnectionId) -> bool {
+        self.connections[connection].accepted
     }
 
     pub fn is_lost(&self, packet: &Packet) -> bool {

@@ -145,6 +145,9 @@ impl FollowerProcess {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
         transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        for (leader, was_accepted) in std::mem::take(&mut transport.failed_dials) {
+            self.dispatcher.dial_failed(leader, was_accepted, now.steady);
+        }
         if is_tick {
             self.dispatcher.mark_read_through(now.steady);
         }

@@ -222,6 +222,7 @@ impl Machine {
 
     pub fn receive(&mut self, packet: Packet, environment: &mut Environment) {
         if self.process.is_some() {
+            environment.note_accepted(&packet);
             self.transport.inbox.push(packet);
         } else if self.powered && !matches!(packet.payload, Payload::Close) {
             environment.send(Packet { from: packet.to, to: packet.from, payload: Payload::Close, ..packet });

@@ -59,6 +59,8 @@ pub struct Transport {
     pub inbox: Vec<Packet>,
     /// What the process has yet to be told, with the peer that each event concerns.
     pub events: Vec<(NodeId, ConnectionEvent)>,
+    /// The peers whose last dial has brought no connection, and whether their machines accepted it and kept it open.
+    pub failed_dials: BTreeMap<NodeId, bool>,
 }
 
 impl Endpoint {
@@ -196,7 +198,11 @@ impl Transport {
                 HANDSHAKE_TIMEOUT + 2 * environment.topology.distance(self.me, peer)
             };
             if environment.now() - endpoint.heard_at > timeout * MS {
+                let was_accepted = !endpoint.is_established && environment.was_accepted(endpoint.connection);
                 self.close(peer, environment);
+                if was_accepted {
+                    self.failed_dials.insert(peer, true);
+                }
             } else if endpoint.is_established && environment.now() - endpoint.sent_at >= PING_AFTER * MS {
                 connections.send(peer, &Message::Ping);
             }
@@ -330,6 +336,7 @@ impl Transport {
 
     fn announce_up(&mut self, peer: NodeId, format: Format, environment: &Environment) {
         environment.trace(self.me, format_args!("connection to {peer} up"));
+        self.failed_dials.remove(&peer);
         self.events.push((peer, ConnectionEvent::Up(format)));
     }
 
@@ -339,6 +346,8 @@ impl Transport {
         if endpoint.is_established {
             environment.trace(self.me, format_args!("connection to {peer} down"));
             self.events.push((peer, ConnectionEvent::Down));
+        } else {
+            self.failed_dials.insert(peer, false);
         }
     }
 

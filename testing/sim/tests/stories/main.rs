@@ -10,6 +10,7 @@ mod caches;
 mod catch_up;
 mod cells;
 mod clocks;
+mod contacts;
 mod controller;
 mod crowded_pipelines;
 mod damage;

@@ -13,7 +13,7 @@ use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 /// The far region is cut off, and misses some writes.
-fn far_region_behind(setup: Setup) -> Checked<(Cluster, Id)> {
+pub fn far_region_behind(setup: Setup) -> Checked<(Cluster, Id)> {
     let (mut cluster, id) = start_cluster(setup)?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     cluster.run_for(SECOND)?;
@@ -31,7 +31,7 @@ fn restart(cluster: &mut Cluster, nodes: &[NodeId]) -> Checked {
 
 /// The far region misses a write, and its disk stalls. The network then heals, but the near leader is down and the home
 /// leader has restarted, together with the nodes in `restarted`. So no primary can be elected.
-fn heal_without_a_majority(stream_policy: StreamPolicy, restarted: &[NodeId]) -> Checked<(Cluster, Id)> {
+pub fn heal_without_a_majority(stream_policy: StreamPolicy, restarted: &[NodeId]) -> Checked<(Cluster, Id)> {
     let (mut cluster, id) = far_region_behind(Setup { stream_policy, ..three_regions() })?;
     cluster.world.set_latencies(FAR.leader, Latencies { sync: 100 * SECOND, ..three_regions().latencies });
     cluster.world.kill(NEAR.leader);
@@ -371,7 +371,6 @@ fn a_deep_pipeline_gives_up_on_a_long_hold_only_if_its_region_has_not_been_cut_o
 
 /// The reads are held until 2.4 s after the cut. The single one shows that the leader is back in time.
 #[test]
-#[ignore = "a known issue"]
 fn a_deep_pipeline_that_has_been_held_waits_for_a_leader_that_restarts_at_once() -> Checked {
     let (mut cluster, id) = heal_without_a_majority(STREAM_POLICIES[0], &[HOME.follower, FAR.follower])?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
@@ -431,7 +430,6 @@ fn a_follower_that_returns_to_its_regions_replica_shows_no_older_version() -> Ch
 /// Packets that were lost just before the cut hold up the local replica's stream for three seconds. The first of them arrives
 /// in between, so the connection is not dropped.
 #[test]
-#[ignore = "a known issue"]
 fn a_region_that_is_cut_off_answers_a_wide_read_once_its_own_late_stream_has_arrived() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
@@ -478,8 +476,8 @@ fn a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard
     Ok(())
 }
 
-/// The network heals while the remote leaders get no CPU, which the far region cannot tell from the partition. The fault
-/// ends once they run again, even for only a tenth of the time.
+/// The network heals while the remote leaders get no CPU. Their regions' followers run, so the far region is not cut off.
+/// The leaders then run again, perhaps for only a tenth of the time.
 #[test]
 fn a_follower_serves_no_stale_copy_once_starved_remote_leaders_are_heard_again() -> Checked {
     for (stream_policy, stops) in STREAM_POLICIES.into_iter().flat_map(|it| [(it, 0), (it, 900 * MS)]) {
@@ -488,7 +486,7 @@ fn a_follower_serves_no_stale_copy_once_starved_remote_leaders_are_heard_again()
         remote.into_iter().for_each(|node| cluster.world.pause(node));
         cluster.world.reconnect_all();
         cluster.run_for(6 * SECOND)?;
-        cluster.read(FAR.follower, get(id))?;
+        assert_ne!(data_or_error(cluster.read(FAR.follower, get(id))?), "old");
 
         let (resumed_at, mut reads) = (cluster.world.now(), Vec::new());
         while cluster.world.now() < resumed_at + 15 * SECOND {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use liana_model::cluster::Topology;
 use liana_model::command::Outcome;
+use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{FollowerAnswer, HeartbeatEntry, Message};
 
@@ -12,8 +13,11 @@ use crate::shared::PartitionView;
 use crate::source::{Source, shard_is_lost};
 
 impl PartitionState {
-    pub(super) fn on_connection_up(&mut self, peer: NodeId) {
+    pub(super) fn on_connection_up(&mut self, peer: NodeId, format: Format, view: &PartitionView) {
         self.context.connections.set_connected(peer, true);
+        self.context.connections.note_format(peer, format);
+        self.context.contacts.note_dial(peer, true);
+        self.context.contacts.note_heard(view.topology.region_of(peer), self.context.now.steady);
         self.context.attend(peer);
         self.context.to_poll.extend(self.context.active_shards.shards());
     }
@@ -34,7 +38,13 @@ impl PartitionState {
             Message::HedgeAnswer(answer) => self.misses.hedge_answered(answer, view, &mut self.context),
             Message::Stream { shard, event } => self.on_stream_event(shard, from, event, view, now),
             Message::Heartbeat { stamp, replicas } => {
+                self.context.contacts.note_heard(view.topology.region_of(from), now.steady);
                 replicas.into_iter().for_each(|status| self.on_heartbeat(from, status, stamp, view, now))
+            }
+            Message::Contacts { stamp, silences } => {
+                let round_trip = view.topology.distance(view.me, from);
+                self.context.contacts.note_report((from, round_trip), stamp, &silences, now);
+                self.context.contacts.note_heard(view.topology.region_of(from), now.steady);
             }
             Message::LastReported { shard, reported } => {
                 self.context.sources[usize::from(shard)].on_peers_position(reported, now)

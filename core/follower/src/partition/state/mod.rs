@@ -176,7 +176,7 @@ impl PartitionState {
             self.answer_fills(view);
         }
         match input {
-            Input::Connection(peer, ConnectionEvent::Up(_)) => self.on_connection_up(peer),
+            Input::Connection(peer, ConnectionEvent::Up(format)) => self.on_connection_up(peer, format, view),
             Input::Connection(peer, ConnectionEvent::Down) => self.on_connection_down(peer, view),
             Input::Connection(peer, ConnectionEvent::Message(message)) => {
                 self.receive(peer, message, view, now)
@@ -185,6 +185,7 @@ impl PartitionState {
                 self.context.connections.set_congested_downstream(peer, is_congested)
             }
             Input::ClusterConfig(topology) => self.adopt_config(topology, view),
+            Input::AcceptsDials(leader, accepts) => self.context.contacts.note_dial(leader, accepts),
             Input::ReadThrough(_) => {}
         }
     }
@@ -222,6 +223,17 @@ impl PartitionState {
         for (shard, source) in (0..).zip(&mut self.context.sources) {
             source.note_stall(now);
             view.sync_with_source(shard, source);
+        }
+    }
+
+    /// Whether a poll has changed a hold that the view still shows as it was.
+    pub fn has_unpublished_holds(&self) -> bool {
+        !self.context.changed_holds.is_empty()
+    }
+
+    pub fn publish_holds(&mut self, view: &mut PartitionView) {
+        for shard in std::mem::take(&mut self.context.changed_holds) {
+            view.sync_with_source(shard, self.context.source(shard));
         }
     }
 

@@ -60,8 +60,9 @@ impl Mesh {
         self.dialled_at.insert(peer, now.steady);
         let address =
             self.topology.node(peer).peer.as_ref().and_then(|address| self.resolver.resolve(address));
-        if let Some(Ok(stream)) = address.map(TcpStream::connect) {
-            self.add(stream, Some(peer), now);
+        match address.map(TcpStream::connect) {
+            Some(Ok(stream)) => _ = self.add(stream, Some(peer), now),
+            _ => _ = self.failed_dials.insert(peer, false),
         }
     }
 
@@ -140,6 +141,7 @@ impl Mesh {
         connection.pacer = Pacer::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);
         self.missing.note_connected(peer);
+        self.failed_dials.remove(&peer);
         self.events.push((peer, ConnectionEvent::Up(format)));
         tracing::info!(peer = self.topology.node(peer).name, "link up");
         Ok(())

@@ -1,0 +1,153 @@
+//! Tells a network partition from leaders that are only slow.
+//!
+//! Heartbeats stop in both cases. But a region that is cut off must answer from its own copies (promise 7), and one whose
+//! peers lack CPU or bandwidth must not (promise 4). So while a shard has no current replica, the follower asks the
+//! leaders within reach when they last heard from each region. Their network threads answer, and any message counts. The
+//! followers of a region whose leaders hang turn to the other regions, so that region is still heard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use liana_model::cluster::{Role, Topology};
+use liana_model::format::Format;
+use liana_model::{Millis, NodeId, Now, RegionId};
+use liana_protocol::peer::{Connections, Message};
+
+use super::Source;
+use super::replica::{Heartbeat, Replica, reaches};
+use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+
+/// What one cache partition knows of which regions and leaders are within reach.
+#[derive(Default)]
+pub struct Contacts {
+    /// The latest period in which the follower's region heard from each region, with no gap long enough for a fallback.
+    heard_here: BTreeMap<RegionId, Range<Millis>>,
+    /// When any node within reach last heard from each region.
+    heard_anywhere: BTreeMap<RegionId, Millis>,
+    /// The latest period in which each leader answered every request promptly, and so was listening.
+    listening: BTreeMap<NodeId, Range<Millis>>,
+    /// The leaders whose machines have lately accepted no connection.
+    unreachable: BTreeSet<NodeId>,
+    /// The number of the period in which each leader was last asked.
+    asked_in: BTreeMap<NodeId, u64>,
+}
+
+impl Contacts {
+    /// Notes whether the leader's machine accepts connections, which its kernel does even if the process gets no CPU.
+    pub fn note_dial(&mut self, leader: NodeId, accepts: bool) {
+        self.listening.remove(&leader);
+        match accepts {
+            true => self.unreachable.remove(&leader),
+            false => self.unreachable.insert(leader),
+        };
+    }
+
+    /// Notes that a message from the region reached the follower's region at that time.
+    pub fn note_heard(&mut self, region: RegionId, at: Millis) {
+        extend(self.heard_here.entry(region).or_insert(at..at), at, FALL_BACK_AFTER);
+        self.note_heard_anywhere(region, at);
+    }
+
+    fn note_heard_anywhere(&mut self, region: RegionId, at: Millis) {
+        let known = self.heard_anywhere.entry(region).or_default();
+        *known = at.max(*known);
+    }
+
+    /// Handles the answer of a leader, which is `round_trip` away, to the request that was sent at `asked_at`.
+    pub fn note_report(
+        &mut self,
+        (leader, round_trip): (NodeId, Millis),
+        asked_at: Millis,
+        silences: &[(RegionId, Millis)],
+        now: Now,
+    ) {
+        let dated = asked_at.saturating_add(round_trip).min(now.steady);
+        for &(region, silence) in silences {
+            match dated.checked_sub(silence) {
+                Some(at) if round_trip == 0 => self.note_heard(region, at),
+                Some(at) => self.note_heard_anywhere(region, at),
+                None => {}
+            }
+        }
+        if now.since(dated) < 2 * HEARTBEAT_EVERY {
+            extend(self.listening.entry(leader).or_insert(dated..dated), dated, SILENT_AFTER);
+        } else {
+            self.listening.remove(&leader);
+        }
+    }
+
+    fn ask(&mut self, leader: NodeId, connections: &mut Connections, now: Now) {
+        let round = now.steady / HEARTBEAT_EVERY;
+        if connections.knows(leader, Format::STRICT) && self.asked_in.insert(leader, round) != Some(round) {
+            connections.send(leader, &Message::ContactRequest { stamp: now.steady });
+        }
+    }
+
+    /// Whether a leader has just listened for a region in vain, and nobody else has heard it either. That shows a fault only
+    /// if the region has a follower, and if followers stay connected to every leader, since a leader that is opening its
+    /// store is silent too.
+    fn is_a_region_away(&self, topology: &Topology, now: Now) -> bool {
+        let is_silent = |region| {
+            let heard_at = self.heard_anywhere.get(&region).copied().unwrap_or(0);
+            let mut recent = self.listening.values().filter(|it| now.since(it.end) < SILENT_AFTER);
+            recent.any(|it| it.end >= it.start.max(heard_at) + FALL_BACK_AFTER)
+        };
+        let has_follower =
+            |region| topology.present_in(region, Role::Follower).any(|node| !topology.node(node).seat);
+        (0..topology.regions().len() as RegionId).any(|region| is_silent(region) && has_follower(region))
+    }
+}
+
+/// Adds a time to the period, which begins afresh after a longer gap.
+fn extend(period: &mut Range<Millis>, at: Millis, longest_gap: Millis) {
+    if at > period.end + longest_gap {
+        period.start = at;
+    }
+    period.end = period.end.max(at);
+}
+
+impl Source {
+    /// Asks the leaders of the shard's replicas whom they hear, if none is current, and the answer may soon matter.
+    pub(super) fn request_contacts(&self, contacts: &mut Contacts, connections: &mut Connections, now: Now) {
+        let has_copy =
+            !self.awaits_first_stream || self.replicas.iter().any(|replica| replica.may_answer(now));
+        let is_in_doubt = |replica: &Replica| {
+            let is_unusable_ahead =
+                |it: Heartbeat| !it.may_stream() && !reaches(&self.position, &it.status.position);
+            (!replica.is_local() && replica.has_been_awaited(2 * HEARTBEAT_EVERY, now))
+                || (has_copy && replica.heartbeat.is_some_and(is_unusable_ahead))
+        };
+        if !self.knows_current_replica(now)
+            && now.since(self.catching_up_since()) >= SILENT_AFTER
+            && self.replicas.iter().any(is_in_doubt)
+        {
+            self.replicas.iter().for_each(|replica| contacts.ask(replica.node, connections, now));
+        }
+    }
+
+    /// Judges why the shard has no current replica, if it has none.
+    ///
+    /// A remote voter is *slow* if it owes a heartbeat, although its machine accepts connections and its region is heard. It
+    /// may have writes that the follower lacks. Acceptance alone shows nothing, because it may come from a proxy on this
+    /// side of a network partition.
+    pub fn review_contacts(&mut self, contacts: &Contacts, topology: &Topology, now: Now) {
+        (self.slow_voter_at, self.is_a_region_away) = (None, false);
+        if self.knows_current_replica(now) {
+            return;
+        }
+        self.is_a_region_away = self.keeps_remote_connections && contacts.is_a_region_away(topology, now);
+        fail::fail_point!("slow-voter-taken-for-partition", |_| ());
+        let slow = self.replicas.iter().filter(|replica| {
+            let may_run = !contacts.unreachable.contains(&replica.node);
+            replica.is_voter && !replica.is_local() && replica.owes_heartbeat(now) && may_run
+        });
+        let heard = slow.filter_map(|it| Some((contacts.heard_here.get(&it.region)?, it.round_trip)));
+        if let Some((heard, round_trip)) = heard.max_by_key(|(heard, _)| heard.end) {
+            self.slow_voter_at = Some(heard.end);
+            // A heartbeat would have come a round trip after the first message.
+            self.note_contact((heard.start + round_trip).min(now.steady), round_trip);
+            self.contact_at = self.contact_at.max(heard.end);
+            self.remote_reached_at = self.remote_reached_at.max(heard.end.saturating_sub(SILENT_AFTER));
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A follower serves a stale copy only in a network partition, and not because leaders or links are slow.
+
+use liana_follower::StreamPolicy;
+use liana_model::Id;
+use liana_sim::world::Latencies;
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
+
+use crate::fixtures::*;
+use crate::stale_followers::{far_region_behind, heal_without_a_majority};
+
+/// Reads at the far follower every 100 ms for this long, each time on a new connection.
+fn keep_reading(cluster: &mut Cluster, id: Id, time: Micros) -> Checked<Vec<String>> {
+    let mut reads = Vec::new();
+    for _ in 0..time / (100 * MS) {
+        let client = cluster.connect(FAR.follower);
+        let read = cluster.send_read(client, get(id));
+        reads.push(cluster.keep_reply(read));
+        cluster.run_for(100 * MS)?;
+    }
+    let mut answers =
+        reads.into_iter().map(|read| Ok(data_or_error(cluster.reply(read)?))).collect::<Checked<Vec<_>>>()?;
+    answers.dedup();
+    Ok(answers)
+}
+
+/// The far region has missed a write, and the other regions' leaders have had no CPU since the heal, five seconds ago.
+fn remote_leaders_hang() -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = far_region_behind(three_regions())?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(keep_reading(&mut cluster, id, 10 * SECOND)?, ["OVERLOADED"]);
+    Ok((cluster, id))
+}
+
+#[test]
+fn a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off() -> Checked {
+    let (mut cluster, id) = remote_leaders_hang()?;
+    cluster.world.isolate(&FAR.nodes());
+    assert_eq!(keep_reading(&mut cluster, id, 10 * SECOND)?, ["old"]);
+    Ok(())
+}
+
+#[test]
+fn remote_leaders_that_are_dead_hold_no_reads_although_their_regions_are_heard() -> Checked {
+    let (mut cluster, id) = remote_leaders_hang()?;
+    cluster.world.kill(HOME.leader);
+    cluster.world.cut_power(NEAR.leader);
+    assert_eq!(keep_reading(&mut cluster, id, 10 * SECOND)?, ["old"]);
+    Ok(())
+}
+
+/// The far replica stalls, and the newer one gives no stream. Each gap in the traffic is too short for a fallback.
+#[test]
+fn repeated_gaps_on_a_link_earn_a_stale_follower_no_further_time() -> Checked {
+    let (mut cluster, id) = heal_without_a_majority(StreamPolicy::AllShards, &[HOME.follower, FAR.follower])?;
+    for _ in 0..5 {
+        cluster.world.delay_next_packet(HOME.leader, FAR.follower, 2100 * MS);
+        assert_eq!(keep_reading(&mut cluster, id, 4 * SECOND)?, ["OVERLOADED"]);
+    }
+    Ok(())
+}
+
+/// The follower streams from another region, whose leaders hang a moment after they have committed a last write.
+#[test]
+fn a_follower_that_falls_back_does_not_pass_for_up_to_date() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.set_latencies(FAR.leader, Latencies { sync: 1000 * SECOND, ..three_regions().latencies });
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "new");
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
+    assert_eq!(keep_reading(&mut cluster, id, 8 * SECOND)?, ["new", "OVERLOADED"]);
+    Ok(())
+}
+
+/// The home and far regions are cut off together. The home replica is newer, but has restarted, and no follower knew it.
+fn beside_an_unproven_replica(stream_policy: StreamPolicy, is_own_leader_down: bool) -> Checked {
+    let (mut cluster, id) = heal_without_a_majority(stream_policy, &[HOME.follower, FAR.follower])?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
+    cluster.world.isolate(&NEAR.nodes());
+    assert_eq!(keep_reading(&mut cluster, id, 4 * SECOND)?, ["old"], "the defect: the region refuses");
+    if is_own_leader_down {
+        cluster.world.kill(FAR.leader);
+    }
+    assert_eq!(keep_reading(&mut cluster, id, 6 * SECOND)?, ["old"]);
+
+    // The near leader stays down, as one that is still opening its store.
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    assert!(!keep_reading(&mut cluster, id, 6 * SECOND)?.contains(&"old".into()));
+    Ok(())
+}
+
+#[test]
+fn a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away() -> Checked {
+    [false, true]
+        .into_iter()
+        .try_for_each(|is_down| beside_an_unproven_replica(StreamPolicy::AllShards, is_down))
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn in_a_large_cluster_a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away() -> Checked {
+    beside_an_unproven_replica(StreamPolicy::OnDemand { linger: 5000 }, false)
+}

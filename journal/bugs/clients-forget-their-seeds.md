@@ -11,4 +11,4 @@
 **The test.** `test_the_seed_is_asked_again_when_a_known_follower_does_not_answer`, in [test_retries.py](../../clients/python/tests/test_retries.py), and
 *the seed is asked again when the known followers do not answer*, in [retries.test.ts](../../clients/typescript/test/retries.test.ts).
 
-**The cost.** Once a minute, a Python call may wait for seeds that are down.
+**The cost.** A Python call waited for seeds that were down, until [a later fix](python-rediscovery-stalls-call.md).

@@ -127,6 +127,20 @@ def test_a_read_that_waits_for_a_paused_follower_is_answered_by_another(connect,
             assert others == [None] * 49
 
 
+def test_a_paused_follower_does_not_stall_the_read_on_which_a_rediscovery_falls(
+    connect, followers, fault, id, monkeypatch
+):
+    monkeypatch.setattr("liana._core.region.REDISCOVER_SECONDS", 1)
+    for follower in followers:
+        graph = connect(socket_timeout=60, retry_for=0)
+        warm_up(graph, id)
+        with fault("pause", follower.name):
+            time.sleep(1)
+            began = time.monotonic()
+            assert graph.session().get(query.obj(id)) is None
+            assert time.monotonic() - began < 30, "it waited for the paused follower"
+
+
 def test_a_hedge_to_a_stale_follower_never_goes_back(connect, followers, fault, id):
     graph, far_away = connect(socket_timeout=60, retry_for=60), connect(region="oregon")
     (current, stale), ids = followers, range(id, id + 20)

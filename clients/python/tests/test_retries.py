@@ -8,7 +8,7 @@ import liana
 from liana import query
 from liana._core.calls import Calls
 from liana._core.feed import FeedReader
-from liana._core.steps import Pause
+from liana._core.steps import Background, Pause
 from liana._core.writes import Write
 from liana.errors import error_for
 
@@ -21,10 +21,16 @@ DISCOVERY = [
 
 def play(plan, *answers):
     """Gives the plan these answers in turn, and returns its result and its requests."""
-    script, sent, outcomes = iter(answers), [], None
+    return play_script(plan, iter(answers))
+
+
+def play_script(plan, script):
+    sent, outcomes = [], None
     try:
         while True:
-            if not isinstance(step := plan.send(outcomes), Pause):
+            if isinstance(step := plan.send(outcomes), Background):
+                sent += play_script(step.plan, script)[1]
+            elif not isinstance(step, Pause):
                 sent += step
                 outcomes = [next(script, "the script is over") for _ in step]
     except StopIteration as end:

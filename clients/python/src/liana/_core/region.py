@@ -11,9 +11,11 @@ from .attempts import Attempts
 from .health import Health
 from .monitor import Monitor
 from .routing import Router
-from .steps import NoAnswer, Origin, Outcome, Plan, Request
+from .steps import Background, NoAnswer, Origin, Outcome, Plan, Request
 
 REDISCOVER_SECONDS = 60
+# The blocking client reads its sockets only during calls, so a quiet one would otherwise need many calls.
+REDISCOVERY_WAIT_SECONDS = 0.02
 
 
 class Region:
@@ -33,13 +35,11 @@ class Region:
         return time.monotonic() >= self._rediscover_at
 
     def discover(self, attempts: Attempts) -> Plan[None]:
-        """Finds the followers. If they are known already, it asks one of them, and then each seed once."""
-        tried: set[str] = set()
+        """Finds the followers. If they are known already, the caller hardly waits for that."""
         if self._router:
             self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
-            for addresses in (self._router.addresses, *([seed] for seed in self._seeds)):
-                if not tried.issuperset(addresses) and not (yield from self._discover(addresses, tried)):
-                    break
+            yield Background(self._rediscover(self._router), REDISCOVERY_WAIT_SECONDS)
+        tried: set[str] = set()
         while self._router is None:
             if error := (yield from self._discover(self._seeds, tried)):
                 if not (pause := attempts.after(error)):
@@ -87,6 +87,13 @@ class Region:
     def succeeded(self, attempts: Attempts) -> None:
         if attempts.first_cut_off:
             self._health.suspect(attempts.first_cut_off)
+
+    def _rediscover(self, known: Router) -> Plan[None]:
+        """Asks one of the known followers, and then each seed once."""
+        tried: set[str] = set()
+        for addresses in (known.addresses, *([seed] for seed in self._seeds)):
+            if not tried.issuperset(addresses) and not (yield from self._discover(addresses, tried)):
+                break
 
     def _discover(self, addresses: Sequence[str], tried: set[str]) -> Plan[LianaError | None]:
         usable = self._health.usable(addresses, tried)

@@ -46,6 +46,14 @@ class Pause:
     seconds: float
 
 
+@dataclass(frozen=True, slots=True)
+class Background:
+    """Starts another plan, and waits for at most `seconds`. That plan goes on, and must raise nothing."""
+
+    plan: "Plan[None]"
+    seconds: float
+
+
 class NoAnswer(Unavailable):
     """The connection failed. `sent` says whether the follower may have got the request."""
 
@@ -56,7 +64,8 @@ class NoAnswer(Unavailable):
 
 # The requests of one step go out together, and each yields a reply or a LianaError.
 Outcome: TypeAlias = Any
-Plan = Generator[list[Request] | Pause, list[Outcome], T]
+PlanStep: TypeAlias = list[Request] | Pause | Background
+Plan = Generator[PlanStep, list[Outcome], T]
 
 
 def error_in(outcome: Outcome) -> LianaError | None:

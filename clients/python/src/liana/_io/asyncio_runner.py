@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any, cast
 
 from .._core.monitor import Monitor
-from .._core.steps import Pause, Plan, T
+from .._core.steps import Plan, T
 from .forks import PerProcess, keep_from_children, this_process
 from .loop import NO_LINGER, Cancellable, Receiver
 from .pool import Pool
@@ -35,12 +35,9 @@ class Runner:
                 step = plan.send(outcomes)
             except StopIteration as end:
                 return end.value  # type: ignore[no-any-return]
-            if isinstance(step, Pause):
-                await asyncio.sleep(step.seconds)
-            else:
-                answered = asyncio.get_running_loop().create_future()
-                outcomes = self._pool.get().send(step, partial(_complete, answered))
-                await answered
+            done = asyncio.get_running_loop().create_future()
+            outcomes = self._pool.get().take_step(step, partial(_complete, done))
+            await done
 
     async def close(self) -> None:
         for task in self._connecting.get():

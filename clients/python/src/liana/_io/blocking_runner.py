@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 from .._core.monitor import Monitor
-from .._core.steps import Pause, Plan, T
+from .._core.steps import Plan, T
 from ..errors import LianaError
 from .forks import PerProcess
 from .interrupts import shielded
@@ -76,10 +76,7 @@ class _ProcessRunner:
             except StopIteration as end:
                 return end.value  # type: ignore[no-any-return]
             waiter = _Waiter()
-            if isinstance(step, Pause):
-                self._loop.call_later(step.seconds, waiter.finish)
-            else:
-                outcomes = self._pool.send(step, waiter.finish)
+            outcomes = self._pool.take_step(step, waiter.finish)
             self._wait(waiter)
 
     def _wait(self, waiter: _Waiter) -> None:

@@ -2,9 +2,10 @@
 
 import itertools
 from collections.abc import Callable
+from typing import Any
 
 from .._core.monitor import TICK_SECONDS, Monitor, Progress
-from .._core.steps import ConnectionKind, Origin, Outcome, Request
+from .._core.steps import Background, ConnectionKind, Origin, Outcome, Plan, PlanStep, Request
 from ..errors import InvalidCommand
 from .connection import Call, Connection, Step, encode_request
 from .loop import Cancellable, Loop
@@ -22,6 +23,15 @@ class Pool:
         self._next_tick: Cancellable | None = None
         self._is_closed = False
         self._region: str | None = None
+
+    def take_step(self, step: PlanStep, on_done: Callable[[], None]) -> list[Outcome]:
+        """Like `send`, for any step of a plan. `on_done` may be called twice."""
+        if isinstance(step, list):
+            return self.send(step, on_done)
+        self._loop.call_later(step.seconds, on_done)
+        if isinstance(step, Background):
+            self._advance(step.plan, None, on_done)
+        return []
 
     def send(self, requests: list[Request], on_answered: Callable[[], None]) -> list[Outcome]:
         """The list that it returns is filled in by the time of `on_answered`."""
@@ -50,6 +60,16 @@ class Pool:
     def close(self) -> None:
         self._is_closed = True
         self.hang_up("the client was closed")
+
+    def _advance(self, plan: Plan[None], outcomes: Any, on_end: Callable[[], None]) -> None:
+        def resume() -> None:
+            # A connection is in the middle of taking replies, or of closing.
+            self._loop.call_soon(lambda: self._advance(plan, outcomes, on_end))
+
+        try:
+            outcomes = self.take_step(plan.send(outcomes), resume)
+        except StopIteration:
+            on_end()
 
     def _connection(self, address: str, kind: ConnectionKind, region: str | None = None) -> Connection:
         self._region = region or self._region

@@ -132,3 +132,26 @@ fn a_read_of_the_feed_with_a_write_behind_it_outlives_its_follower() {
 fn a_read_of_the_feed_from_now_with_a_write_behind_it_outlives_its_follower() {
     assert_eq!(feed_read_before_a_write("$"), "*-1");
 }
+
+#[test]
+fn large_writes_that_wait_for_a_lost_shard_hold_up_no_other_clients_write() {
+    let env = TestEnv::new();
+    let flags = "--survive nothing --leaders 2 --followers 1 --threads 1 --shards 2 --follower-memory 1GiB";
+    let cluster = crate::harness::DevCluster::start(&env, &["a"], 0, flags);
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut db = proxy.client();
+    db.write_all((0..50).map(|id| format!("OBJ.DEL {id}")));
+    let mut direct = cluster.client("a");
+    let [healthy, lost] = ["a-leader-1", "a-leader-2"].map(|leader| {
+        (0..50).find(|id| direct.call::<(u64, String, String)>(&format!("LOCATE {id}")).2 == leader).unwrap()
+    });
+    cluster.fault("pause a-leader-2");
+    let put = redis::cmd("OBJ.PUT").arg(lost).arg("post").arg("x".repeat(500_000)).get_packed_command();
+    let waiting = Vec::from_iter((0..24).map(|_| proxy.send(str::from_utf8(&put).unwrap())));
+    eventually("they have arrived", || proxy.metric("commands_total{kind=\"write\"}") == 50 + 24);
+
+    db.write(&format!("OBJ.PUT {healthy} post hello"));
+    let first = waiting[0].get_ref();
+    first.set_nonblocking(true).unwrap();
+    assert!(first.peek(&mut [0]).is_err(), "the write has waited until the others had failed");
+}

@@ -100,7 +100,7 @@ impl Connection {
         Step::Taken
     }
 
-    fn execute(&mut self, block: Box<Block>, upstream: &mut Upstream) -> Step {
+    fn execute(&mut self, mut block: Box<Block>, upstream: &mut Upstream) -> Step {
         if let Some(error) = &block.failure {
             self.refuse(error, upstream);
             Step::Taken
@@ -111,9 +111,9 @@ impl Connection {
             self.queue.push(State::BlockOfReads { commands: block.commands, ready: 0 }, 0, upstream.now);
             self.intake.block_commands = block.commands;
             Step::Becomes(block.reads)
-        } else if self.must_wait(&block.writes, upstream) {
+        } else if let Some(step) = self.delay_of(&mut block.writes, upstream) {
             self.block = Some(block);
-            Step::Waits
+            step
         } else {
             self.submit(block.writes, true, upstream)
         }

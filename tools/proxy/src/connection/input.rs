@@ -23,6 +23,8 @@ pub enum Step {
     Taken,
     /// It must be taken again when an earlier command has been answered.
     Waits,
+    /// The same, but the connection counts as full meanwhile.
+    LacksRoom,
     /// It is replaced by these commands.
     Becomes(Vec<u8>),
     /// The connection takes nothing after it.
@@ -100,6 +102,10 @@ impl Connection {
                 }
                 Step::Becomes(commands) => _ = input.splice(taken..taken + length, commands),
                 Step::Ends => (taken, self.port.has_input_ended) = (input.len(), true),
+                Step::LacksRoom => {
+                    self.intake.is_full = true;
+                    break;
+                }
                 Step::Waits => {
                     self.intake.is_waiting = true;
                     break;

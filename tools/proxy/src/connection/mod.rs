@@ -141,7 +141,7 @@ impl Connection {
         let block = self.block.as_ref().map_or(0, |block| block.bytes());
         size_of::<Self>()
             + self.port.bytes()
-            + self.queue.bytes()
+            + self.queue.allocated_bytes()
             + self.order.bytes()
             + self.own_writes.bytes()
             + self.name.len()

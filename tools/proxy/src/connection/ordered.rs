@@ -22,7 +22,7 @@ use super::feed_reads::BlockingRead;
 use super::input::Step;
 use super::queue::{DEADLINE, Queue, State};
 use super::{Connection, encoded, unreachable_follower};
-use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, code_of};
+use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, WriteLoad, code_of};
 
 /// A write is given up before other commands are, so that a read which waited for it can still be answered.
 const WRITE_DEADLINE: Millis = 4400;
@@ -32,8 +32,10 @@ const LAST_RETRY: Millis = 3000;
 const LAST_RETRY_OF_BLOCKING_READ: Millis = MAX_BLOCK + 500;
 /// Later commands wait while one is parked, so it gets its error if the rest of its link takes longer than this.
 const PARK_FOR: Millis = 500;
-/// A follower stops reading a link that has twice this in unanswered writes, which would hold up other connections.
+/// Further writes wait in the socket, where no deadline runs.
 const MAX_UNANSWERED_BYTES: usize = 4 << 20;
+/// A parked command's error, and its place in the map.
+const PARKED_BYTES: usize = 256;
 
 /// Commands that will be sent in one piece: a write, the writes of a block, or another command.
 #[derive(Default)]
@@ -170,7 +172,7 @@ impl Order {
     }
 
     pub fn bytes(&self) -> usize {
-        self.latest_of.capacity() * size_of::<(Subject, u64)>()
+        self.latest_of.capacity() * size_of::<(Subject, u64)>() + self.parked.len() * PARKED_BYTES
     }
 
     fn note_effect(&mut self, number: u64, command: &Ordered) {
@@ -226,19 +228,40 @@ impl Connection {
         self.submit(draft, false, upstream)
     }
 
-    pub(super) fn must_wait(&mut self, draft: &Draft, upstream: &mut Upstream) -> bool {
-        !self.order.parked.is_empty()
+    /// Says why the draft cannot be submitted yet, if it cannot. It also decides whether the draft needs a private link.
+    pub(super) fn delay_of(&mut self, draft: &mut Draft, upstream: &mut Upstream) -> Option<Step> {
+        if !draft.needs_private_link && !self.fits_on_shared_link(draft, upstream) {
+            if self.is_on_shared_link() {
+                return Some(Step::LacksRoom);
+            }
+            draft.needs_private_link = true;
+        }
+        let must_wait = !self.order.parked.is_empty()
             || (draft.needs_private_link && self.is_on_shared_link())
-            || (draft.kind != Kind::Query && self.awaits_positions(upstream))
+            || (draft.kind != Kind::Query && self.awaits_positions(upstream));
+        must_wait.then_some(Step::Waits)
+    }
+
+    fn fits_on_shared_link(&self, draft: &mut Draft, upstream: &mut Upstream) -> bool {
+        let tied_to =
+            self.order.link.filter(|&link| self.is_on_shared_link() && upstream.links.contains_key(link));
+        let link = tied_to.unwrap_or_else(|| {
+            let id = *draft.id.get_or_insert_with(rand::random);
+            let follower = upstream.followers.choose(id, None, &Tried::new()).expect("none has been tried");
+            upstream.shared_link(follower, self.account(), Lane::Writes)
+        });
+        upstream.links[link]
+            .write_load
+            .admits(WriteLoad::weight(draft.commands.len(), draft.bytes), tied_to.is_some())
     }
 
     fn is_on_shared_link(&self) -> bool {
         self.order.unanswered > 0 && self.order.link != self.private_link
     }
 
-    pub(super) fn submit(&mut self, draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
-        if self.must_wait(&draft, upstream) {
-            return Step::Waits;
+    pub(super) fn submit(&mut self, mut draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
+        if let Some(step) = self.delay_of(&mut draft, upstream) {
+            return step;
         }
         if draft.kind != Kind::Query && upstream.now > self.lease_ends_at {
             return Step::Ends;

@@ -78,6 +78,11 @@ impl Queue {
         self.bytes + self.entries.len() * size_of::<Entry>()
     }
 
+    /// Like [`Queue::bytes`], with the room for further entries.
+    pub fn allocated_bytes(&self) -> usize {
+        self.bytes + self.entries.capacity() * size_of::<Entry>()
+    }
+
     pub fn shrink(&mut self) {
         self.entries.shrink_to(KEPT_ENTRIES.max(2 * self.len()));
     }
@@ -198,5 +203,20 @@ impl Queue {
         );
         (0..commands).for_each(|_| self.pop());
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_accounts_for_all_that_it_has_allocated() {
+        let mut queue = Queue::default();
+        (0..1000).for_each(|_| _ = queue.push(State::Ready(Vec::new()), 0, 0));
+        queue.release(&mut Vec::new());
+        assert!(queue.allocated_bytes() >= 1000 * size_of::<Entry>());
+        queue.shrink();
+        assert_eq!(queue.allocated_bytes(), KEPT_ENTRIES * size_of::<Entry>());
     }
 }

@@ -15,9 +15,11 @@ use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreada
 use smallvec::SmallVec;
 
 use super::tickets::Tickets;
-use super::{Account, Failure, code_of, max_request};
+use super::{Account, Failure, WriteLoad, code_of, max_request};
 use crate::connection::ConnectionId;
 use crate::port::Port;
+
+const KEPT_REPLIES: usize = 64;
 
 /// What a link carries.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -94,6 +96,7 @@ pub struct Link {
     pub(super) unused_for: Millis,
     expected: VecDeque<Expected>,
     tickets: Tickets,
+    pub write_load: WriteLoad,
     pinned_load: Option<u64>,
     /// The commands behind each gate.
     held: VecDeque<Vec<u8>>,
@@ -124,6 +127,7 @@ impl Link {
             unused_for: 0,
             expected: VecDeque::new(),
             tickets: Tickets::default(),
+            write_load: WriteLoad::default(),
             pinned_load: None,
             held: VecDeque::new(),
             lease_asked: Stopwatch::start(),
@@ -223,6 +227,9 @@ impl Link {
         {
             self.send(&[b"AUTH", user, password.as_bytes()], Expected::Greeting);
         }
+        if self.lane == Lane::Writes {
+            self.write_load.add(waiter, WriteLoad::weight(1 + queued, command.len()));
+        }
         self.expected.extend(std::iter::repeat_n(Expected::Queued, queued));
         self.ask(waiter).extend_from_slice(command);
     }
@@ -255,9 +262,15 @@ impl Link {
         waiters
     }
 
+    /// Frees what a burst has left behind.
+    pub(super) fn shrink(&mut self) {
+        self.port.shrink();
+        self.expected.shrink_to(KEPT_REPLIES.max(2 * self.expected.len()));
+    }
+
     pub fn bytes(&self) -> usize {
         let held: usize = self.held.iter().map(Vec::capacity).sum();
-        self.port.bytes() + held + self.tickets.bytes() + self.expected.len() * size_of::<Expected>()
+        self.port.bytes() + held + self.tickets.bytes() + self.expected.capacity() * size_of::<Expected>()
     }
 
     /// Takes replies from the front of `input` until one completes an answer.
@@ -275,7 +288,10 @@ impl Link {
                 Err(Unreadable::Malformed) => return Err(Failure::Broken("a reply is malformed".into())),
             };
             *input = &input[reader.consumed()..];
-            if outcome.is_some() {
+            if let Some(answer) = &outcome {
+                if self.lane == Lane::Writes {
+                    self.write_load.remove(answer.waiter);
+                }
                 return Ok(outcome);
             }
         }

@@ -6,6 +6,7 @@ mod link;
 mod max_request;
 mod tickets;
 mod watch;
+mod write_load;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::followers::Followers;
 pub use self::followers::Tried;
 pub use self::link::{Answer, Lane, Link, Waiter};
 pub use self::max_request::Fit;
+pub use self::write_load::WriteLoad;
 use crate::metrics::Metrics;
 
 slotmap::new_key_type! {

@@ -72,7 +72,7 @@ impl Upstream {
         let exceeds = |time: Millis, limit: Duration| Duration::from_millis(time) >= limit;
         let (mut alive, mut stalled, mut unused) = (Vec::new(), Vec::new(), Vec::new());
         for (id, link) in &mut self.links {
-            link.port.shrink();
+            link.shrink();
             link.silent_for = if link.is_awaited() { link.silent_for + UPKEEP_EVERY } else { 0 };
             link.unused_for += UPKEEP_EVERY;
             if let Some(Probed { is_cut_off }) = link.probed.take() {

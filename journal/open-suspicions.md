@@ -14,7 +14,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - With one of three leaders down and another's clock 30 s ahead, a restart of the third voids its proof, and writes stop until the first returns. An independent test of restarts showed that twice. 0404238f resumed in 2.5 s.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
-- Bursts of writes once took the proxy 6% to 13% over its bound on memory. Idle clients that have not logged in can fill its `--max-clients`.
 - Large blocks of `KEEP` and `LINK.INCR` once got `UNKNOWN` with no fault.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
@@ -26,7 +25,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.
 - In seed 174067904, at c1588989, a command got `UNAVAILABLE` after the faults had healed, because its link type was unknown and no fresh copy of the catalog could be reached. It was not traced.
 - A keyed add [whose shards have moved between many retries](bugs/refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
-- A conditional block on 1,000 large objects [reads a gigabyte on its worker's thread](bugs/conditional-block-exhausts-leaders.md), and [a recovery renumbers its outbox](bugs/recovery-pauses-workers.md) while the workers are paused. Other shards wait for both.
+- [A recovery renumbers its outbox](bugs/recovery-pauses-workers.md) while the workers are paused, so other shards wait.
 - A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
 - `no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are` once saw an idle primary move, with reads of up to 20 s on every disk, when further messages had shifted the story's random numbers. It was not traced.
 - On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.
@@ -34,7 +33,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
 - The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
-- In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.
+- In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in eight runs at a11d24e7, of which four kept filling the disk and three kept pausing leaders. The script now prints the logs if it does.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 - With [one of a region's two followers killed](../docs/benchmarks.md#a-killed-follower), 92% to 94% of renders are on time, where older builds kept 99% or more at similar rates. The builds have not been compared on one machine.
 

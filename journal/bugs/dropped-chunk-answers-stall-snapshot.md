@@ -12,3 +12,11 @@ After all voters have restarted, the first commit needs every one of them, so th
 
 **Fix.** The sender repeats its unanswered chunks after 1.5 s, and doubles that time with each repetition, so a slow receiver gets at most three windows twice. Damage seed 295 showed the stall again once the seeds had shifted.
 The workers could instead treat the fence's admission of a peer as a new connection. That would mend every kind of dropped message, but also makes them forget the peer's progress in every shard, and was not built.
+
+## Three more seeds
+
+At c1588989, seeds 174085269, 174088890 and 174091675 found no copy of a shard that had caught up, 6.5 to 9.6 s after the heal. In each, all leaders had lost power, and one needed a snapshot.
+In the third, the sender's fence dropped the answers, as above. In the first two, the chunks were the first packets after a short partition, and were never answered: the receiver had not heard the sender since.
+With only this fix applied to that commit, each run is the same until the chunks are repeated, and passes.
+
+The story `a_restarted_shard_resumes_soon_after_a_snapshots_sender_was_briefly_unheard` stages that second form.

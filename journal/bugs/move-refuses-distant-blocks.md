@@ -1,6 +1,6 @@
 # A move between distant regions refused some blocks
 
-**Status: fixed from format 10, except [between still more distant regions](move-fails-very-distant-blocks.md), and [for a leader that stops](stopping-leader-fails-distant-blocks.md).**
+**Status: fixed.** [A later design](../handovers.md) has removed the limits below.
 
 **How it showed.** In [the check of the promises](../../testing/promises/PROMISES.md), profile `far`, seed 988679, a block and the write behind it got `UNAVAILABLE` after 2.3 s, while homes moved and nothing had failed.
 In `move_between_distant_regions_refuses_blocks.py`, with round trips of 350 ms, about 1% of the blocks failed during the moves, and none before them.

@@ -1,9 +1,15 @@
-# A stopping leader's handover fails blocks between distant regions
+# A stopping leader's handover failed blocks between distant regions
 
-**Status: open.** The test is `handovers::no_block_fails_while_a_distant_leader_stops`.
+**How it showed.** In the simulator, with round trips of 350 ms, some blocks with links failed while a leader stopped gracefully.
 
-**How it shows.** With round trips of 350 ms, some blocks with links fail while a leader stops gracefully.
+**Cause.** Its handover waited for its outbox, for up to a second. And while it then waited for its last outcomes, it refused writes but kept its streams open, so followers with no other local copy had no route.
 
-**Cause.** Its handover still waits for its outbox, for up to a second, since it has little time left in which to answer its writes afterwards.
+**Fix.** It makes [the same handover as a move](../handovers.md). It then closes its streams as it begins to refuse writes, and stays for up to 3 s to send what it owes, including the receipts of other shards' blocks.
 
-**Failed attempt.** [The short handover of a move](move-refuses-distant-blocks.md) cut the refusals from 112 to 16 of 3,504 blocks, but raised `UNKNOWN` from 136 to 186.
+**Tests.** The stories `no_block_fails_while_a_distant_leader_stops`, which was an expected failure, and `no_block_fails_in_any_region_while_a_distant_leader_stops_and_exits`.
+
+**Cost.** With one copy in a region, misses go to another region up to 1.5 s sooner. A stop beside an unreachable shard takes up to 0.8 s longer, within the same five seconds.
+
+**Failed attempt.** [The short handover](move-refuses-distant-blocks.md) alone cut the refusals from 112 to 16 of 3,504 blocks, but raised `UNKNOWN` from 136 to 186.
+
+**What is left.** A follower whose only local copy stops needs two round trips to open a remote stream. From about 500 ms, that is more than a block with links may wait. It is a known issue.

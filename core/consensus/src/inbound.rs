@@ -110,7 +110,7 @@ impl Consensus {
             PreVote if message.term == term => return self.raft.refuse_pre_vote(from),
             PreVote if message.term > term && self.has_vote_in_flight() => return,
             PreVote if message.term > term => self.note_rival_candidate(from, &message),
-            TimeoutNow if self.is_recovering() || self.node.is_stopping || self.would_win_unsynced() => {
+            TimeoutNow if self.declines_handovers() || self.would_win_unsynced() => {
                 return;
             }
             TimeoutNow if message.term == term => self.note_predecessor(from, now),

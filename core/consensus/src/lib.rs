@@ -26,6 +26,7 @@ pub mod timeouts;
 
 mod applied;
 mod entry;
+mod entry_clock;
 mod inbound;
 mod local_node;
 mod primary;

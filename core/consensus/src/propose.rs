@@ -5,6 +5,7 @@ use liana_model::Now;
 use liana_model::cluster::LogPosition;
 use liana_model::format::Format;
 
+use crate::timeouts::MAX_TIME_WITHOUT_ENTRY;
 use crate::{Consensus, EntryHeader};
 
 impl Consensus {
@@ -27,8 +28,9 @@ impl Consensus {
         self.as_primary.as_ref().filter(|primary| primary.is_entry_due).map(|primary| primary.term)
     }
 
+    /// Whether a handover has closed the log, so that it takes no command and no empty entry.
     pub fn is_handing_over(&self) -> bool {
-        self.as_primary.as_ref().is_some_and(|primary| primary.handover.is_some())
+        self.as_primary.as_ref().is_some_and(|primary| primary.handover.is_some_and(|it| it.has_closed_log))
     }
 
     /// Appends the data that `encode` makes, which must begin with the header. Returns `None` if this member is no longer the
@@ -40,6 +42,8 @@ impl Consensus {
         now: Now,
         encode: impl FnOnce(EntryHeader) -> Vec<u8>,
     ) -> Option<LogPosition> {
+        // After a long outage, the age must not jump past the expiry of the writes that have just been sent.
+        let since_last_term = self.takeover.entry_clock.elapsed(now).min(MAX_TIME_WITHOUT_ENTRY);
         let recovery_nonces = self.recovery_nonces();
         let primary = self.as_primary.as_mut().filter(|primary| primary.term == term)?;
         let changes_members = primary.next_members.is_some();
@@ -49,7 +53,7 @@ impl Consensus {
             nonce: primary.nonce,
             previous_nonce: primary.previous_nonce,
             wall_us: now.wall_us,
-            elapsed: primary.last_entry_at.map_or(0, |at| now.since(at)),
+            elapsed: primary.last_entry_at.map_or(since_last_term, |at| now.since(at)),
             recovery_nonces,
         };
         if !self.raft.propose(encode(header)) {

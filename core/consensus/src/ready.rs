@@ -20,6 +20,7 @@ use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
 
 use self::syncs::{Messages, UnsyncedReady};
 use crate::Consensus;
+use crate::entry_clock::EntryClock;
 use crate::raft::{self, Outbound, Ready, SenderState};
 
 /// What one flush must do for Raft. It must reach [`Consensus::write_work`] before Raft takes another message.
@@ -113,10 +114,14 @@ impl Consensus {
 
     /// The work that Raft asks for, if any. Each message says whether the member was recovering when Raft made it.
     pub fn take_work(&mut self, now: Now) -> Option<Work> {
+        self.takeover.entry_clock.advance(now);
         if !self.raft.has_ready() {
             return None;
         }
         let mut ready = self.raft.ready();
+        if ready.entries().iter().any(|entry| !entry.data.is_empty()) || !ready.snapshot().is_empty() {
+            self.takeover.entry_clock = EntryClock::ChangedAfter(now.steady);
+        }
         let sender = SenderState {
             history: self.history(),
             rebuilding: self.is_rebuilding(),

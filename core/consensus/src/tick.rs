@@ -15,7 +15,7 @@ const MAX_UNCOMMITTED_FOR_EMPTY_ENTRY: u64 = 16;
 
 impl Consensus {
     /// Must be called on each tick, unless the member has diverged.
-    pub fn tick(&mut self, workload: Workload, now: Now) {
+    pub fn tick(&mut self, workload: Workload, connections: &mut Connections, now: Now) {
         assert!(!self.standing.diverged, "a member that has diverged does not campaign");
         self.tick_raft();
         self.drop_raft_heartbeats_if_idle();
@@ -23,7 +23,8 @@ impl Consensus {
         if self.node.is_stopping {
             self.begin_handover_to_successor(now);
         }
-        self.continue_handover(workload, now);
+        self.give_up_on_late_successor(now);
+        self.continue_handover(workload, connections, now);
     }
 
     /// Must follow [`Consensus::tick`] on a heartbeat tick. `wants_entry` says that the owner is waiting for any new entry.
@@ -38,7 +39,7 @@ impl Consensus {
     /// own heartbeat is for the peers that entries are not reaching.
     fn choose_heartbeat(&mut self, wants_entry: bool, connections: &Connections, now: Now) {
         let round_suffices = self.heartbeat_round_suffices(connections, now) && !wants_entry;
-        let is_log_closed = self.is_log_closed_for_handover();
+        let is_log_closed = self.is_handing_over();
         let Some(primary) = &mut self.as_primary else { return };
         let has_no_recent_entry = primary.last_entry_at.is_none_or(|at| now.since(at) >= IDLE_AFTER);
         primary.rounds.is_idle = has_no_recent_entry && round_suffices;

@@ -127,6 +127,12 @@ impl BlockCollector {
         self.awaited_parts.contains_key(&(source, destination, sequence))
     }
 
+    /// Whether any reply is incomplete that only this leader is sure to send.
+    pub fn owes_receipts(&self) -> bool {
+        let mut recipients = self.collections.values().flat_map(|collection| &collection.recipients);
+        recipients.any(|recipient| matches!(recipient, Recipient::Proposer(_)))
+    }
+
     /// Takes in the receipts that have arrived, and sends the replies that they complete.
     pub fn flush(&mut self, router: &mut Router, now: Now) {
         for progress in std::mem::take(&mut router.block_progress) {

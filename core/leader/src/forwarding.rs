@@ -25,7 +25,7 @@ use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{Map, Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
-use liana_store::{ReplyAddress, Store};
+use liana_store::{Replica, ReplyAddress, Store};
 
 use crate::block_progress::BlockProgress;
 use crate::overlay::Overlay;
@@ -131,9 +131,9 @@ impl Router {
         }
     }
 
-    /// Returns the shard's primary, if it is on this node or on a node that this one is connected to.
+    /// Returns the shard's primary, or its successor during a handover, if it is on this node or on a node that this one is connected to.
     pub fn reachable_primary(&self, shard: ShardId) -> Option<Primary> {
-        let primary = self.store.replica(shard)?.primary();
+        let primary = self.store.replica(shard)?.primary_or_successor();
         primary.filter(|primary| primary.node == self.me || self.connections.is_up(primary.node))
     }
 
@@ -167,7 +167,10 @@ impl Router {
         }
 
         let was_forwarded = reply_to.via != proposal.origin;
-        if was_forwarded || (self.draining && proposal.command.as_write().is_some()) {
+        if was_forwarded
+            || self.is_overtaken_delivery(&proposal)
+            || (self.draining && proposal.command.as_write().is_some())
+        {
             return Err(Refusal::NoPrimary);
         }
         if self.connections.is_congested(primary.node) {
@@ -176,6 +179,17 @@ impl Router {
         *self.forwarded_to.entry(primary.node).or_default() += u64::from(reply_to.via != self.me);
         self.connections.send(primary.node, &Message::Propose(proposal));
         Ok(())
+    }
+
+    /// During a handover, a member sends its later batches straight to the successor. If this one were forwarded, those would
+    /// come before it and be ignored. A refusal makes the member send them all again.
+    fn is_overtaken_delivery(&self, proposal: &Proposal) -> bool {
+        let knows_successor = |replica: &Replica| {
+            replica.primary_or_successor() != replica.primary() && replica.members().has(proposal.origin)
+        };
+        matches!(proposal.command, Command::Delivery { .. })
+            && proposal.origin != self.me
+            && self.store.replica(proposal.shard).is_some_and(knows_successor)
     }
 
     /// Sends a command to another shard, for one of this worker's outboxes.

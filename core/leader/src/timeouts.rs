@@ -52,6 +52,10 @@ pub const OUTBOX_RESEND: Millis = 1200;
 /// stopped waiting. Delivery of the inverse write continues.
 pub const OUTBOX_REPLY_EXPIRY: Millis = 5000;
 
+/// How long a new primary leaves a relayed write to its predecessor, which may need several attempts if the destination is
+/// handing over too. The later rows to that destination wait meanwhile.
+pub const RELAY_LEFT_TO_PREDECESSOR: Millis = 2500;
+
 // Purges.
 
 /// If a purge's steps, or some expiries, have not been applied after this long, they are read and proposed again.
@@ -95,12 +99,12 @@ pub const UNHEARD_AFTER: Millis = 700;
 /// primaries to be elected and the writes that waited for them to be forwarded, so that no write waits twice.
 pub const SHUTDOWN_HANDOVER_GRACE: Millis = 500;
 
-/// The longest time for which a stopping node waits for the outcomes of the writes that it has forwarded. A
-/// write with an inverse may need two round trips between regions.
-pub const SHUTDOWN_DRAIN: Millis = 1500;
+/// A stopping courier stays for this long after it has taken a block's part. The receipt may need two round trips between regions.
+pub const SHUTDOWN_PART_WAIT: Millis = 1500;
 
-/// The longest time for which a stopping node waits for its followers to leave the streams that it has closed.
-pub const SHUTDOWN_CLOSE: Millis = 700;
+/// The longest time for which a stopping node waits for the outcomes that it owes, and for its followers to leave their streams.
+/// A block may meet a handover in each of its shards.
+pub const SHUTDOWN_CLOSE: Millis = 3000;
 
 /// A follower that still wants a page of the change feed asks again every two seconds, so an older request is dropped.
 pub const FEED_REQUEST_EXPIRY: Millis = 2300;

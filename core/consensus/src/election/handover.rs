@@ -2,26 +2,24 @@
 //!
 //! A handover begins when a preferred voter asks for it, or when the primary's node is stopping or is to lose its vote.
 //! Any voter may ask a primary whose [disk is slow](super::slow_disk).
-//! The primary then refuses new writes, waits for the ones in its log, and tells its *successor* to campaign at once.
+//! The primary then closes its log, names its *successor* to the group, and tells that voter to campaign at once.
 //! To begin a new [era](liana_model::cluster::VoterChanges), it is its own successor.
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
+use liana_protocol::peer::{Connections, Primary};
 
 use super::succession::{Handover, Predecessor};
 use crate::Consensus;
 use crate::timeouts::{
     HANDOVER_DRAIN_TIMEOUT, HANDOVER_TIMEOUT, HEALTHY_BEFORE_HANDOVER, PREDECESSOR_ANSWERS_FOR,
-    SUCCESSOR_CAMPAIGNS_WITHIN,
+    SUCCESSOR_CAMPAIGNS_WITHIN, TICK,
 };
 
 /// What the owner has yet to finish, and a handover may wait for.
 #[derive(Clone, Copy)]
 pub struct Workload {
     pub has_undecided_commands: bool,
-    /// Some committed commands cannot be answered until other shards have done their part.
-    pub awaits_other_shards: bool,
     /// The next committed entry could be applied without waiting for the disk.
     pub can_apply: bool,
 }
@@ -96,7 +94,7 @@ impl Consensus {
             self.disk_waits.note_relieved();
         }
         if needs_relief || (is_preferred && primary.is_settled(now)) {
-            primary.handover.get_or_insert(Handover { successor: from, began: now.steady, told_at: None });
+            primary.handover.get_or_insert(Handover::new(from, now.steady));
         }
     }
 
@@ -109,53 +107,66 @@ impl Consensus {
 
     pub(crate) fn begin_handover_to(&mut self, successor: NodeId, now: Now) {
         if let Some(primary) = &mut self.as_primary {
-            primary.handover.get_or_insert(Handover { successor, began: now.steady, told_at: None });
+            primary.handover.get_or_insert(Handover::new(successor, now.steady));
         }
     }
 
-    /// Whether a handover has stopped the log, so that it takes no command and no empty entry. The commands in it are then
-    /// applied within a round trip, whereas the deliveries from other shards would never let it come to rest.
-    pub fn is_log_closed_for_handover(&self) -> bool {
-        self.is_handing_over() && !self.must_finish_replies()
-    }
-
-    /// Only this node can answer the writes that it accepted. It can still do so after the handover, unless it is stopping.
-    fn must_finish_replies(&self) -> bool {
-        self.node.is_stopping
-    }
-
-    /// The primary first applies the commands that it has accepted, unless it is stalled.
-    pub(crate) fn continue_handover(&mut self, workload: Workload, now: Now) {
-        let Some(primary) = &self.as_primary else { return };
-        let Some(Handover { successor, began, told_at }) = primary.handover else { return };
+    /// The primary first applies the commands that it has accepted, unless it is stalled or the successor is far away.
+    pub(crate) fn continue_handover(&mut self, workload: Workload, connections: &mut Connections, now: Now) {
+        let Some(mut handover) = self.as_primary.as_ref().and_then(|primary| primary.handover) else {
+            return;
+        };
+        let Handover { successor, began, has_closed_log, told_at } = handover;
         let new_era = self.era_to_begin().filter(|_| successor == self.node.id);
         let has_fallen_behind =
             new_era.is_none() && (successor == self.node.id || !self.is_caught_up(successor));
-        // A candidate that doubts an uncommitted entry would drop its votes.
-        let must_commit_log = new_era.is_some() && self.raft.commit_index() < self.raft.last_index();
-        let is_drained = !(workload.has_undecided_commands
-            || must_commit_log
-            || (self.must_finish_replies() && workload.awaits_other_shards));
-        let is_stalled = self.is_stalled_primary(workload.can_apply);
         let patience = SUCCESSOR_CAMPAIGNS_WITHIN + self.round_trip_to(successor);
         let has_declined = self.node.is_stopping && told_at.is_some_and(|at| now.since(at) >= patience);
-        let has_whole_log = self.raft.matched(successor) == self.raft.last_index();
-        let Some(primary) = &mut self.as_primary else { return };
-        if has_declined {
-            primary.unwilling_successors.push(successor);
-        }
         if has_fallen_behind || has_declined || now.since(began) >= HANDOVER_TIMEOUT {
-            primary.handover = None;
-            self.raft.abort_handover();
-        } else if is_drained || is_stalled || now.since(began) >= HANDOVER_DRAIN_TIMEOUT {
-            let told_at = told_at.or(has_whole_log.then_some(now.steady));
-            primary.handover = Some(Handover { successor, began, told_at });
+            return self.abandon_handover(has_declined, connections, now);
+        }
+        if !has_closed_log {
+            let term = new_era.unwrap_or(self.raft.term() + 1);
+            self.name_successor(Some(Primary { node: successor, term }), connections, now);
+        }
+        // A candidate that doubts an uncommitted entry would drop its votes.
+        let must_commit_log = new_era.is_some() && self.raft.commit_index() < self.raft.last_index();
+        let tells_early = self.may_tell_behind_log(successor);
+        let is_due = tells_early
+            || !(workload.has_undecided_commands || must_commit_log)
+            || self.is_stalled_primary(workload.can_apply)
+            || now.since(began) >= HANDOVER_DRAIN_TIMEOUT;
+        let is_told = tells_early || (is_due && self.raft.matched(successor) == self.raft.last_index());
+        (handover.has_closed_log, handover.told_at) = (true, told_at.or(is_told.then_some(now.steady)));
+        self.as_primary.as_mut().expect("only a primary hands over").handover = Some(handover);
+        if is_due {
             match new_era {
                 Some(first_term) => self.raft.succeed_itself_in(first_term),
-                None => self.raft.hand_over_to(successor),
+                None => self.raft.hand_over_to(successor, tells_early),
             }
             self.update_role();
         }
+    }
+
+    fn abandon_handover(&mut self, has_declined: bool, connections: &mut Connections, now: Now) {
+        let Some(primary) = &mut self.as_primary else { return };
+        let Some(handover) = primary.handover.take() else { return };
+        primary.unwilling_successors.extend(has_declined.then_some(handover.successor));
+        self.raft.abort_handover();
+        if handover.has_closed_log {
+            self.name_successor(None, connections, now);
+        }
+    }
+
+    /// Whether the order to campaign may follow the last entry on its way, which saves a round trip. The entries that are still
+    /// being synced then commit only in the next term, so that pays only if a round trip takes longer than the disk does.
+    fn may_tell_behind_log(&self, successor: NodeId) -> bool {
+        self.round_trip_to(successor) >= TICK * (1 + self.disk_waits.longest_recent())
+            && self
+                .raft
+                .peer(successor)
+                .is_some_and(|it| it.is_replicating() && it.next_index() > self.raft.last_index())
+            && !self.raft.has_unapplied_membership_change()
     }
 
     /// The log may name a node that this node's cluster config lacks.

@@ -98,7 +98,22 @@ impl RaftNode {
 
     /// Gives Raft a message from a peer.
     pub(crate) fn receive(&mut self, from: NodeId, message: RaftMessage) {
-        self.step(messages::inbound(message, from, self.raw.raft.id));
+        let mut message = messages::inbound(message, from, self.raw.raft.id);
+        if message.msg_type == MessageType::MsgAppend {
+            self.skip_committed_entries(&mut message);
+        }
+        self.step(message);
+    }
+
+    /// The library ignores an append that begins below the commit index, with its new entries, and does not say so. A replica
+    /// that commits by itself can be sent one. The append that remains is one that the primary could have sent.
+    fn skip_committed_entries(&self, append: &mut Message) {
+        let committed = self.commit_index().saturating_sub(append.index) as usize;
+        if (1..append.entries.len()).contains(&committed) {
+            let last = &append.entries[committed - 1];
+            (append.index, append.log_term) = (last.index, last.term);
+            append.entries = append.entries.as_slice()[committed..].into();
+        }
     }
 
     pub(super) fn step(&mut self, message: Message) {
@@ -212,14 +227,15 @@ impl RaftNode {
     }
 
     /// Starts a handover, or repeats its last step. The library tells the successor to campaign only once, and a
-    /// successor that has a membership change to apply takes no notice.
-    pub(crate) fn hand_over_to(&mut self, successor: NodeId) {
+    /// successor that has a membership change to apply takes no notice. `behind_log` tells it before it has acknowledged the log.
+    pub(crate) fn hand_over_to(&mut self, successor: NodeId, behind_log: bool) {
         let has_whole_log = self.peer(successor).is_some_and(|peer| peer.matched() == self.last_index());
         let successor = raft_id(successor);
-        if self.raw.raft.lead_transferee == Some(successor) && has_whole_log {
+        let is_repeated = self.raw.raft.lead_transferee == Some(successor);
+        self.raw.transfer_leader(successor);
+        let must_tell = if has_whole_log { is_repeated } else { behind_log };
+        if must_tell {
             self.raw.raft.send_timeout_now(successor);
-        } else {
-            self.raw.transfer_leader(successor);
         }
     }
 

@@ -394,6 +394,7 @@ impl Message {
                 Format::STRICT
             }
             Message::ContactRequest { .. } | Message::Contacts { .. } => Format::STRICT,
+            Message::Group { message: GroupMessage::Successor { .. }, .. } => Format::STRICT,
             _ => Format::FLEET,
         }
     }

@@ -10,6 +10,8 @@ use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::Primary;
+
 /// A message from one member of a Raft group to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GroupMessage {
@@ -56,6 +58,13 @@ pub enum GroupMessage {
     Synced(EntryId),
     /// The primary says where it has put the commands that the receiver has forwarded. Only [`Format::FLEET`] has this.
     Forwarded(Forwarded),
+    /// The primary says where commands should go during its handover. Only a peer that knows [`Format::STRICT`] is sent this.
+    Successor {
+        /// The primary's term.
+        term: u64,
+        /// The voter that is about to be elected, with its term, or `None` if the handover has been given up.
+        successor: Option<Primary>,
+    },
 }
 
 /// The commands of one entry that came through one replica.
@@ -141,6 +150,7 @@ impl GroupMessage {
             GroupMessage::RequestHandover
             | GroupMessage::Syncing { .. }
             | GroupMessage::Synced(_)
+            | GroupMessage::Successor { .. }
             | GroupMessage::Forwarded(_)
             | GroupMessage::CompareProposals(_)
             | GroupMessage::ProposalsCompared { .. }

@@ -92,7 +92,7 @@ impl Store {
         let (Some(write), Some(replica)) = (command.as_write(), self.replicas.get(&shard)) else {
             return Ok(());
         };
-        if !replica.is_primary() || !write.operation.access().adds_data() {
+        if replica.term_for_commands().is_none() || !write.operation.access().adds_data() {
             return Ok(());
         }
         let members = replica.members();

@@ -25,7 +25,6 @@ fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart() -> Checked {
     let mut cluster = regions_apart(500.0)?;
     cluster.clients.allow_failures();
@@ -34,7 +33,6 @@ fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart
 
 /// The blocks go through a region whose leader stays, and the stopping leader is never killed.
 #[test]
-#[ignore = "a known issue"]
 fn no_block_fails_while_a_distant_leader_stops() -> Checked {
     let mut cluster = regions_apart(350.0)?;
     cluster.clients.allow_failures();
@@ -46,6 +44,96 @@ fn no_block_fails_while_a_distant_leader_stops() -> Checked {
         sent.push(send_triangle(&mut cluster, FAR.follower, 1 + 3 * round)?);
     }
     assert_all_succeed(&mut cluster, sent)
+}
+
+/// The leader has its region's only copies, so that region's follower must change its sources too.
+#[test]
+fn no_block_fails_in_any_region_while_a_distant_leader_stops_and_exits() -> Checked {
+    stop_and_exit_under_blocks(regions_apart(350.0)?)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn no_block_fails_while_the_only_copies_of_a_very_distant_region_stop() -> Checked {
+    stop_and_exit_under_blocks(regions_apart(520.0)?)
+}
+
+fn stop_and_exit_under_blocks(mut cluster: Cluster) -> Checked {
+    cluster.clients.allow_failures();
+    let mut sent = Vec::new();
+    for (round, follower) in (0..360).zip(cluster.world.tier(Role::Follower).into_iter().cycle()) {
+        if round == 150 {
+            cluster.world.begin_shutdown(HOME.leader);
+        }
+        if cluster.world.is_ready_to_stop(HOME.leader) {
+            cluster.world.kill(HOME.leader);
+        }
+        sent.push(send_triangle(&mut cluster, follower, 1 + 3 * round)?);
+    }
+    assert!(!cluster.world.is_running(HOME.leader), "it has outlasted its grace period");
+    assert_all_succeed(&mut cluster, sent)
+}
+
+/// Returns a cluster in which [`NEAR`]'s leader has just been named as the successor, and an id on the shard.
+fn with_named_successor() -> Checked<(Cluster, Id)> {
+    let mut cluster = regions_apart(200.0)?;
+    let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
+    [NEAR, FAR].into_iter().try_for_each(|it| save(&mut cluster, it.follower, put(id, it.follower)))?;
+    cluster.clients.allow_failures();
+    let mut operator = Operator::new(0, &cluster);
+    operator.edits = vec![Edit::Home(SHARD, 1)];
+    let named =
+        |it: &Cluster| Some(it.world.store(NEAR.leader)?.replica(SHARD)?.primary_or_successor()?.node);
+    while named(&cluster) != Some(NEAR.leader) {
+        assert!(cluster.world.now() < 60 * SECOND, "the shard does not move");
+        operator.act(&mut cluster)?;
+        cluster.run_for(MS)?;
+    }
+    assert_eq!(cluster.world.primary_of(SHARD), Some(HOME.leader));
+    Ok((cluster, id))
+}
+
+#[test]
+fn a_write_that_waited_at_a_successor_which_is_never_elected_is_made_by_the_next_primary() -> Checked {
+    let (mut cluster, id) = with_named_successor()?;
+    cluster.world.block_packets(&[HOME.leader, FAR.leader], &[NEAR.leader]);
+    save(&mut cluster, NEAR.follower, put(id, "queued"))?;
+    assert_ne!(cluster.world.primary_of(SHARD), Some(NEAR.leader));
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    cluster.audit()
+}
+
+#[test]
+fn writes_resume_if_a_successor_loses_power_just_after_it_was_named() -> Checked {
+    for delay in (0..500 * MS).step_by(50_000) {
+        let (mut cluster, id) = with_named_successor()?;
+        cluster.run_for(delay)?;
+        cluster.world.destroy(NEAR.leader);
+        cluster.run_for(3 * SECOND)?;
+        let began = cluster.world.now();
+        save(&mut cluster, FAR.follower, put(id, "after"))?;
+        assert!(cluster.world.now() - began < 2 * SECOND, "after {delay} µs");
+    }
+    Ok(())
+}
+
+/// An object's TTL runs by its shard's age. Only the time in which the last entry travels to the successor cannot be counted.
+#[test]
+fn a_shard_goes_on_aging_through_its_handovers() -> Checked {
+    let mut cluster = regions_apart(80.0)?;
+    let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
+    let uncounted_ms = |cluster: &mut Cluster, data| {
+        save(cluster, HOME.follower, put(id, data))?;
+        let watermark =
+            cluster.world.store(HOME.leader).and_then(|it| it.replica(SHARD)).expect("it runs").watermark();
+        Checked::Ok((watermark.wall_us / 1000 - watermark.age) as i64)
+    };
+    let before = uncounted_ms(&mut cluster, "before")?;
+    (1..=10).try_for_each(|turn| reconfigure(&mut cluster, &[Edit::Home(SHARD, turn % 3)], 4 * SECOND))?;
+    let lost = uncounted_ms(&mut cluster, "after")? - before;
+    assert!((0..600).contains(&lost), "ten handovers have lost {lost} ms");
+    Ok(())
 }
 
 /// A new connection makes a primary doubt its uncommitted entries, and it would then drop the votes that begin its era.

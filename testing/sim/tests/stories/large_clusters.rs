@@ -214,7 +214,8 @@ fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_p
     let world = &mut large.cluster.world;
     world.region(0).into_iter().for_each(|node| world.kill(node));
     for node in world.region(1).into_iter().filter(|&node| node != large.writer) {
-        world.kill(node);
+        // A leader that had only been killed would prove its disk, and vote.
+        world.cut_power(node);
         world.start(node)?;
     }
     for _ in 0..10 {
@@ -223,6 +224,8 @@ fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_p
         assert_eq!(large.read_all()?, ["before".into()].into());
         assert!(large.cluster.world.now() - began < 100 * MS);
     }
+    let world = &large.cluster.world;
+    assert!(world.topology().shards().all(|shard| world.primary_of(shard).is_none()));
     Ok(())
 }
 

@@ -242,7 +242,6 @@ fn a_replica_that_only_a_deposed_primary_has_reached_acknowledges_none_of_its_wr
 /// The far replica commits the term's first writes by itself. The last write comes after the term's first commit, but before
 /// that replica's first acknowledgment, so the primary sends it in one append with those.
 #[test]
-#[ignore = "a known issue"]
 fn a_write_just_after_a_handover_reaches_a_far_region_within_a_second() -> Checked {
     let mut setup = three_regions();
     setup.spec.rtt_ms = vec![vec![0.0, 20.0, 400.0], vec![20.0, 0.0, 400.0], vec![400.0, 400.0, 0.0]];

@@ -458,6 +458,16 @@ fn a_region_that_is_cut_off_answers_a_wide_read_once_its_own_late_stream_has_arr
 /// the packets that are delayed, so several moments are tried.
 #[test]
 fn a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard() -> Checked {
+    resume_after_delay_in_snapshot(FAR.leader, HOME.leader)
+}
+
+/// The receiver's fence then drops the chunks themselves.
+#[test]
+fn a_restarted_shard_resumes_soon_after_a_snapshots_sender_was_briefly_unheard() -> Checked {
+    resume_after_delay_in_snapshot(HOME.leader, FAR.leader)
+}
+
+fn resume_after_delay_in_snapshot(from: NodeId, to: NodeId) -> Checked {
     for moment in (0..20).map(|step| step * 50 * MS) {
         let mut setup = three_regions();
         (setup.leader.store.log_entries, setup.leader.store.log_age) = (2, 1000);
@@ -469,7 +479,7 @@ fn a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard
         restart(&mut cluster, &[HOME.leader, NEAR.leader])?;
         cluster.world.start(FAR.leader)?;
         cluster.run_for(moment)?;
-        cluster.world.delay_next_packet(FAR.leader, HOME.leader, 1700 * MS);
+        cluster.world.delay_next_packet(from, to, 1700 * MS);
         cluster.run_for(6700 * MS)?;
         assert!(cluster.health_problem().is_none(), "the defect: stalled after {moment} µs");
     }

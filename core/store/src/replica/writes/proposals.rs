@@ -71,8 +71,9 @@ impl Proposals {
             && (self.retypes < MAX_UNDECIDED_RETYPES || command.as_write().is_none())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.bytes == 0
+    /// Whether any command is undecided, apart from those that are queued for a later term.
+    pub fn has_any_up_to(&self, term: u64) -> bool {
+        !self.appended.is_empty() || self.queued.front().is_some_and(|(its_term, _)| *its_term <= term)
     }
 
     pub fn push(&mut self, term: u64, reply_to: Option<ReplyAddress>, command: Command) {
@@ -111,6 +112,12 @@ impl Proposals {
         let (term, batch) = self.queued.pop_front()?;
         self.subtract_size(&batch);
         Some((term, batch))
+    }
+
+    /// The same, unless that batch is for the term that has yet to begin.
+    pub fn pop_queued_before(&mut self, expected_term: Option<u64>) -> Option<(u64, ProposalBatch)> {
+        self.queued.front().filter(|(term, _)| Some(*term) != expected_term)?;
+        self.pop_queued()
     }
 
     pub fn note_appended(&mut self, position: LogPosition, batch: ProposalBatch) {
@@ -212,6 +219,6 @@ mod tests {
         let decided = proposals.decide(LogPosition { term: 2, index: 5 });
         assert_eq!(decided.committed, []);
         assert_eq!(decided.superseded, [client(5), client(6), client(7)]);
-        assert!(proposals.is_empty());
+        assert!(!proposals.has_any_up_to(2) && proposals.bytes == 0);
     }
 }

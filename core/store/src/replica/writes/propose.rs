@@ -13,7 +13,7 @@ use crate::event::{Applied, Event, ReplyAddress};
 use crate::replica::{Context, Replica};
 
 impl Replica {
-    /// Queues a command for the next entry, if this replica is the primary, and in `term` if that is given.
+    /// Queues a command for the next entry, if this replica is the primary or about to be, and in `term` if that is given.
     /// Returns whether that entry is held, which it is only if `may_hold`.
     pub(crate) fn propose(
         &mut self,
@@ -22,14 +22,8 @@ impl Replica {
         command: Command,
         may_hold: bool,
     ) -> std::result::Result<bool, Refusal> {
-        let Some(own_term) = self.consensus.primary_term() else { return Err(Refusal::NoPrimary) };
+        let Some(own_term) = self.term_for_commands() else { return Err(Refusal::NoPrimary) };
         if term.is_some_and(|term| term != own_term) {
-            return Err(Refusal::NoPrimary);
-        }
-        // A handover that waits for outboxes turns away only new writes, since the other commands empty them.
-        if (command.as_write().is_some() && self.consensus.is_handing_over())
-            || self.consensus.is_log_closed_for_handover()
-        {
             return Err(Refusal::NoPrimary);
         }
         if self.members().awaits_voters && command != Command::Barrier {
@@ -56,6 +50,12 @@ impl Replica {
         Ok(proposals.is_held())
     }
 
+    /// The term in which this replica would append a command that it took now.
+    pub(crate) fn term_for_commands(&self) -> Option<u64> {
+        let consensus = &self.consensus;
+        consensus.expected_term().or(consensus.primary_term().filter(|_| !consensus.is_handing_over()))
+    }
+
     pub(crate) fn release_proposals(&mut self) {
         self.writes.proposals.release();
     }
@@ -67,8 +67,7 @@ impl Replica {
 
     pub(crate) fn workload(&self) -> Workload {
         Workload {
-            has_undecided_commands: !self.writes.proposals.is_empty(),
-            awaits_other_shards: !self.outbox_backlogs().is_empty(),
+            has_undecided_commands: self.writes.proposals.has_any_up_to(self.term()),
             can_apply: self.can_apply(),
         }
     }
@@ -96,7 +95,9 @@ impl Replica {
             return Ok(());
         }
         self.writes.proposals.release();
-        while let Some((term, batch)) = self.writes.proposals.pop_queued() {
+        while let Some((term, batch)) =
+            self.writes.proposals.pop_queued_before(self.consensus.expected_term())
+        {
             if let Err(batch) = self.append_entry(term, batch, context) {
                 self.refuse(batch, context.events);
             }

@@ -48,6 +48,7 @@ mod machines;
 mod neighbours;
 mod outdated_configs;
 mod peer_connections;
+mod pipelines;
 mod promises;
 mod proxy;
 mod purges;

@@ -51,11 +51,16 @@ struct Flight {
     route: Route,
     run: u64,
     count: usize,
+    /// The log may turn one of the writes away, so every later one must name the run.
+    needs_run: bool,
     /// No other write may join.
     is_closed: bool,
     /// The arrival of the last write that has left the flight, and may have taken effect.
     last_effective: u64,
 }
+
+/// Leave to send a write, with the run that it must name, if any.
+pub struct Start(pub Option<Run>);
 
 impl WriteOrder {
     pub fn held(&self) -> impl Iterator<Item = &PendingWrite> {
@@ -66,14 +71,14 @@ impl WriteOrder {
         self.held.insert((write.ordering_key(), write.arrival), write);
     }
 
-    /// Returns the write's run, if the write may be sent by `route` now. It then counts as in flight until
+    /// Returns `None` unless the write may be sent by `route` now. It then counts as in flight until
     /// [`WriteOrder::finish`]. A new run gets the id `new_run`.
-    pub fn try_start(&mut self, write: &PendingWrite, route: Route, new_run: u64) -> Option<Run> {
+    pub fn try_start(&mut self, write: &PendingWrite, route: Route, new_run: u64) -> Option<Start> {
         if self.held.range(up_to(write)).next().is_some() {
             return None;
         }
         let is_closed = write.must_fly_alone();
-        let first = Flight { route, run: new_run, count: 0, is_closed, last_effective: 0 };
+        let first = Flight { route, run: new_run, count: 0, needs_run: false, is_closed, last_effective: 0 };
         let flight = self.in_flight.entry(write.ordering_key()).or_insert(first);
         let is_first = flight.count == 0;
         let may_join = flight.route == route
@@ -81,7 +86,8 @@ impl WriteOrder {
             && (flight.count < MAX_MERGES || !write.is_merge());
         (is_first || may_join).then(|| {
             flight.count += 1;
-            Run { id: flight.run, is_first }
+            flight.needs_run |= write.needs_run();
+            Start(flight.needs_run.then_some(Run { id: flight.run, is_first }))
         })
     }
 

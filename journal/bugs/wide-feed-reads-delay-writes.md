@@ -1,6 +1,6 @@
-# Writes that are pipelined between reads from `$`, or of many streams, are refused
+# Writes that are pipelined between reads from `$`, or of many streams, were refused
 
-**It is partly fixed.** It is what [an earlier fix](feed-reads-delay-writes.md) left.
+**It is fixed.** It is what [an earlier fix](feed-reads-delay-writes.md) left.
 
 **How it showed.** Of 200 pairs of `OBJ.PUT` and `XREAD`, 100 ms from the primary and with no fault, 182 writes got `UNAVAILABLE` or `UNKNOWN` if the reads were from `$`, and 183 if they named 12 streams.
 
@@ -13,8 +13,11 @@ A read from `$` without `BLOCK` finds nothing whenever it runs, so it waits in t
 
 **Cost.** None.
 
-**What remains.** Reads of hundreds of streams still take turns, since nothing else counts their memory while they wait. So does a read that blocks at `$`, which must follow the earlier writes and skip none of the later ones
-(`testing/defects/writes/blocking_dollar_reads_between_writes_are_refused.py`).
+**The second fix.** Reads of hundreds of streams still took turns, and so did each 64 reads, and every read that blocks at `$` (`testing/defects/writes/blocking_dollar_reads_between_writes_are_refused.py`).
+Now every read waits in the queue, whose memory is counted, and the limit of 64 holds only for those that have begun.
+
+A write still waits for an earlier read that blocks at `$` to begin, which must not skip it. But once the write has waited for 1.5 s, that read stops blocking, and answers nil as if it had timed out. That is the cost.
+The stories `reads_that_block_at_dollar_use_up_the_time_of_no_later_write` and `thousands_of_reads_of_the_feed_hold_up_no_later_write` failed without this fix.
 
 **Rejected**, by reading. To take its position from the earlier writes' answers would skip changes. Writes to different items may commit in any order, so a later write can get a lower version than an earlier one.
 

@@ -1,8 +1,12 @@
 //! Pipelines that a healthy cluster must serve whole, and in time.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpStream};
+use std::time::{Duration, Instant};
+
 use redis::{RedisResult, Value};
 
-use crate::harness::{Client, TestEnv};
+use crate::harness::{Client, DevCluster, TestEnv};
 
 /// Sends the commands on a new connection before it reads any reply, and returns the errors.
 fn errors_of(address: &str, commands: impl IntoIterator<Item = String>) -> Vec<String> {
@@ -35,4 +39,38 @@ fn an_increment_of_a_large_link_is_not_overtaken_by_another_write_to_it() {
             db.call(&format!("LINK.TIMERANGE {owner} closed 1 1 100 FRESH"));
         assert_eq!(links.len(), 60);
     }
+}
+
+/// Sends batches of commands as fast as TCP lets it, with a `PING` after each. Returns the longest that a batch waited for its
+/// answers, once it had been sent.
+fn slowest_answer(address: &str, batches: u64, command: impl Fn(u64) -> String + Send) -> Duration {
+    const BATCH: u64 = 1000;
+    let socket = &TcpStream::connect(address).unwrap();
+    let (sent, send_times) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            for batch in 0..batches {
+                let text = String::from_iter((batch * BATCH..(batch + 1) * BATCH).map(&command)) + "PING\r\n";
+                { socket }.write_all(text.as_bytes()).unwrap();
+                sent.send(Instant::now()).unwrap();
+            }
+            socket.shutdown(Shutdown::Write).unwrap();
+        });
+        let pongs = BufReader::with_capacity(1 << 20, socket)
+            .split(b'\n')
+            .filter(|line| line.as_ref().unwrap() == b"+PONG\r");
+        let waits = Vec::from_iter(pongs.zip(send_times).map(|(_, sent_at)| sent_at.elapsed()));
+        assert_eq!(waits.len() as u64, batches);
+        waits.into_iter().max().unwrap()
+    })
+}
+
+#[test]
+fn an_import_without_a_window_gets_every_answer_within_five_seconds() {
+    let env = TestEnv::new();
+    let cluster = DevCluster::start(&env, &["a", "b", "c"], 150, "--shards 3");
+    let mut db = cluster.client("a");
+    (0..20).for_each(|id| _ = db.write_with_retries(&format!("OBJ.PUT {id} t x")));
+    let slowest = slowest_answer(&env.address(), 2000, |id| format!("OBJ.PUT {id} t x\r\n"));
+    assert!(slowest < Duration::from_secs(5), "{slowest:?}");
 }

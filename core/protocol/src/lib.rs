@@ -14,3 +14,4 @@
 pub mod buffer;
 pub mod peer;
 pub mod resp;
+pub mod send_times;

@@ -228,7 +228,7 @@ impl Harness {
         thread_state.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
         for partition in partitions.iter_mut() {
             for answer in partition.flush(now).filter(|answer| answer.client == *client) {
-                session.deliver(answer, thread_state);
+                session.deliver(answer, shared, thread_state);
             }
             thread_state.jobs.extend(partition.take_jobs());
             dispatcher.collect(partition.take_output());

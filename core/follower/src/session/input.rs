@@ -24,15 +24,30 @@ impl Session {
     /// Takes bytes from the client, and runs the commands that they complete. A paused session only stores
     /// them. The bytes may end anywhere, and new jobs are left in [`ThreadState::jobs`].
     pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
+        self.receive_sent_at(bytes, thread.now.steady, view, thread);
+    }
+
+    /// The same, for bytes that may have waited outside the session since `sent_at`.
+    pub fn receive_sent_at(
+        &mut self,
+        bytes: &[u8],
+        sent_at: Millis,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) {
         if !self.is_open() {
             return;
         }
         if !view.shared.is_clock_checked.load(Relaxed) {
             self.undated_input_at = Some(thread.now.steady);
         }
-        if self.paused {
-            return self.read_ahead_buffer.push(bytes, thread.now.steady);
+        if sent_at < thread.now.steady {
+            self.backlogged_at = thread.now.steady;
         }
+        if self.paused {
+            return self.read_ahead_buffer.push(bytes, sent_at, thread.now.steady);
+        }
+        self.sent_at = self.sent_at.max(sent_at);
         self.arrived_at = thread.now.steady;
         self.catalog_check.outdate();
         self.seen_versions.prune(|shard| view.stable(shard));
@@ -54,6 +69,7 @@ impl Session {
             && let Some(piece) = self.read_ahead_buffer.pop()
         {
             self.arrived_at = self.arrived_at.max(piece.arrived_at);
+            self.sent_at = self.sent_at.max(piece.sent_at);
             // A finished refresh of the catalog is reused where it can be. With a new refresh for each piece, a
             // long pipeline would fall ever further behind.
             let check_is_reusable = match self.catalog_check {

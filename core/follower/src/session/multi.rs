@@ -92,6 +92,9 @@ impl Session {
             return self.answer_reads(block, view, thread);
         } else if self.config.is_cluster_port {
             self.reply().error(&no_block_of_writes(view));
+        } else if self.write_awaits_feed_reads(thread) {
+            self.multi.queued = Some(block);
+            return false;
         } else {
             self.submit_block(block.writes, view, thread);
         }

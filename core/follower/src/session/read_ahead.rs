@@ -1,7 +1,4 @@
 //! Stores the input that arrives while a session is paused, with its time of arrival.
-//!
-//! A command must be answered within five seconds. If it were left in the socket, its wait there would not be
-//! counted.
 
 use std::collections::VecDeque;
 
@@ -16,6 +13,7 @@ const MAX_PIECES: usize = 256;
 /// Input that arrived at about the same time.
 pub struct Piece {
     pub arrived_at: Millis,
+    pub sent_at: Millis,
     /// All of the piece had arrived when the last refresh of the catalog began, so the piece's commands need no
     /// new check.
     pub is_checked: bool,
@@ -33,15 +31,22 @@ impl ReadAheadBuffer {
         self.bytes
     }
 
-    pub fn push(&mut self, bytes: &[u8], now: Millis) {
+    pub fn push(&mut self, bytes: &[u8], sent_at: Millis, now: Millis) {
         self.bytes += bytes.len();
         let is_full = self.pieces.len() >= MAX_PIECES;
-        match self.pieces.back_mut().filter(|last| is_full || now < last.arrived_at + MERGE_WITHIN) {
+        let is_recent =
+            |last: &Piece| now < last.arrived_at + MERGE_WITHIN && sent_at < last.sent_at + MERGE_WITHIN;
+        match self.pieces.back_mut().filter(|last| is_full || is_recent(last)) {
             Some(last) => {
                 last.bytes.extend_from_slice(bytes);
                 last.is_checked = false;
             }
-            None => self.pieces.push_back(Piece { arrived_at: now, is_checked: false, bytes: bytes.into() }),
+            None => self.pieces.push_back(Piece {
+                arrived_at: now,
+                sent_at,
+                is_checked: false,
+                bytes: bytes.into(),
+            }),
         }
     }
 
@@ -68,7 +73,7 @@ mod tests {
         let mut read_ahead_buffer = ReadAheadBuffer::default();
         let sent = (0..=u8::MAX).cycle().take(10_000).collect::<Vec<_>>();
         for (now, &byte) in (0..).step_by(1000).zip(&sent) {
-            read_ahead_buffer.push(&[byte], now);
+            read_ahead_buffer.push(&[byte], now, now);
         }
 
         let pieces: Vec<_> =

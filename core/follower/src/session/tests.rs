@@ -2,14 +2,10 @@
 
 use std::sync::Arc;
 
-use liana_health::Stage;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
-use liana_protocol::resp::Code;
 
 use super::{PipelineLimits, Session, ThreadState};
-use crate::job::{JobKind, error_reply};
-use crate::monitoring::Trace;
 use crate::shared::{NodeView, Schema, Shared};
 use crate::{PartitionLayout, Settings};
 
@@ -49,27 +45,16 @@ fn writes_that_are_held_behind_their_connections_earlier_ones_count_against_the_
 }
 
 #[test]
-fn a_deep_pipeline_is_shed_for_a_write_that_ran_out_of_time_and_not_for_a_slow_verdict() {
-    use Code::*;
-    for (code, sheds) in
-        [(Unknown, true), (Unavailable, true), (Overloaded, true), (Conflict, false), (Err, false)]
-    {
+fn a_write_is_shed_only_if_it_has_itself_waited_too_long_to_be_taken() {
+    for (waited, is_shed) in [(0, false), (2400, false), (2600, true)] {
         let (shared, thread) = (follower(), &mut ThreadState::default());
-        thread.pipeline_limits = PipelineLimits::within(256 << 10);
-        let mut session = send(&"OBJ.PUT 1 post x IFVERSION 0\r\n".repeat(20_000), &shared, thread);
-        let JobKind::Write(first) = thread.jobs.drain(..).next().unwrap().0 else { panic!("not a write") };
-        let mut trace = Trace::default();
-        trace.waits.enter(Stage::WriteQueue, 3000);
-        session.finish_write(
-            first.reply_id,
-            error_reply(&code.because("of the test")),
-            Some(code),
-            &trace,
-            thread,
-        );
-        session.resume(&mut NodeView::open(&shared, 0), thread);
+        thread.now.steady = 10_000;
+        let (mut session, view) = (Session::new(1), &mut NodeView::open(&shared, 0));
+        session.receive_sent_at(b"OBJ.DEL 1\r\n", 10_000 - waited, view, thread);
+        session.receive(b"OBJ.DEL 2\r\n", view, thread);
 
-        assert_eq!(thread.jobs.is_empty(), sheds, "{code:?}");
+        assert_eq!(thread.jobs.len(), if is_shed { 1 } else { 2 });
+        assert_eq!(session.sendable().any(|reply| reply.starts_with(b"-OVERLOADED")), is_shed);
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
-use liana_model::Now;
 use liana_model::access::Access;
 use liana_protocol::resp::{Code, Error, WriteRequest};
 
@@ -13,8 +12,8 @@ use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, Path, ReplyId, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
-use crate::shared::{Gauge, NodeView};
-use crate::timeouts::{HANDOVER_PAUSE, SHED_BACKLOG_FOR, TIME_TO_COMMIT, WRITE_TIMEOUT};
+use crate::shared::{Gauge, NodeView, Shared};
+use crate::timeouts::{COMMIT_SLACK, HANDOVER_PAUSE, MAX_BACKLOG_WAIT, TIME_TO_COMMIT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const FEW_PENDING_BYTES: usize = 16 << 10;
@@ -43,7 +42,7 @@ impl Session {
             self.ended = true;
             return;
         }
-        if thread.now.steady < self.sheds_backlog_until {
+        if self.backlogged_at >= self.sent_at + MAX_BACKLOG_WAIT {
             thread.activity.wrote(0, Some(Code::Overloaded));
             self.reply().error(&too_deep());
             return;
@@ -89,14 +88,16 @@ impl Session {
             shard,
             inverse_shard,
             block_shards,
+            group: self.order_group,
             chain: None,
+            has_asked: false,
+            was_returned: false,
+            has_waited: false,
+            taken_at_us: thread.now.wall_us,
             path: Path::Direct,
             has_few_pending_writes,
             last_chance: None,
-            deadline: WriteDeadline {
-                arrived_at: self.arrived_at,
-                waiting_since: self.waiting_since.clone(),
-            },
+            deadline: WriteDeadline { arrived_at: self.sent_at, waiting_since: self.waiting_since.clone() },
         };
         job.propose_if_away(view.topology());
         self.start_in_order(job, view, thread);
@@ -106,14 +107,8 @@ impl Session {
         if !self.orders_writes {
             return thread.jobs.push(PartitionJob(JobKind::Write(job)));
         }
-        let has_no_outage = |shard| view.shared.route_status(shard).outage.is_none();
-        let cluster = Cluster {
-            topology: view.topology(),
-            me: view.me(),
-            now: thread.now.steady,
-            may_reroute: &has_no_outage,
-        };
-        if let Some(job) = self.block_order.admit(job, &cluster, &view.shared.held_writes) {
+        let cluster = Cluster { topology: view.topology(), shared: view.shared, now: thread.now.steady };
+        if let Some(job) = self.block_order.admit(job, &cluster) {
             thread.jobs.push(PartitionJob(JobKind::Write(job)));
         }
     }
@@ -125,59 +120,59 @@ impl Session {
         reply: Vec<u8>,
         error: Option<Code>,
         trace: &Trace,
+        shared: &Shared,
         thread: &mut ThreadState,
     ) {
         // These writes have failed for lack of time. One that was refused for what it found has been served.
         let is_given_up = matches!(error, Some(Code::Unknown | Code::Unavailable | Code::Overloaded));
-        if trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT && is_given_up {
-            self.shed_backlog(thread.now);
-        }
         self.fill_write_reply(reply_id, reply, trace, thread);
-        let released = match is_given_up {
-            true => self.block_order.give_up(reply_id, thread.now.steady),
-            false => self.block_order.finish(reply_id, thread.now.steady),
-        };
-        self.start_released(released, thread);
+        if self.block_order.is_awaited(reply_id) {
+            let cluster = Cluster { topology: &shared.schema().topology, shared, now: thread.now.steady };
+            let released = match is_given_up {
+                true => self.block_order.cancel(reply_id, &cluster),
+                false => self.block_order.finish(reply_id, &cluster),
+            };
+            self.start_released(released, &cluster, thread);
+        } else {
+            self.block_order.forget(reply_id);
+            self.release_reads(thread);
+        }
     }
 
-    /// Takes back a block that now knows which shard decides it.
-    pub(super) fn resume_block(&mut self, job: WriteJob, thread: &mut ThreadState) {
-        let released = self.block_order.resume(job, thread.now.steady);
-        self.start_released(released, thread);
+    /// Takes back a write that has not been made, and whose path must be chosen again.
+    pub(super) fn resume_write(&mut self, job: WriteJob, shared: &Shared, thread: &mut ThreadState) {
+        let cluster = Cluster { topology: &shared.schema().topology, shared, now: thread.now.steady };
+        let released = self.block_order.resume(job, &cluster);
+        self.start_released(released, &cluster, thread);
     }
 
-    fn start_released(&mut self, released: Vec<Released>, thread: &mut ThreadState) {
+    fn start_released(&mut self, released: Vec<Released>, cluster: &Cluster, thread: &mut ThreadState) {
         let mut released = VecDeque::from(released);
-        while let Some(Released { mut job, time_needed }) = released.pop_front() {
-            let last_chance = job.deadline.current().saturating_sub(time_needed);
-            if (self.sheds_backlog_until..last_chance).contains(&thread.now.steady) {
+        while let Some(Released { mut job, round_trips, time_needed }) = released.pop_front() {
+            let deadline = job.deadline.current();
+            if thread.now.steady + time_needed < deadline {
                 let has_waited_long =
                     job.deadline.earliest() < thread.now.steady + HANDOVER_PAUSE + TIME_TO_COMMIT;
-                job.last_chance = has_waited_long.then_some(last_chance);
-                thread.jobs.push(PartitionJob(JobKind::Write(job)));
+                let least_time = time_needed.min(round_trips + COMMIT_SLACK);
+                job.last_chance = has_waited_long.then_some(deadline.saturating_sub(least_time));
+                thread.jobs.push(PartitionJob(JobKind::Write(WriteJob { has_waited: true, ..job })));
                 continue;
             }
-            self.shed_backlog(thread.now);
             // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
             thread.activity.wrote(0, Some(Code::Overloaded));
             let mut trace = Trace { shard: Some(job.shard), ..Trace::default() };
             trace.waits.enter(Stage::WriteQueue, 0);
             let reply = error_reply(&WriteJob::waited_too_long(Code::Overloaded));
             self.fill_write_reply(job.reply_id, reply, &trace, thread);
-            released.extend(self.block_order.cancel(job.reply_id, thread.now.steady));
+            released.extend(self.block_order.cancel(job.reply_id, cluster));
         }
+        self.release_reads(thread);
+    }
+
+    fn release_reads(&mut self, thread: &mut ThreadState) {
         self.release_blocked_reads(thread);
         self.release_blocked_feed_reads(thread);
         self.note_waiting_commands();
-    }
-
-    /// Called when a write has run out of time. No deadline runs for input that the session has left unread, so each
-    /// further part of a deep pipeline would get five seconds of its own.
-    fn shed_backlog(&mut self, now: Now) {
-        let is_full = self.paused && !self.has_yielded && self.untaken_bytes() >= self.read_ahead_limit;
-        if is_full && !self.has_too_much_unsent() {
-            self.sheds_backlog_until = now.steady + SHED_BACKLOG_FOR;
-        }
     }
 
     /// Tells the unanswered writes how long they may take.
@@ -185,7 +180,7 @@ impl Session {
     pub(super) fn note_waiting_commands(&self) {
         let read = self.blocked_reads.front().map(|read| read.arrived_at());
         let feed_read = self.blocked_feed_reads.front().map(|job| job.arrived_at);
-        let untaken = self.paused.then_some(self.arrived_at);
+        let untaken = self.paused.then_some(self.sent_at);
         self.waiting_since.set([read, feed_read, untaken].into_iter().flatten().min());
     }
 
@@ -202,7 +197,7 @@ impl Session {
     }
 }
 
+/// The text is short, because the client may have hundreds of thousands of these to read in what is left of their time.
 fn too_deep() -> Error {
-    Code::Overloaded
-        .because("the write waited too long behind this connection's earlier writes; keep fewer unanswered")
+    Code::Overloaded.because("keep fewer writes unanswered")
 }

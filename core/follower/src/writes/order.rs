@@ -28,8 +28,8 @@ use std::collections::hash_map::Entry;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
-use liana_model::Map;
 use liana_model::pipeline::Run;
+use liana_model::{Map, Millis};
 
 use super::pending::OrderingKey;
 use crate::job::{ClientId, PendingWrite};
@@ -53,8 +53,10 @@ struct Flight {
     count: usize,
     /// The log may turn one of the writes away, so every later one must name the run.
     needs_run: bool,
-    /// No other write may join.
-    is_closed: bool,
+    /// One of the writes has been refused, so the key's held writes need not be later than those in flight.
+    has_refusal: bool,
+    /// When the flight began, or last had an outcome.
+    progress_at: Millis,
     /// The arrival of the last write that has left the flight, and may have taken effect.
     last_effective: u64,
 }
@@ -73,17 +75,28 @@ impl WriteOrder {
 
     /// Returns `None` unless the write may be sent by `route` now. It then counts as in flight until
     /// [`WriteOrder::finish`]. A new run gets the id `new_run`.
-    pub fn try_start(&mut self, write: &PendingWrite, route: Route, new_run: u64) -> Option<Start> {
+    pub fn try_start(
+        &mut self,
+        write: &PendingWrite,
+        route: Route,
+        new_run: u64,
+        now: Millis,
+    ) -> Option<Start> {
         if self.held.range(up_to(write)).next().is_some() {
             return None;
         }
-        let is_closed = write.must_fly_alone();
-        let first = Flight { route, run: new_run, count: 0, needs_run: false, is_closed, last_effective: 0 };
+        let first = Flight {
+            route,
+            run: new_run,
+            count: 0,
+            needs_run: false,
+            has_refusal: false,
+            progress_at: now,
+            last_effective: 0,
+        };
         let flight = self.in_flight.entry(write.ordering_key()).or_insert(first);
         let is_first = flight.count == 0;
-        let may_join = flight.route == route
-            && !(flight.is_closed || is_closed)
-            && (flight.count < MAX_MERGES || !write.is_merge());
+        let may_join = flight.route == route && (flight.count < MAX_MERGES || !write.is_merge());
         (is_first || may_join).then(|| {
             flight.count += 1;
             flight.needs_run |= write.needs_run();
@@ -93,7 +106,7 @@ impl WriteOrder {
 
     /// Notes that the write is no longer in flight. Returns whether a later write to its item may have taken effect already. The
     /// local replica can answer that one before the primary has refused this one. In a chain, the log would have refused both.
-    pub fn finish(&mut self, write: &PendingWrite, may_have_effect: bool) -> bool {
+    pub fn finish(&mut self, write: &PendingWrite, may_have_effect: bool, now: Millis) -> bool {
         let key = write.ordering_key();
         let Entry::Occupied(mut entry) = self.in_flight.entry(key) else { return false };
         let flight = entry.get_mut();
@@ -101,6 +114,8 @@ impl WriteOrder {
         if may_have_effect {
             flight.last_effective = flight.last_effective.max(write.arrival);
         }
+        flight.has_refusal |= !may_have_effect;
+        flight.progress_at = now;
         flight.count -= 1;
         if flight.count == 0 {
             entry.remove();
@@ -114,16 +129,21 @@ impl WriteOrder {
         earlier.iter().filter_map(|key| self.held.remove(key)).collect()
     }
 
-    /// Removes, in order, the held writes whose keys have nothing in flight. `limit` says how many writes a
-    /// client could send now. Any more of one key would only be held again.
-    pub fn release(&mut self, limit: impl Fn(ClientId) -> usize) -> Vec<PendingWrite> {
+    /// Removes, in order, the held writes that are later than all of their key's writes in flight. `limit` says how many writes a
+    /// client could send now, given when the key's flight last made progress. Any more of one key would only be held again.
+    pub fn release(&mut self, limit: impl Fn(ClientId, Option<Millis>) -> usize) -> Vec<PendingWrite> {
         let mut keys = Vec::new();
         let mut next = self.held.first_key_value();
         while let Some((&(ordering_key, _), first)) = next {
             let last = (ordering_key, u64::MAX);
-            if !self.in_flight.contains_key(&ordering_key) {
+            let flight = self.in_flight.get(&ordering_key);
+            if flight.is_none_or(|flight| !flight.has_refusal) {
                 let writes = self.held.range((ordering_key, 0)..=last);
-                keys.extend(writes.take(limit(first.client())).map(|(&key, _)| key));
+                keys.extend(
+                    writes
+                        .take(limit(first.client(), flight.map(|flight| flight.progress_at)))
+                        .map(|(&key, _)| key),
+                );
             }
             next = self.held.range((Excluded(last), Unbounded)).next();
         }

@@ -27,12 +27,8 @@ impl WriteJob {
             _ => return operation.clone(),
         };
         let key = strong_digest(once, operation);
-        let (key_shard, key) = match self.path {
-            Path::Direct | Path::Delegating(_) => (self.shard, key),
-            Path::Delegated => (self.shard, digest_at_delegate(key)),
-            Path::Relayed(to) => (to, digest_at_delegate(key)),
-        };
-        Operation::Place(Placement { key_shard, key, shards, delegate })
+        let key = if self.path == Path::Delegated { digest_at_delegate(key) } else { key };
+        Operation::Place(Placement { key_shard: self.shard, key, shards, delegate })
     }
 
     /// If a new id is bound for a shard that has left its region, proposes shards that are at home, and returns true.

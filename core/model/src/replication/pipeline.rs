@@ -20,7 +20,7 @@
 //!
 //! Every attempt of a block with a `ONCE` key must be decided by one shard. So the follower first asks the block's own
 //! coordinator to [record the delegate](crate::once::Placement) under the key. A retry that comes there is told of the
-//! delegate, and goes there, through the outbox if it is in a chain.
+//! delegate, and goes there. A follower of an earlier release relays it there instead, if it is in a chain.
 
 use serde::{Deserialize, Serialize};
 

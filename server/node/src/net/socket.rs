@@ -74,6 +74,13 @@ impl Socket {
         self.raw.readable
     }
 
+    /// How many bytes wait in the kernel to be read.
+    #[inline]
+    pub fn unread_bytes(&self) -> u64 {
+        // The call fails only on a broken socket, which the next read reports.
+        if self.raw.readable { rustix::io::ioctl_fionread(&self.raw.stream).unwrap_or(0) } else { 0 }
+    }
+
     /// Whether every byte that [`Socket::write`] accepted has reached the kernel.
     pub fn is_flushed(&self) -> bool {
         self.tls.as_ref().is_none_or(|tls| tls.unencrypted_output.is_empty() && !tls.connection.wants_write())

@@ -14,7 +14,7 @@ use liana_follower::{
     Settings, Shared, Status, ThreadState,
 };
 use liana_model::cluster::Topology;
-use liana_model::{NodeId, Now};
+use liana_model::{Millis, NodeId, Now};
 
 use super::environment::Environment;
 use super::setup::Setup;
@@ -43,7 +43,7 @@ pub struct FollowerProcess {
     /// The thread that owns the connections to the leaders gets no CPU, while the others run.
     pub is_network_starved: bool,
     /// The bytes that clients have sent, and that their sessions have not yet read.
-    pub input: Vec<(ClientId, Vec<u8>)>,
+    pub input: Vec<(ClientId, Vec<u8>, Option<Millis>)>,
     /// The bytes that the sessions have written to their clients.
     pub output: Vec<(ClientId, Vec<u8>)>,
 }
@@ -201,17 +201,15 @@ impl FollowerProcess {
         }
     }
 
-    /// Gives the sessions their input. A session that has paused leaves its bytes in the socket.
+    /// Gives the sessions their input. A session that has paused leaves its bytes in the socket, where they are dated.
     fn read(&mut self) {
-        self.input.retain(|(client, bytes)| {
+        self.input.retain_mut(|(client, bytes, seen_at)| {
             let session = self.sessions.entry(*client).or_insert_with(|| Session::new(*client));
+            let thread_state = &mut self.thread_states[thread_of(*client)];
+            let sent_at = *seen_at.get_or_insert(thread_state.now.steady);
             let wanted = session.wants_input();
             if wanted {
-                session.receive(
-                    bytes,
-                    &mut NodeView::open(&self.shared, 0),
-                    &mut self.thread_states[thread_of(*client)],
-                );
+                session.receive_sent_at(bytes, sent_at, &mut NodeView::open(&self.shared, 0), thread_state);
             }
             !wanted
         });
@@ -220,7 +218,7 @@ impl FollowerProcess {
     fn deliver(&mut self, answer: Answer) {
         if let Some(session) = self.sessions.get_mut(&answer.client) {
             let thread_state = &mut self.thread_states[thread_of(answer.client)];
-            session.deliver(answer, thread_state);
+            session.deliver(answer, &self.shared, thread_state);
         }
     }
 

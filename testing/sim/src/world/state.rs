@@ -262,7 +262,7 @@ impl World {
     /// Delivers a client's bytes to a follower. Clients have no network delay.
     pub fn send(&mut self, node: NodeId, client: ClientId, bytes: Vec<u8>) {
         if let Some(follower) = self.follower(node) {
-            follower.input.push((client, bytes));
+            follower.input.push((client, bytes, None));
             self.machines[usize::from(node)].wake(&mut self.environment);
         }
     }

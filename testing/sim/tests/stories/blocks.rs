@@ -224,7 +224,6 @@ fn merge_behind_a_block_in_a_failover(format: Format, sync: Micros) -> Checked<R
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_write_that_has_waited_for_a_block_on_slow_disks_still_outlasts_an_ordinary_failover() -> Checked {
     let reply = merge_behind_a_block_in_a_failover(Format::FLEET, far_apart().latencies.sync)?;
     assert_eq!(reply.code(), None, "the defect: {reply:?}");

@@ -65,6 +65,7 @@ mod slow_disks;
 mod snapshots;
 mod stale_followers;
 mod subscriptions;
+mod turns;
 mod upgrades;
 mod writes;
 mod wrong_clock_writes;

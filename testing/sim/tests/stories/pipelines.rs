@@ -12,6 +12,7 @@ use liana_sim::{Checked, Cluster, MS, Operator, SECOND};
 
 use crate::blocks::{block, far_apart, ids_in_each_region};
 use crate::fixtures::*;
+use crate::turns::conditional_turns;
 
 pub fn register(
     cluster: &mut Cluster,
@@ -154,7 +155,7 @@ fn a_write_behind_a_block_outlasts_a_handover_of_either_shard() -> Checked {
     Ok(())
 }
 
-/// A merge cannot go through an outbox, so these take turns. A block with a link takes six round trips.
+/// Only their own shards can decide the merges and the conditions, so these take turns. A block with a link takes six round trips.
 #[test]
 fn a_chain_that_cannot_finish_in_time_is_shed_and_never_left_unknown() -> Checked {
     for rtt in [100.0, 280.0, 400.0, 500.0] {
@@ -165,7 +166,14 @@ fn a_chain_that_cannot_finish_in_time_is_shed_and_never_left_unknown() -> Checke
         let is_ordered_near =
             |&id: &Id| cluster.world.topology().shards_for(&link(near, id, "")).unwrap().0 == 1;
         let friend = cluster.ids_on(2).find(is_ordered_near).unwrap();
-        let round = |n| [merge(far, n), block([put(home, n), put(far, r#"{"a":1}"#), link(near, friend, n)])];
+        let absent = cluster.ids_on(0).nth(1).unwrap();
+        let condition = || Operation::Object { id: absent, if_version: Some(0), edit: ObjectEdit::Delete };
+        let round = |n| {
+            [
+                block([merge(far, n)]),
+                block([condition(), put(home, n), put(far, r#"{"a":1}"#), link(near, friend, n)]),
+            ]
+        };
         cluster.clients.allow_failures();
         let writes =
             [block([put(home, "first"), put(far, r#"{"a":0}"#)])].into_iter().chain((0..10).flat_map(round));
@@ -302,7 +310,7 @@ fn the_retry_of_a_link_is_answered_while_both_of_its_shards_move() -> Checked {
     })
 }
 
-/// A block of two shards and a merge into its second object, which must take turns.
+/// A block of two shards and a merge into its second object.
 fn turns(cluster: &Cluster, rounds: u64) -> Vec<Operation> {
     let [home, near, _] = ids_in_each_region(cluster);
     (0..rounds)
@@ -321,7 +329,7 @@ fn writes_that_take_turns_are_shed_only_when_their_time_is_used_up_and_never_lef
             distances.for_each(|rtt| *rtt = round_trip as f64);
             setup.latencies.sync = sync;
             let (mut cluster, _) = start_cluster(setup)?;
-            let operations = turns(&cluster, if round_trip < 40 { 500 } else { 40 });
+            let operations = conditional_turns(&cluster, if round_trip < 40 { 500 } else { 40 });
             let writes = register(&mut cluster, operations, once);
             let sent_at = cluster.world.now();
             let mut last_saved = 0;
@@ -360,10 +368,16 @@ fn a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_i
     cluster.audit()
 }
 
-/// The retry first learns of its delegate, and is then relayed to it. The next block must wait for all of that.
+/// The retry first learns of its delegate, and is then sent to it. The next block must wait for all of that.
 #[test]
 fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
-    let (mut cluster, _) = start_cluster(in_format(Format::FLEET, far_apart()))?;
+    [280.0, 450.0].into_iter().try_for_each(send_block_behind_retry)
+}
+
+fn send_block_behind_retry(rtt_ms: f64) -> Checked {
+    let mut setup = in_format(Format::FLEET, far_apart());
+    setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
+    let (mut cluster, _) = start_cluster(setup)?;
     let [home, near, far] = ids_in_each_region(&cluster);
     let blocks = [
         block([put(near, 0), put(home, 0)]),
@@ -381,8 +395,12 @@ fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
 
 /// One turn takes a second longer, as in a shard's move. The turns after it would be as fast as ever.
 #[test]
-#[ignore = "a known issue"]
 fn writes_that_could_finish_are_not_shed_because_one_earlier_turn_was_slow() -> Checked {
+    delay_one_turn(turns)?;
+    delay_one_turn(conditional_turns)
+}
+
+fn delay_one_turn(turns: fn(&Cluster, u64) -> Vec<Operation>) -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.clients.allow_failures();
     let operations = turns(&cluster, 100);

@@ -123,10 +123,11 @@ fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_
     retry_delegated_blocks(Format::FLEET, 200.0)
 }
 
-/// The longest of those retries is relayed three times.
+/// The longest of those retries goes to its delegate three times.
 #[test]
 fn the_retry_of_a_block_that_its_delegate_has_placed_is_not_refused_between_distant_regions() -> Checked {
-    retry_delegated_blocks(Format::FLEET, 280.0)
+    retry_delegated_blocks(Format::FLEET, 280.0)?;
+    retry_delegated_blocks(Format::FLEET, 370.0)
 }
 
 /// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.

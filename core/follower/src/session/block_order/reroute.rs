@@ -2,28 +2,39 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
-use liana_model::{Millis, NodeId, ShardId};
+use liana_model::{Millis, ShardId};
 
 use crate::job::{Path, Placing, WriteJob};
+use crate::shared::Shared;
 
 /// What the admission of a write depends on.
 pub struct Cluster<'a> {
     pub topology: &'a Topology,
-    pub me: NodeId,
+    pub shared: &'a Shared,
     pub now: Millis,
-    /// Whether other shards' writes may be sent by way of this shard.
-    pub may_reroute: &'a dyn Fn(ShardId) -> bool,
 }
 
-/// Makes the write enter the log of `via`, if it can.
-pub fn reroute(job: &mut WriteJob, via: ShardId, cluster: &Cluster) {
+/// Undoes [`reroute`], unless a coordinator has recorded the path under the block's key.
+pub fn restore(job: &mut WriteJob, topology: &Topology) {
+    if job.path == Path::Direct || job.is_keyed_block() {
+        return;
+    }
+    (job.shard, job.inverse_shard) =
+        topology.shards_for(&job.request.operation).expect("a write that was rerouted names its shards");
+    if matches!(std::mem::replace(&mut job.path, Path::Direct), Path::Relayed(_)) {
+        job.block_shards = Box::default();
+    }
+}
+
+/// Makes the write enter the log of `via`, if it can. A block that `may_be_retry` asks for its delegate even if it is on that path.
+pub fn reroute(job: &mut WriteJob, via: ShardId, may_be_retry: bool) {
     let is_on_path = job.shard == via && job.placing == Placing::Direct;
-    if is_on_path
+    if (is_on_path && !(may_be_retry && job.is_keyed_block()))
+        || job.has_asked
         || matches!(job.placing, Placing::Proposed(_))
         || !job.request.operation.can_be_relayed()
         || job.request.fence.is_some()
         || job.request.watch.is_some()
-        || !(cluster.may_reroute)(via)
     {
         return;
     }

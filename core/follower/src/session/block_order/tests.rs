@@ -1,13 +1,20 @@
 //! Which writes start at once, which wait, and which take another path.
 
+use std::sync::{Arc, LazyLock};
+
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::command::{LinkEdit, ObjectEdit};
 use liana_model::purge::PurgeTarget;
+use liana_model::{Id, ShardId};
 use liana_protocol::resp::WriteRequest;
 
 use super::*;
+use crate::job::Placing;
+use crate::shared::{RouteStatus, Shared};
+use crate::source::Outage;
+use crate::{PartitionLayout, Settings};
 
 fn delete(id: Id) -> BlockWrite {
     BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete }
@@ -21,7 +28,25 @@ fn block(ids: &[Id]) -> Operation {
     Operation::Block(Block(ids.iter().copied().map(delete).collect()))
 }
 
-/// Admits the write during an outage, in which no write takes another path.
+static TOPOLOGY: LazyLock<Arc<Topology>> = LazyLock::new(|| {
+    Topology::new(ClusterSpec { shards: 8, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) })
+        .unwrap()
+        .into()
+});
+
+/// Every shard has an outage, so no write takes another path.
+static FOLLOWER: LazyLock<Arc<Shared>> = LazyLock::new(|| {
+    let layout = PartitionLayout::balanced(&TOPOLOGY, 1, 0);
+    let shared = Shared::new(TOPOLOGY.clone(), 1, layout, Settings::for_one_thread(1 << 20));
+    let status = RouteStatus { outage: Some(Outage::DiskFull(0)), ..RouteStatus::default() };
+    TOPOLOGY.shards().for_each(|shard| _ = shared.set_route_status(shard, status));
+    shared
+});
+
+fn cluster_at(now: Millis) -> Cluster<'static> {
+    Cluster { topology: &TOPOLOGY, shared: &FOLLOWER, now }
+}
+
 fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
     let request = Box::new(WriteRequest {
         operation,
@@ -46,7 +71,12 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         reply_id,
         request,
         shard,
+        group: 0,
         chain: None,
+        has_asked: false,
+        was_returned: false,
+        has_waited: false,
+        taken_at_us: 0,
         path: Path::Direct,
         placing: Placing::Direct,
         homes: Box::default(),
@@ -57,15 +87,11 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         admin_password: None,
         deadline: Default::default(),
     };
-    let topology =
-        &Topology::new(ClusterSpec { shards: 8, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) }).unwrap();
-    order
-        .admit(job, &Cluster { topology, me: 1, now: 0, may_reroute: &|_| false }, &Charges::default())
-        .is_some()
+    order.admit(job, &cluster_at(0)).is_some()
 }
 
 fn released_by(order: &mut BlockOrder, reply_id: ReplyId) -> Vec<ReplyId> {
-    order.finish(reply_id, 0).iter().map(|released| released.job.reply_id).collect()
+    order.finish(reply_id, &cluster_at(0)).iter().map(|released| released.job.reply_id).collect()
 }
 
 #[test]
@@ -81,8 +107,9 @@ fn a_purge_keeps_its_place_among_the_writes_to_its_links() {
     assert!(starts(&mut order, 6, link(8, 9)));
 
     assert!(released_by(&mut order, 2).is_empty());
-    assert_eq!(released_by(&mut order, 1), [3]);
-    assert_eq!(released_by(&mut order, 3), [4, 5]);
+    // The writes behind the purge enter the same log.
+    assert_eq!(released_by(&mut order, 1), [3, 4, 5]);
+    assert!(released_by(&mut order, 3).is_empty());
     assert!(starts(&mut order, 7, link(7, 10)));
 }
 
@@ -152,20 +179,20 @@ fn many_purges_behind_many_links_list_those_links_once() {
         reply_id,
         Operation::Purge(PurgeTarget { id: 7, kind: Some(1) })
     )));
-    assert_eq!(order.queues.len(), 300);
+    assert!(order.bytes() <= 200 * 300, "{}", order.bytes());
 
     assert!((0..99).all(|reply_id| released_by(order, reply_id).is_empty()));
     assert_eq!(released_by(order, 99), Vec::from_iter(100..200));
 }
 
 #[test]
-fn a_turn_that_was_given_up_counts_only_for_the_writes_that_waited_for_it() {
-    let mut order = BlockOrder::default();
-    assert!(starts(&mut order, 1, block(&[1, 2])));
-    assert!(!starts(&mut order, 2, block(&[2, 3])));
-    assert!(!starts(&mut order, 3, single(3)));
-    let next = order.give_up(1, 4200).remove(0);
-    assert!(next.time_needed >= 1400);
-    let last = order.cancel(2, 4200).remove(0);
-    assert!(last.time_needed < 400, "{}", last.time_needed);
+fn only_slowness_that_recurs_in_turns_that_succeed_counts_for_later_ones() {
+    let order = &mut BlockOrder::default();
+    assert!(starts(order, 1, block(&[1, 2])));
+    assert!((2..=5).all(|id| !starts(order, id, block(&[id, id + 1]))));
+    let is_cautious = |mut released: Vec<Released>| released.remove(0).time_needed > 400;
+    assert!(!is_cautious(order.cancel(1, &cluster_at(4200))));
+    assert!(!is_cautious(order.finish(2, &cluster_at(5000))));
+    assert!(!is_cautious(order.finish(3, &cluster_at(5010))));
+    assert!(is_cautious(order.finish(4, &cluster_at(5800))));
 }

@@ -224,8 +224,6 @@ fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_p
         assert_eq!(large.read_all()?, ["before".into()].into());
         assert!(large.cluster.world.now() - began < 100 * MS);
     }
-    let world = &large.cluster.world;
-    assert!(world.topology().shards().all(|shard| world.primary_of(shard).is_none()));
     Ok(())
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A leader asks an unknown leader only for a config with a higher epoch. Here the fork had the higher one, so it refused the newer leaders as strangers. Its own config could not spread, since it lacked their names.
 
-**Fix.** A leader [asks for the stranger's whole config](../../core/protocol/src/peer/visitor.rs). A config names every node of all earlier ones, so if that one has all of the leader's nodes and more, but no higher epoch, the leader is on a fork. It stops, keeps its folder, and says why.
+**Fix.** A leader [asks for the stranger's whole config](../../core/protocol/src/peer/visitor.rs). A config names every node of all earlier ones, so if that one has all of the leader's nodes and more, but no higher epoch, the leader is on a fork. If some of those are voters, it stops, keeps its folder, and says why.
 That request also ends a second fault that we saw in the code: the stranger could answer with a difference between configs, which the leader ignored.
 
 **Test.** `a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_leader_reaches_it`, which fails with the program of a11d24e7.

@@ -12,4 +12,4 @@ We did not let the leaders take it by themselves. A follower can make the catalo
 
 **Test.** `no_shard_is_recovered_until_the_leaders_have_the_config_that_only_the_followers_have_kept` follows the advice, and restarts the cluster. It fails with the program of a11d24e7.
 
-**Cost.** One more restart of the leaders. A follower that is down during the recovery is not asked. If it returns with the lost config, `liana status` warns, and it holds up the next cold start until it gets an empty folder.
+**Cost.** One more restart of the leaders. A follower that is down during the recovery [has its own entry](recovered-catalog-reuses-epochs.md).

@@ -253,6 +253,52 @@ fn no_shard_is_recovered_until_the_leaders_have_the_config_that_only_the_followe
 }
 
 #[test]
+fn a_follower_that_returns_with_a_lost_config_takes_the_recovered_one() {
+    remove_follower_that_has_lost_config(false);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery() {
+    remove_follower_that_has_lost_config(true);
+}
+
+/// Every machine goes back to before some changes of the config, except a follower that is down during the recovery.
+fn remove_follower_that_has_lost_config(is_a_leader_silent: bool) {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 3, "node");
+    let restored = ["a-leader-1", "a-leader-2", "a-leader-3", "a-follower-1"];
+    restored.into_iter().for_each(|name| cluster.copy_disk(name));
+    for minutes in 10..30 {
+        cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
+    }
+    restored.into_iter().chain(["a-follower-2"]).for_each(|name| cluster.kill(name));
+    cluster.reboots = true;
+    restored.into_iter().for_each(|name| cluster.restore_machine(name));
+    let mut recover = String::from("recover --restored --all --accept-loss --allow-duplicates");
+    eventually("the leaders answer", || {
+        cluster.attempt("recover --restored --all").is_err_and(|it| it.contains("add --accept-loss"))
+    });
+    if is_a_leader_silent {
+        cluster.kill("a-leader-3");
+        recover += " --ignore-unreachable --no-wait";
+    }
+    cluster.attempt(&recover).unwrap();
+    if is_a_leader_silent {
+        cluster.serve("a-leader-3", "a-leader-3.first");
+    }
+
+    cluster.serve("a-follower-2", "cluster.toml");
+    cluster.await_health();
+    _ = cluster.attempt("reconfigure remove a-follower-2");
+    let stops = (0..150).any(|_| {
+        std::thread::sleep(Duration::from_millis(200));
+        TcpStream::connect(("127.0.0.1", cluster.ports["a-follower-2"])).is_err()
+    });
+    assert!(stops, "the defect: the removed follower runs on");
+}
+
+#[test]
 fn a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_leader_reaches_it() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env, 1, "nothing");

@@ -36,6 +36,8 @@ pub struct NewHistory {
     pub highest_type: TypeId,
     /// The only voter, until the others have rejoined.
     pub voter: NodeId,
+    /// Whether a catalog's cluster config gets an epoch above those that the lost history may have reached.
+    pub supersedes_configs: bool,
 }
 
 impl StateMachine {
@@ -72,7 +74,9 @@ impl StateMachine {
         self.restart_feed(batch);
         self.forget_earliest_deadline(batch);
         if self.prefix.shard == topology.catalog_shard() {
-            self.keep_latest_config(topology, batch)?;
+            let is_adopted = self.applied.config_epoch <= topology.epoch();
+            let superseding = (new.supersedes_configs && is_adopted).then(|| topology.above_lost_configs());
+            self.keep_latest_config(superseding.as_ref().unwrap_or(topology), batch)?;
             self.reserve_type_numbers(new.highest_type, batch)?;
         }
         self.terms.clear(batch);

@@ -122,6 +122,14 @@ impl Topology {
         Ok(next)
     }
 
+    /// The same config, at an epoch that no lost history of the catalog can have reached unseen by every leader.
+    pub fn above_lost_configs(&self) -> Topology {
+        const SKIPPED_EPOCHS: u64 = 100_000;
+        let mut draft = Draft::of(self);
+        draft.changes.epoch += SKIPPED_EPOCHS;
+        self.successor(draft).ok().flatten().expect("only the epoch has changed")
+    }
+
     /// The shards that have not yet arrived at their target groups.
     pub fn moving(&self) -> impl Iterator<Item = ShardId> + '_ {
         self.shards().filter(|&shard| self.placement(shard).is_moving())

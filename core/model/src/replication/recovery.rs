@@ -102,6 +102,9 @@ pub struct Remedies {
     pub allows_duplicates: bool,
     /// What the other shards hold for this one. It may have been applied already, so the new history's cursors start behind it.
     pub skipped: Vec<BacklogEnd>,
+    /// Only followers may have a later cluster config than the catalog, and the recovered one must supersede that.
+    #[serde(default)]
+    pub supersedes_configs: bool,
 }
 
 /// The last row that a copy of one shard holds in its outbox for another shard.

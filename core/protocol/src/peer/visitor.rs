@@ -56,9 +56,13 @@ impl Visitor {
     }
 
     /// Whether the message shows that the leader's own config is on a fork. A config names every node of all earlier ones, so
-    /// one that names more cannot be earlier. The leader would never adopt it, and so must stop.
+    /// one that names more cannot be earlier. The leader would never adopt it, so it must stop if it misses voters by that.
     pub fn shows_fork(&self, message: &Message, topology: &Topology) -> bool {
-        self.fuller_config(message, topology).is_some_and(|config| config.epoch() <= topology.epoch())
+        self.fuller_config(message, topology).is_some_and(|config| {
+            let mut voters = config.shards().flat_map(|shard| &config.group(shard).voters);
+            config.epoch() <= topology.epoch()
+                && voters.any(|&voter| usize::from(voter) >= topology.nodes().len())
+        })
     }
 
     /// The config in the message, if it adds the visitor as a leader to the nodes of `topology`.

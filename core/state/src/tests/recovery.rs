@@ -14,8 +14,15 @@ impl Shard {
     }
 
     fn begin_history_at(&mut self, version: u64, highest_cursor: u64) {
-        let new =
-            NewHistory { history: HistoryId(9), term: 9, version, highest_cursor, highest_type: 0, voter: 0 };
+        let new = NewHistory {
+            history: HistoryId(9),
+            term: 9,
+            version,
+            highest_cursor,
+            highest_type: 0,
+            voter: 0,
+            supersedes_configs: false,
+        };
         self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
     }
 }

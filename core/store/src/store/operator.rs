@@ -147,7 +147,7 @@ mod tests {
             above_cursor: 0,
             above_type: 0,
             accepted_damage: Unreadable::digest(&listed.unreadable),
-            remedies: Remedies { accepted: listed.doubt, allows_duplicates: true, skipped: Vec::new() },
+            remedies: Remedies { accepted: listed.doubt, allows_duplicates: true, ..Remedies::default() },
         }
     }
 

@@ -107,7 +107,7 @@ impl LostShard {
 
     /// The order that recovers the shard from this copy.
     pub fn recovery_from(&self, copy: &CopyReport, allows_duplicates: bool) -> Recovery {
-        let remedies = Remedies { accepted: copy.doubt, allows_duplicates, skipped: Vec::new() };
+        let remedies = Remedies { accepted: copy.doubt, allows_duplicates, ..Remedies::default() };
         Recovery {
             copy: copy.number,
             accepted_damage: Unreadable::digest(&copy.unreadable),

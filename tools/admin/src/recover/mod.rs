@@ -31,6 +31,7 @@ use anyhow::{Context, Result, ensure};
 use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_http::survey::ask_each;
+use liana_model::cluster::Role;
 use liana_model::recovery::BacklogEnd;
 use liana_security::Credentials;
 use serde::Serialize;
@@ -178,12 +179,16 @@ async fn send_orders(
     for step in steps {
         by_node.entry(&step.copy.node).or_default().push(step);
     }
+    // A silent leader's config may be the only one that knows where a shard has moved.
+    let silent = &survey.unreachable;
+    let supersedes_configs = !silent.is_empty() && silent.iter().all(|node| node.role == Role::Follower);
     let send = async |(name, steps): (&String, Vec<&Step>)| {
         let node = survey.answered.iter().find(|node| node.member.name == *name);
         let node = node.expect("every copy comes from a node that answered");
         for step in steps {
             let mut action = step.action.clone();
             if let Action::Recover(order) = &mut action {
+                order.remedies.supersedes_configs = supersedes_configs;
                 order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()).cloned());
             }
             nodes.order(node, action).await.with_context(|| format!("shard {}", step.shard()))?;

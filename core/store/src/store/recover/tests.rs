@@ -140,7 +140,7 @@ pub(super) fn order() -> Recovery {
         remedies: Remedies {
             accepted: Doubt::LogAndBookkeeping,
             allows_duplicates: true,
-            skipped: Vec::new(),
+            ..Remedies::default()
         },
     }
 }

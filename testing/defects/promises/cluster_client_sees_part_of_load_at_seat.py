@@ -45,5 +45,13 @@ while b"a-follower-1" in [node[0] for node in C(PORT + 1)("TOPOLOGY")]:
     time.sleep(1)
 status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
 seen = counts()
-assert status == 0 or "! a-follower-1" in output, output
-verdict(1 in seen, f"{seen.count(1)} lists have their loaded link, and {seen.count(0)} lack it")
+if status != 0:
+    assert "! a-follower-1" in output, output
+    assert 1 not in seen, "a load that has failed shows its links"
+    must("heal")
+    healthy()
+    status, output = admin("import", "--bulk", "--links", "saw", f"{TMP}/saw.csv", port=PORT + 1)
+    assert status == 0, output
+    seen = counts()
+assert 1 in seen, "set-up: no follower shows the load"
+verdict(0 in seen, f"{seen.count(1)} lists have their loaded link, and {seen.count(0)} lack it")

@@ -161,3 +161,9 @@ def test_a_session_keeps_its_token_while_those_of_a_batch_are_merged(calls):
     with pytest.raises(StopIteration):
         plan.send([b"both"])
     assert session.token == "both"
+
+
+def test_a_new_clients_batch_gives_an_error_for_each_write_if_no_follower_answers():
+    session, error = liana.Session(Calls(["one:1"], None, retry_for=0), None, ""), liana.Unavailable()
+    results, _ = play(session._write_batch([Write(1, ("OBJ.DEL", 1), None, lambda *_: None)] * 2), error)
+    assert results == [error, error]

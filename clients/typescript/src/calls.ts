@@ -44,7 +44,10 @@ export class Calls {
   /** Sends the writes together, and gives a reply or an error for each. */
   async writeBatch(writes: readonly PendingWrite[], token: string): Promise<(Reply | LianaError)[]> {
     // Otherwise each write of a new client would look for the followers.
-    if (!this.region.isKnown) await this.region.discover(new Attempts(this.retryForMs));
+    if (!this.region.isKnown) {
+      const error = await this.region.discover(new Attempts(this.retryForMs)).catch(asOutcome);
+      if (error) return writes.map(() => error);
+    }
     return Promise.all(
       writes.map(({ id, words, once }) => this.write(id, words, token, once).catch(asOutcome)),
     );

@@ -179,3 +179,14 @@ test("the seed is asked again when the known followers do not answer", async (co
   await new Promise(setImmediate);
   equal(choice(), "new:1");
 });
+
+test("a new client's batch gives an error for each write if no follower answers", async () => {
+  const error = new NoAnswer("one:1", new Error("it is gone"), false);
+  const send = async (address: string) => ({ error, reply: null, origin: { address } });
+  const batch = new Session(
+    new Calls(new Region({ send, monitor: new Monitor() }, ["one:1"]), 0),
+    "",
+  ).batch();
+  [1, 2].forEach((id) => batch.deleteObject(id));
+  deepEqual(await batch.send(), [error, error]);
+});

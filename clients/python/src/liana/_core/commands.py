@@ -23,7 +23,10 @@ class Command(NamedTuple):
 def send_with_retries(region: Region, commands: Sequence[Command], attempts: Attempts) -> Plan[list[Outcome]]:
     """Gives each command's reply or final error."""
     if region.needs_discovery():
-        yield from region.discover(attempts)
+        try:
+            yield from region.discover(attempts)
+        except LianaError as error:
+            return [error] * len(commands)
     outcomes: list[Outcome] = [None] * len(commands)
     # The writes of which some attempt may have taken effect.
     is_outcome_unknown: set[int] = set()

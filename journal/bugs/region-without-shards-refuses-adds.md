@@ -8,4 +8,4 @@ From then on, 24 adds for that region got `UNAVAILABLE` in a healthy cluster, ag
 **Cause.** It is the cost of [an earlier fix](home-without-shards.md). No id is homed in such a region, so the add must be refused or break G10. That is the argument of [a drain](drained-home-is-refused.md), but here no shard will return, so an add through that region without `HOME` is refused too.
 The error names both remedies: another `HOME`, or moving a shard back.
 
-**Not tried.** `liana reconfigure home` could refuse to take a region's last shard, but an operator may want every write ordered elsewhere. A region that is being added would still have none for a while.
+**Rejected.** The add could move a shard back, but that undoes an operator's order. `liana reconfigure home` could refuse to take a region's last shard, but the runbook allows that, scripts rely on it, and an operator may want every write ordered elsewhere. So it only warns. A region that is being added would still have none for a while.

@@ -134,3 +134,14 @@ fn an_operator_moves_a_replica_weights_a_leader_and_pauses_the_balancing() {
     assert!(held_by(&config(&dev), "a-leader-3").contains(&0));
     writes.verify(&mut dev.client("a")).unwrap();
 }
+
+#[test]
+fn a_running_change_says_so_when_another_command_holds_its_moves() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 0, &format!("--shards 60 {SMALL}"));
+    let mut drain = env.spawn(&format!("reconfigure drain b --at-once 1 --connect {}", env.address()));
+    eventually("the drain is recorded", || !config(&dev).changes().drained.is_empty());
+    reconfigure(&env, "home c 0 --no-wait");
+    eventually("the drain gives the reason", || drain.output().contains("holds the remaining moves"));
+    assert!(!drain.wait().success());
+}

@@ -1,7 +1,7 @@
 //! Decides when a leader is away, when it is overdue, and when it is back.
 //!
 //! A leader's *witnesses* are the controller, and the leaders that share a shard with it and that answer. It is *missed*
-//! while most of them cannot hear it, so one broken link accuses nobody. It is also missed while it can store nothing.
+//! while most of them cannot hear it, so one broken link accuses nobody. It is also missed while it can store nothing, or is stuck.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -75,6 +75,7 @@ impl Absences {
             let own_vote = if answer.is_some() { -1 } else { 1 };
             watch.is_missed = votes_for_missed.get(&leader).unwrap_or(&0) + own_vote > 0
                 || answer.is_some_and(|answer| answer.is_read_only)
+                || seen.is_stuck(leader)
                 || excused.contains(&leader);
             watch.missed_for = match watch.is_missed {
                 true => (watch.missed_for + seen.step).min(AWAY_AFTER),

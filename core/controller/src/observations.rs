@@ -14,6 +14,8 @@ const LONGEST_STEP: Millis = 1500;
 const ANSWER_DUE_AFTER: Millis = 1500;
 /// For this long afterwards it is also asked through a witness, since only its link to the controller may be broken.
 const DOUBT_LASTS: Millis = 10_000;
+/// A leader that is connected, and has left the questions unanswered for this long, is stuck.
+const STUCK_AFTER: Millis = 5000;
 /// A cluster with more leaders than this is asked through deputies.
 const MAX_ASKED_DIRECTLY: usize = 32;
 
@@ -115,15 +117,24 @@ impl Observations {
         surveys
     }
 
+    /// Whether the questions reach the leader, and it does not answer them. One of its workers may be waiting for a disk that hangs.
+    pub fn is_stuck(&self, leader: NodeId) -> bool {
+        self.silence(leader) >= STUCK_AFTER && self.hearing(leader).next().is_some()
+    }
+
+    /// The leaders that answer promptly, and are connected to this one.
+    fn hearing(&self, leader: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let hearing = self.answers().filter(move |answer| answer.neighbours.contains(&(leader, true)));
+        hearing.map(|answer| answer.leader).filter(|&witness| self.is_prompt(witness))
+    }
+
     fn is_prompt(&self, leader: NodeId) -> bool {
         self.answer(leader).is_some() && !self.late_at.contains_key(&leader)
     }
 
     /// Another leader that hears this one. It stays the same while the answers come, and changes while they do not.
     fn witness(&self, me: NodeId, leader: NodeId, late_at: Millis) -> Option<NodeId> {
-        let hearing = self.answers().filter(|answer| answer.neighbours.contains(&(leader, true)));
-        let witnesses =
-            Vec::from_iter(hearing.map(|it| it.leader).filter(|&it| it != me && self.is_prompt(it)));
+        let witnesses = Vec::from_iter(self.hearing(leader).filter(|&it| it != me));
         Some(witnesses[(mix64(late_at) as usize).checked_rem(witnesses.len())?])
     }
 }

@@ -211,6 +211,16 @@ fn a_dead_leader_loses_its_votes_within_a_minute_and_its_replicas_after_five() {
 }
 
 #[test]
+fn a_leader_that_stays_connected_and_never_answers_is_away() {
+    let mut fleet = Fleet::new(spec(1, 8, 1, 64));
+    for _ in 0..45 {
+        fleet.run(1);
+        fleet.answers.retain(|answer| answer.leader != 2);
+    }
+    assert!(fleet.config.upkeep().is_away(2));
+}
+
+#[test]
 fn a_new_controller_goes_on_counting_from_the_config() {
     let mut fleet = Fleet::new(spec(1, 8, 1, 64));
     fleet.dead.insert(2);

@@ -60,38 +60,38 @@ pub fn reasons_not_to_stop(answers: &[(Member, Result<Report, String>)], stoppin
     // The two nodes of a former standalone server are one process, with one HTTP address.
     let named = answers.iter().filter(|(member, _)| stopping.contains(&member.name));
     let processes: Vec<_> = named.map(|(member, _)| &member.http).collect();
-    let remaining = || {
-        reports.iter().filter(|(member, report)| !processes.contains(&&member.http) && report.is_serving())
-    };
-    let mut current = BTreeMap::<ShardId, Vec<(&String, &Report)>>::new();
-    // A shard takes only deletes unless the voters with room are a majority.
-    let is_fit = |report: &Report| !report.may_lack_rows && !report.disk_is_nearly_full;
-    for &(member, report) in remaining().filter(|(_, report)| is_fit(report)) {
+    let stays = |member: &Member| !processes.contains(&&member.http);
+    let serving = || reports.iter().filter(|(_, report)| report.is_serving());
+    let mut current = BTreeMap::<ShardId, Vec<(&Member, &Report)>>::new();
+    for &(member, report) in serving().filter(|(_, report)| !report.may_lack_rows) {
         for replica in report.replicas.iter().filter(|it| it.condition == Condition::Current && it.may_answer)
         {
-            current.entry(replica.shard).or_default().push((&member.name, report));
+            current.entry(replica.shard).or_default().push((member, report));
         }
     }
     let shards = shards::from_reports(&reports);
     let mut risks = BTreeMap::<&str, Vec<ShardId>>::new();
     for status in &shards {
-        if let Some(risk) = risk(status, &reports, current.get(&status.shard).map_or(&[], Vec::as_slice)) {
+        if let Some(risk) =
+            risk(status, &reports, current.get(&status.shard).map_or(&[], Vec::as_slice), stays)
+        {
             risks.entry(risk).or_default().push(status.shard);
         }
     }
     let mut reasons: Vec<_> =
         risks.iter().map(|(risk, shards)| format!("{}: {risk}", name_shards(shards))).collect();
-    if shards.is_empty() || !remaining().any(|(member, _)| member.role == Role::Follower) {
+    if shards.is_empty() || !serving().any(|(member, _)| stays(member) && member.role == Role::Follower) {
         reasons.push("no follower that serves would be left".into());
     }
     reasons
 }
 
-/// `current` has the nodes that would be left with a current replica of the shard.
+/// `current` has the nodes that have a current replica of the shard.
 fn risk(
     status: &ShardStatus,
     reports: &[(&Member, &Report)],
-    current: &[(&String, &Report)],
+    current: &[(&Member, &Report)],
+    stays: impl Fn(&Member) -> bool,
 ) -> Option<&'static str> {
     let primary = reports.iter().find(|(member, _)| Some(&member.name) == status.primary.as_ref());
     let Some((_, primary)) = primary.filter(|_| status.state >= ShardState::UnderReplicated) else {
@@ -99,19 +99,35 @@ fn risk(
     };
     let voter_sets =
         &primary.replicas.iter().find(|it| it.shard == status.shard).expect("a primary is a replica").voters;
-    let could_be_elected = |&(candidate, report): &(&String, &Report)| {
+    let majority_of = |counts: &dyn Fn(&Member, &Report) -> bool| {
+        has_majority(
+            voter_sets,
+            &Vec::from_iter(current.iter().copied().filter(|(member, report)| counts(member, report))),
+        )
+    };
+    // A shard takes only deletes unless the voters with room are a majority. If it does so already, a stop makes that no worse.
+    let has_room_now = majority_of(&|_, report| !report.disk_is_nearly_full);
+    if voter_sets.is_empty() {
+        Some("the primary's release does not report its voters; wait until `liana status` passes instead")
+    } else if !majority_of(&|member, _| stays(member)) {
+        Some("no majority of current voters would be left")
+    } else if has_room_now && !majority_of(&|member, report| stays(member) && !report.disk_is_nearly_full) {
+        Some("no majority of voters with room on their disks would be left")
+    } else {
+        None
+    }
+}
+
+/// Whether one of these nodes could be elected by the others.
+fn has_majority(voter_sets: &[Vec<String>], nodes: &[(&Member, &Report)]) -> bool {
+    nodes.iter().any(|(Member { name: candidate, .. }, report)| {
         let is_in_reach = |voter: &&String| {
-            current.iter().any(|(name, theirs)| name == voter && !theirs.missing_peers.contains(candidate))
+            nodes
+                .iter()
+                .any(|(other, theirs)| other.name == **voter && !theirs.missing_peers.contains(candidate))
                 && !report.missing_peers.contains(voter)
         };
         voter_sets.iter().any(|voters| voters.contains(candidate))
             && voter_sets.iter().all(|voters| 2 * voters.iter().filter(is_in_reach).count() > voters.len())
-    };
-    match current.iter().any(could_be_elected) {
-        true => None,
-        false if voter_sets.is_empty() => {
-            Some("the primary's release does not report its voters; wait until `liana status` passes instead")
-        }
-        false => Some("no majority of current voters would be left"),
-    }
+    })
 }

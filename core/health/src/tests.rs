@@ -317,7 +317,16 @@ fn a_node_may_stop_only_if_a_majority_of_current_voters_that_reach_each_other_is
         reasons(&["west-leader"], |it| report(&mut it[0]).replicas[0].voters.clear()).contains("release")
     );
     assert_eq!(reasons(&["south-leader"], |it| report(&mut it[2]).disk_is_nearly_full = true), "");
-    assert_eq!(reasons(&["west-leader"], |it| report(&mut it[2]).disk_is_nearly_full = true), no_majority);
+    assert_eq!(
+        reasons(&["west-leader"], |it| report(&mut it[2]).disk_is_nearly_full = true),
+        "shard 0: no majority of voters with room on their disks would be left"
+    );
+    for (stopping, reason) in [(&["west-leader"][..], ""), (&["east-leader", "west-leader"], no_majority)] {
+        assert_eq!(
+            reasons(stopping, |it| it.iter_mut().for_each(|it| report(it).disk_is_nearly_full = true)),
+            reason
+        );
+    }
     assert_eq!(reasons(&["follower"], |_| ()), "no follower that serves would be left");
 }
 

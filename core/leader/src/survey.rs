@@ -29,7 +29,7 @@ pub fn part_of(store: &Store, disk: &DiskUsage, misses: Option<&[u64]>, now: Now
         Some(ReplicaLoad { shard, bytes, misses: misses?[usize::from(shard)] })
     };
     SurveyAnswer {
-        is_read_only: !store.is_writable(),
+        is_read_only: !store.is_writable() || store.disk_hangs(),
         room: if store.disk_is_nearly_full() { Some(0) } else { disk.room },
         primaries: store.replicas().filter(|replica| has_majority(replica, now)).map(state).collect(),
         loads: store.replicas().map(Replica::shard).map_while(load).collect(),

@@ -42,6 +42,7 @@ impl Surveys {
         }
         let join = |mut whole: SurveyAnswer, part: SurveyAnswer| {
             whole.primaries.extend(part.primaries);
+            whole.is_read_only |= part.is_read_only;
             whole.loads.extend(part.loads);
             whole
         };

@@ -29,7 +29,7 @@ pub struct SurveyAnswer {
     pub leader: NodeId,
     /// The leaders that share a shard with it, each with whether it is connected.
     pub neighbours: Vec<(NodeId, bool)>,
-    /// Its disk takes no writes.
+    /// Its disk takes no writes, or hangs.
     pub is_read_only: bool,
     /// How many more bytes it may store, if that is known.
     pub room: Option<u64>,

@@ -131,6 +131,7 @@ pub struct Store {
     synced: u64,
     sync_wait: Wait,
     read_wait: ReadWait,
+    disk_hangs: bool,
     /// What `sync` was on the last heartbeat tick.
     sync_at_last_heartbeat: u64,
     ticks: u64,
@@ -197,6 +198,7 @@ impl Store {
             synced: 0,
             sync_wait: Wait::default(),
             read_wait: ReadWait::default(),
+            disk_hangs: false,
             sync_at_last_heartbeat: 0,
             ticks: 0,
             checks_for_damage: true,
@@ -290,6 +292,11 @@ impl Store {
     fn write_and_sync(&mut self) -> Result<()> {
         self.sync += 1;
         self.batch.write()
+    }
+
+    /// Whether a sync or a read has been waiting for longer than any command may.
+    pub fn disk_hangs(&self) -> bool {
+        self.disk_hangs
     }
 
     /// Whether the store was opened for writing, which it is unless the disk has failed.

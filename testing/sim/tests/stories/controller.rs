@@ -2,7 +2,7 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Group, Role, Survive, Topology};
 use liana_model::{NodeId, ShardId};
-use liana_sim::world::Setup;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
@@ -352,5 +352,44 @@ fn a_repair_goes_round_a_broken_link_between_a_primary_and_its_receiver() -> Che
     cluster.world.block_packets(&[receiver], &[primary]);
     cluster.world.destroy(dead);
     assert!(cluster.run_until(60 * SECOND, |it| held_by(it.world.topology(), dead).is_empty())?);
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced_and_one_whose_disk_is_slow_is_not() -> Checked {
+    let usual = three_regions().latencies;
+    let disks = [
+        (Latencies { sync: 65 * SECOND, ..usual }, true),
+        (Latencies { read: 30 * SECOND, ..usual }, true),
+        (Latencies { sync: 1400 * MS, ..usual }, false),
+    ];
+    for (latencies, is_replaced) in disks {
+        let mut cluster = one_region(4, 7, Some(10))?;
+        write_to_every_shard(&mut cluster, "before")?;
+        cluster.world.set_latencies(3, latencies);
+        cluster.run_for(45 * SECOND)?;
+        assert_eq!(held_by(cluster.world.topology(), 3).is_empty(), is_replaced, "{latencies:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_drain_passes_over_the_nearest_region_if_that_is_full_or_dead() -> Checked {
+    for is_dead in [false, true] {
+        let mut cluster = start(ClusterSpec { shards: 3, ..ClusterSpec::uniform(3, 3, 1, Survive::Node) })?;
+        let config = cluster.world.topology().clone();
+        let [nearest, other] = [0, 1].map(|rank| config.region_of(config.group(SHARD).learners[rank]));
+        for leader in config.present_in(nearest, Role::Leader) {
+            match is_dead {
+                true => cluster.world.kill(leader),
+                false => cluster.world.set_disk_is_nearly_full(leader, true),
+            }
+        }
+        cluster.run_for(3 * SECOND)?;
+        edit(&mut cluster, &[Edit::Drain(0)])?;
+        cluster.run_for(50 * SECOND)?;
+        let primary = cluster.world.primary_of(SHARD).unwrap();
+        assert_eq!(config.region_of(primary), other);
+    }
     Ok(())
 }

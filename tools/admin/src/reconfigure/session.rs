@@ -154,6 +154,10 @@ impl<'a> Session<'a> {
             } else if config.moving().any(|shard| !self.stalled.contains(&shard)) {
                 progress.remind(|| describe_wait(&config));
             } else if let Some(left) = shards_left(&config) {
+                anyhow::ensure!(
+                    !config.upkeep().is_held,
+                    "another command has recorded a change with --no-wait, which holds the remaining moves"
+                );
                 progress
                     .remind(|| format!("Waiting for leaders that are away, to move {}.", name_shards(&left)));
                 self.find_stalled(left, &config).await?;

@@ -40,6 +40,9 @@ fn print_region_changes(current: &Topology, desired: &Topology) {
         if before != after {
             println!("{name} will be home to {after} shards, instead of {before}.");
         }
+        if before > 0 && after == 0 {
+            println!("Warning: {name} will refuse every new object that has neither NEAR nor another HOME.");
+        }
         let foreign = foreign_key_shards(desired, region);
         if usize::from(region) < current.regions().len() && foreign > foreign_key_shards(current, region) {
             let percent = 100 * foreign / desired.key_shards(region).len();

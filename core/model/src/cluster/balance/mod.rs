@@ -14,11 +14,12 @@ use self::assignment::RegionAssignment;
 pub use self::shares::{Measure, Shares};
 use super::failure_domains::FailureDomains;
 use super::group::Group;
+use super::spec::Survive;
 use super::suspended_moves::SuspendedMoves;
 use super::topology::Topology;
 use super::upkeep::Rebalance;
 use super::{placement, votes};
-use crate::{RegionId, ShardId};
+use crate::{NodeId, RegionId, ShardId};
 
 /// The groups that the shards should have. A cluster that already has those groups gets the same layout.
 pub(super) struct Layout<'a> {
@@ -69,7 +70,7 @@ impl<'a> Layout<'a> {
     }
 }
 
-/// The shard's home, or if that may hold no primary, the nearest active region.
+/// The shard's home, or if that may hold no primary, the nearest active region that can take its voters.
 fn wanted_primary_region(topology: &Topology, shard: ShardId) -> RegionId {
     let changes = topology.changes();
     let mut home = topology.placement(shard).home;
@@ -77,10 +78,23 @@ fn wanted_primary_region(topology: &Topology, shard: ShardId) -> RegionId {
     if changes.joining.contains(&home) {
         home = topology.primary_region(shard);
     }
+    if changes.is_active(home) {
+        return home;
+    }
     placement::regions_by_distance(topology.spec(), home)
         .into_iter()
-        .find(|&region| changes.is_active(region))
+        .filter(|&region| changes.is_active(region))
+        .min_by_key(|&region| region != topology.primary_region(shard) && !can_take_voters(topology, region))
         .expect("a valid config has an active region")
+}
+
+/// A shard whose voters are all in one region takes writes only if most of them are present, and have room.
+fn can_take_voters(topology: &Topology, region: RegionId) -> bool {
+    let (spec, upkeep) = (topology.spec(), topology.upkeep());
+    let is_fit = |&&leader: &&NodeId| topology.region_of(leader) == region && !upkeep.is_unfit(leader);
+    spec.survive == Survive::Region
+        || 2 * topology.staying_leaders().iter().filter(is_fit).count()
+            > spec.survive.leaders_needed(spec.copies)
 }
 
 /// Orders the regions for one shard: `first`, then the others by distance, and last those that may hold no primary.

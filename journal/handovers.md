@@ -36,7 +36,7 @@ In the simulator, three regions' followers took turns to send 750 blocks of thre
 | Every home moves. | 0 | 0 | 21 | 1 | 0 |
 | A leader is removed. | 0 | 0 | 8 | 0 | 0 |
 
-Before, the stopping leader was left running. In the later runs it was killed as soon as it was ready, or after 4.2 s.
+Before, the stopping leader was left running. In the later runs it was killed as soon as it was ready, and could wait 3 s for its outcomes, where it now waits 2.2 s.
 
 **A wrong guess.** The former primary at first forwarded deliveries to its successor, as any replica does. Their sender's later batches went directly, came first and were ignored, and the outbox then waited 1.2 s to send them again. It now refuses those deliveries.
 

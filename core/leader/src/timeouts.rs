@@ -104,7 +104,7 @@ pub const SHUTDOWN_PART_WAIT: Millis = 1500;
 
 /// The longest time for which a stopping node waits for the outcomes that it owes, and for its followers to leave their streams.
 /// A block may meet a handover in each of its shards.
-pub const SHUTDOWN_CLOSE: Millis = 3000;
+pub const SHUTDOWN_CLOSE: Millis = 2200;
 
 /// A follower that still wants a page of the change feed asks again every two seconds, so an older request is dropped.
 pub const FEED_REQUEST_EXPIRY: Millis = 2300;

@@ -291,7 +291,6 @@ fn send_while_two_shards_move(format: Format, prepare: fn(&mut Cluster) -> Check
 
 /// The write is relayed through the block's shard, which hands over while the write's own shard takes no deliveries.
 #[test]
-#[ignore = "a known issue"]
 fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
     send_while_two_shards_move(Format::FLEET, |cluster| {
         let [home, near, _] = ids_in_each_region(cluster);

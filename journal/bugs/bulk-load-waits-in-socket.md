@@ -9,7 +9,9 @@
 - **Fix.** Deadlines now run from [the earliest time at which a command can have been sent](../../core/protocol/src/send_times.rs). The follower measures what waits in its own socket. While that is full, it assumes 4 MiB more at the client.
   A write that may have waited for 2.5 s is shed, and reads time out by the same dates. That replaces [the rule that shed everything for 0.8 s](deep-pipeline-of-writes-answered-late.md).
   A connection with unanswered writes is now read only about 256 KiB ahead, and not 10 MiB, so that fewer of its writes wait at all.
+  The proxy dates and sheds its clients' writes in the same way. There, answers still took 5 to 9 s until it also measured a socket that it was busy reading, and limited the receive buffer, as the follower now does too.
+  That buffer holds a client to about 256 KiB in each round trip.
 - **Another failed attempt.** Whenever a client was slow to read, its commands' time began again. A burst of refusals made it slow for a moment, and answers still took 6 s. Now only the length of that pause is left out.
 - **Tests.** The process test `an_import_without_a_window_gets_every_answer_within_five_seconds`, which failed without the fix, and the unit tests of `send_times`.
-- **Cost.** **A load that keeps no window, such as `redis-cli --pipe`, now gets `OVERLOADED` unless the sockets' buffers, of about 6 MB, are saved in 2.5 s.** On three busy cores, 80% of the script's two million writes were refused, on a standalone server too. The slowest answer took 3.5 to 4.5 s.
+- **Cost.** **A load that keeps no window, such as `redis-cli --pipe`, now gets `OVERLOADED` unless the sockets' buffers, of about 6 MB, are saved in 2.5 s.** On three busy cores, 80% of the script's two million writes were refused, on a standalone server too. The slowest answer took 3.0 to 4.5 s.
   A follower gets the same bytes at the same times from a client with a small send buffer, so it sheds that one too, although it could have served it in time.

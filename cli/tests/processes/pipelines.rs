@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use redis::{RedisResult, Value};
 
 use crate::harness::{Client, DevCluster, TestEnv};
+use crate::proxy::Proxy;
 
 /// Sends the commands on a new connection before it reads any reply, and returns the errors.
 fn errors_of(address: &str, commands: impl IntoIterator<Item = String>) -> Vec<String> {
@@ -71,6 +72,36 @@ fn an_import_without_a_window_gets_every_answer_within_five_seconds() {
     let cluster = DevCluster::start(&env, &["a", "b", "c"], 150, "--shards 3");
     let mut db = cluster.client("a");
     (0..20).for_each(|id| _ = db.write_with_retries(&format!("OBJ.PUT {id} t x")));
-    let slowest = slowest_answer(&env.address(), 2000, |id| format!("OBJ.PUT {id} t x\r\n"));
-    assert!(slowest < Duration::from_secs(5), "{slowest:?}");
+    let proxy = Proxy::start(&env, "", &[]);
+    for address in [env.address(), proxy.address.clone()] {
+        let slowest = slowest_answer(&address, 2000, |id| format!("OBJ.PUT {id} t x\r\n"));
+        assert!(slowest < Duration::from_secs(5), "{slowest:?} at {address}");
+    }
+}
+
+/// The blocks have their conditions on two shards in turn, so on one connection each would wait for the one before it.
+#[test]
+fn the_writes_of_a_proxys_clients_do_not_wait_for_each_other() {
+    let env = TestEnv::new();
+    let cluster = DevCluster::start(&env, &["a", "b", "c"], 150, "--shards 3 --followers 1");
+    let mut db = cluster.client("a");
+    let mut homed_in = |region| {
+        (1..).find(|id| db.call::<(u64, String, Value)>(&format!("LOCATE {id}")).1 == region).unwrap()
+    };
+    let ids: [u64; 2] = [homed_in("b"), homed_in("c")];
+    ids.iter().for_each(|id| _ = db.write_with_retries(&format!("OBJ.PUT {id} t {{}}")));
+    let address = &Proxy::start(&env, "--threads 1", &[]).address;
+    std::thread::scope(|scope| {
+        for client in 0..60 {
+            let (merged, put) = (ids[client % 2], ids[1 - client % 2]);
+            let block = [
+                "MULTI".into(),
+                format!("OBJ.MERGE {merged} {{}}"),
+                format!("OBJ.PUT {put} t {{}}"),
+                "EXEC".into(),
+            ];
+            scope.spawn(|| assert_eq!(errors_of(address, block), [""; 0]));
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    });
 }

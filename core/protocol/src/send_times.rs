@@ -7,6 +7,14 @@ use std::collections::VecDeque;
 
 use liana_model::Millis;
 
+use crate::resp::{Code, Error};
+
+/// A write that may have waited this long to be taken from its connection is shed. It would have to queue for its shard too,
+/// and its reply would queue behind those of a full socket.
+pub const MAX_BACKLOG_WAIT: Millis = 2500;
+
+/// The size to give a client's socket. Linux would let it grow to many megabytes, which take seconds even to refuse.
+pub const RECEIVE_BUFFER_BYTES: usize = 256 << 10;
 /// The most to which Linux and macOS let a send buffer grow by default.
 const SEND_BUFFER_BYTES: u64 = 4 << 20;
 /// A socket with less than this unread is not full, so it holds no sender back.
@@ -16,6 +24,11 @@ const CATCH_UP_TIME: Millis = 100;
 const MARK_EVERY: Millis = 20;
 /// Every deadline has passed by then, so older times need not be told apart.
 const HORIZON: Millis = 5000;
+
+/// The refusal of a write that has waited for [`MAX_BACKLOG_WAIT`]. Its text is short, because the client may have hundreds of thousands of these to read in what is left of their time.
+pub fn backlog_refusal() -> Error {
+    Code::Overloaded.because("keep fewer writes unanswered")
+}
 
 /// What is known of when one connection's unread input was sent.
 #[derive(Default)]
@@ -48,6 +61,11 @@ impl SendTimes {
         if self.marks.get(1).is_some_and(|&(_, at)| at + HORIZON < now) {
             self.marks.remove(1);
         }
+    }
+
+    /// Whether the last turn left input in the socket, or at its sender.
+    pub fn is_behind(&self) -> bool {
+        !self.marks.is_empty()
     }
 
     /// Counts bytes that have just been read, and returns the earliest time at which the last of them can have been sent.

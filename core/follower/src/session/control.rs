@@ -29,6 +29,7 @@ impl Session {
             | Control::Tickets
             | Control::Absences
             | Control::Unordered
+            | Control::OrderGroup(_)
             | Control::PinLoad(_)
             | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
@@ -62,7 +63,7 @@ impl Session {
         }
     }
 
-    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `LOAD` and `QUIT`. A combination that is not allowed changes nothing.
+    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `LOAD` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
@@ -72,6 +73,7 @@ impl Session {
             Control::Absences => self.dates_absences = true,
             Control::PinLoad(load) => self.bulk_loads.pinned = Some(load),
             Control::Unordered => self.orders_writes = false,
+            Control::OrderGroup(group) => self.order_group = group,
             Control::Quit | Control::Caching => self.ended = true,
             _ => {}
         }

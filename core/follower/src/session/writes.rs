@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use liana_health::Stage;
 use liana_model::access::Access;
-use liana_protocol::resp::{Code, Error, WriteRequest};
+use liana_protocol::resp::{Code, WriteRequest};
+use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
 use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
@@ -13,7 +14,7 @@ use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, Path, ReplyId, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView, Shared};
-use crate::timeouts::{COMMIT_SLACK, HANDOVER_PAUSE, MAX_BACKLOG_WAIT, TIME_TO_COMMIT};
+use crate::timeouts::{COMMIT_SLACK, HANDOVER_PAUSE, TIME_TO_COMMIT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const FEW_PENDING_BYTES: usize = 16 << 10;
@@ -44,7 +45,7 @@ impl Session {
         }
         if self.backlogged_at >= self.sent_at + MAX_BACKLOG_WAIT {
             thread.activity.wrote(0, Some(Code::Overloaded));
-            self.reply().error(&too_deep());
+            self.reply().error(&backlog_refusal());
             return;
         }
         let has_few_pending_writes =
@@ -195,9 +196,4 @@ impl Session {
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);
     }
-}
-
-/// The text is short, because the client may have hundreds of thousands of these to read in what is left of their time.
-fn too_deep() -> Error {
-    Code::Overloaded.because("keep fewer writes unanswered")
 }

@@ -55,6 +55,8 @@ pub enum Control<'w> {
     Absences,
     /// `CLIENT UNORDERED`: from now on, writes that are unanswered together may take effect in any order.
     Unordered,
+    /// `CLIENT ORDER`: from now on, writes keep their order only with those that were sent under the same number.
+    OrderGroup(u64),
     /// `CLIENT LOAD`: from now on, this is the `LOAD` option of each read that has none.
     PinLoad(u64),
     /// The other subcommands of `CLIENT`.
@@ -160,8 +162,8 @@ impl<'w> Request<'w> {
             Request::Read
             | Request::Feed(_)
             | Request::Control(
-                Tickets | Absences | Unordered | PinLoad(_) | LinkTypes | Topology | Cluster(_) | Locate(_)
-                | Info,
+                Tickets | Absences | Unordered | OrderGroup(_) | PinLoad(_) | LinkTypes | Topology
+                | Cluster(_) | Locate(_) | Info,
             ) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | MergeTokens(_) | Caching) => Access::Read,
@@ -247,6 +249,7 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         b"TICKETS" => Ok(Control::Tickets),
         b"ABSENCES" => Ok(Control::Absences),
         b"UNORDERED" => Ok(Control::Unordered),
+        b"ORDER" => arguments.number("the number of the group").map(Control::OrderGroup),
         b"LOAD" => arguments.number("the number of the load").map(Control::PinLoad),
         b"TRACKING" => tracking(std::mem::take(&mut arguments.words)),
         b"CACHING" => arguments.word("YES or NO").map(|_| Control::Caching),

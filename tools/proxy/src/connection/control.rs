@@ -28,8 +28,10 @@ impl Connection {
             Control::Auth(login) => self.log_in(Some(login), None, upstream),
             Control::Ping => self.reply(upstream, |reply| _ = reply.status("PONG")),
             Control::Echo(message) => self.reply(upstream, |reply| _ = reply.bulk(message)),
-            // A client that accepts tickets also accepts replies that need none, and one that asks for no order accepts any.
-            Control::NoOp | Control::Tickets | Control::Unordered => self.reply(upstream, ok),
+            // A client that accepts tickets also accepts replies that need none, and one that asks for less order accepts more.
+            Control::NoOp | Control::Tickets | Control::Unordered | Control::OrderGroup(_) => {
+                self.reply(upstream, ok)
+            }
             Control::Absences => {
                 self.dates_absences = true;
                 self.reply(upstream, ok);

@@ -10,8 +10,9 @@ use std::rc::Rc;
 
 use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
 use liana_client::{Stopwatch, check_region, info_field};
-use liana_model::{Id, Millis, Version};
+use liana_model::{Id, MAX_NUMBER, Millis, Version};
 use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreadable};
+use slotmap::Key;
 use smallvec::SmallVec;
 
 use super::tickets::Tickets;
@@ -75,6 +76,8 @@ enum Expected {
     Gate,
     /// The reply to `CLIENT LOAD`. A follower that lacks the command knows no bulk loads either.
     Pinned,
+    /// The reply to `CLIENT ORDER`. A follower that lacks the command orders all of the link's writes.
+    Grouped,
     /// The reply to `MULTI`, or to a command of its block.
     Queued,
     Answer(Waiter),
@@ -98,6 +101,8 @@ pub struct Link {
     tickets: Tickets,
     pub write_load: WriteLoad,
     pinned_load: Option<u64>,
+    /// The connection that the last `CLIENT ORDER` has named.
+    last_writer: Option<ConnectionId>,
     /// The commands behind each gate.
     held: VecDeque<Vec<u8>>,
     lease_asked: Stopwatch,
@@ -129,6 +134,7 @@ impl Link {
             tickets: Tickets::default(),
             write_load: WriteLoad::default(),
             pinned_load: None,
+            last_writer: None,
             held: VecDeque::new(),
             lease_asked: Stopwatch::start(),
             is_greeted: false,
@@ -229,6 +235,11 @@ impl Link {
         }
         if self.lane == Lane::Writes {
             self.write_load.add(waiter, WriteLoad::weight(1 + queued, command.len()));
+        }
+        // Otherwise the follower would make different clients' writes to one item wait for each other.
+        if self.lane.is_shared() && self.last_writer.replace(waiter.connection) != Some(waiter.connection) {
+            let group = waiter.connection.data().as_ffi() & MAX_NUMBER;
+            self.send(&[b"CLIENT", b"ORDER", group.to_string().as_bytes()], Expected::Grouped);
         }
         self.expected.extend(std::iter::repeat_n(Expected::Queued, queued));
         self.ask(waiter).extend_from_slice(command);
@@ -336,7 +347,7 @@ impl Link {
         match (expected, code_of(reply)) {
             (Expected::Queued, Some(_)) => _ = self.block_error.get_or_insert_with(|| reply.into()),
             (_, Some("WRONGPASS" | "NOAUTH")) => return Err(Failure::Refused(reply.into())),
-            (Expected::Pinned, Some("ERR")) | (Expected::CaughtUp, _) => {}
+            (Expected::Pinned | Expected::Grouped, Some("ERR")) | (Expected::CaughtUp, _) => {}
             (_, Some(_)) => return Err(Failure::Broken(format!("it answered {}", text()[1..].trim_end()))),
             (Expected::Info, _) => {
                 check_region(&text(), region).map_err(|error| Failure::Broken(error.to_string()))?;

@@ -20,8 +20,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
 - For 2.3 s after a stream opens, reads that time out on a busy leader [get `UNAVAILABLE`](bugs/timed-out-miss-says-overloaded.md), and not `OVERLOADED`.
 - A region that is cut off refuses some items that it could answer, once [a connection has seen millions](bugs/cut-region-refuses-after-many-reads.md), once [its kept writes exceed 16 MiB](bugs/cut-region-refuses-evicted-objects.md), or if [a list is hot or its answer takes several pages](bugs/cut-region-refuses-inverse-lists.md).
-- In seed 174047616, at c1588989 and in format 10, a region that was cut off refused a list that the connection had written just before, which breaks promise 7. The local replica lacked the write, and [the follower had missed its change](bugs/cut-region-refuses-inverse-lists.md).
-  The follower had dropped a subscription while the write was in flight, which is probably why.
+- In seed 174047616, at c1588989 and in format 10, a region that was cut off refused a list that the connection had written just before. The follower had dropped a subscription while the write was in flight.
+  A [detour](bugs/cut-region-refuses-http-after-missed-change.md) now brings that change unless the whole slot is dropped. The seed can no longer be replayed.
 - In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.
 - In seed 174067904, at c1588989, a command got `UNAVAILABLE` after the faults had healed, because its link type was unknown and no fresh copy of the catalog could be reached. It was not traced.
 - A keyed add [whose shards have moved between many retries](bugs/refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.

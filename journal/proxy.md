@@ -19,7 +19,7 @@ So each host gets a proxy, as with mcrouter. The hard part is that each connecti
 The last needed one read option, `UPTO version`. Only a follower can sign a token, but `UPTO` asks for less than `FRESH` does, so it needs no signature. The follower treats it as a token's floor, which took one line.
 No answer is ever discarded, so there is no retry loop, and the table takes 384 KiB for a thread however many items are read.
 
-A read demands only what *other* links have shown, since a follower already keeps one link monotonic item by item. The price is precision: after a fallback, a follower refuses by slot and by link, and not by item and by client.
+A read demands only what *other* links have shown, since a follower already keeps one link monotonic item by item. The price is precision: after a fallback, a follower [that does not know what has changed](bugs/cut-region-refuses-proxys-clients.md) refuses by slot and by link, and not by item and by client.
 In a run of the check of the promises with three such faults (`proxy --secure --seed 2`, with `pause_then_cut`, `cut_in_steps` and `restart_follower_in_cut`), that refused 32 of 11,363 reads in cut-off regions.
 In two other runs, 7 and at least 10 such reads instead ran into the proxy's deadline. In seed 50831 that was the same refusal, arriving late. The proxy had shown a version that the replica lacked,
 a follower can hold a read that demands one for 4.6 s, and the attempt at a second follower begins a second later.

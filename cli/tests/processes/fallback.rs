@@ -32,7 +32,7 @@ impl Http {
 
 /// HTTP connections share the follower's record of its writes, so a new one is answered from what the follower wrote.
 #[test]
-fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_newer_version() {
+fn after_a_fallback_no_connection_goes_back_and_a_new_one_gets_the_replicas_copy() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
     let [unchanged, seen, written, deleted] = [1, 2, 3, 4];
@@ -59,7 +59,7 @@ fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_new
     }
     assert_eq!(new_client.data(written).unwrap(), "before");
     assert_eq!(writer.data(written).unwrap(), "during");
-    assert_eq!(writer.error_code(&format!("OBJ.GET {deleted}")), "UNAVAILABLE");
+    assert_eq!(writer.data(deleted), None);
     assert_eq!(writer.data(seen).unwrap(), "before");
     assert_eq!(
         [unchanged, seen].map(|id| reader.get(id)),

@@ -180,6 +180,12 @@ impl PartitionContext {
         }
     }
 
+    /// Forgets all that was kept for a fallback of the shard.
+    pub fn forget_kept(&mut self, shard: ShardId) {
+        self.kept_items.forget_shard(shard);
+        self.sources[usize::from(shard)].forget_broken_detour();
+    }
+
     pub fn catalog_shard(&self) -> ShardId {
         (self.sources.len() - 1) as ShardId
     }

@@ -1,5 +1,5 @@
-//! What the follower learns of the items that it writes through another region, so that it can still answer them after a
-//! [fallback](crate::source).
+//! What the follower learns of the items that change while its stream comes from another region, so that it can still answer them
+//! after a [fallback](crate::source). If memory runs short, the items that it writes itself come first.
 //!
 //! A cached entry is not enough: it may be evicted, and it holds only the newest links. So the follower keeps two things
 //! for each such list, until its region's replicas have caught up.
@@ -25,10 +25,14 @@ pub struct KeptItems {
     items: Map<Key, KeptItem>,
     bytes: usize,
     limit: usize,
+    /// Some items may be kept although this follower has not written them.
+    has_unwritten: bool,
 }
 
+#[derive(Default)]
 struct KeptItem {
     shard: ShardId,
+    is_written: bool,
     /// The list had the version `version` when its shard's watermark was `through`.
     version: Version,
     through: Version,
@@ -43,26 +47,54 @@ struct KeptItem {
 
 impl KeptItems {
     pub fn new(partitions: usize) -> KeptItems {
-        KeptItems { items: Map::default(), bytes: 0, limit: FOLLOWER_BYTES / partitions }
+        KeptItems {
+            items: Map::default(),
+            bytes: 0,
+            has_unwritten: false,
+            limit: FOLLOWER_BYTES / partitions,
+        }
     }
 
     /// Begins to keep what is learned of an item that is written at about this watermark.
     pub fn track(&mut self, shard: ShardId, key: Key, watermark: Version) {
         if let Some(item) = self.items.get_mut(&key) {
             item.needed_until = item.needed_until.max(watermark + 1);
-        } else if self.bytes + ITEM_BYTES <= self.limit {
+            item.is_written = true;
+        } else {
+            self.insert(
+                key,
+                KeptItem { shard, is_written: true, needed_until: watermark + 1, ..KeptItem::default() },
+            );
+        }
+    }
+
+    /// The same for the items of changes that are about to be [noted](KeptItems::note_changes), whoever has written them.
+    pub fn track_changed(&mut self, shard: ShardId, changes: &[Change]) {
+        for change in changes {
+            if !self.items.contains_key(&change.key) {
+                self.insert(
+                    change.key,
+                    KeptItem { shard, needed_until: change.version, ..KeptItem::default() },
+                );
+            }
+        }
+    }
+
+    fn insert(&mut self, key: Key, item: KeptItem) {
+        if self.make_room(ITEM_BYTES, item.is_written) {
             self.bytes += ITEM_BYTES;
-            let item = KeptItem {
-                shard,
-                version: 0,
-                through: 0,
-                changes: Vec::new(),
-                object: Bytes::new(),
-                object_as_of: 0,
-                needed_until: watermark + 1,
-            };
             self.items.insert(key, item);
         }
+    }
+
+    /// Returns whether an item may grow by this much. Unwritten items stop at half of the limit, so they are seldom evicted.
+    fn make_room(&mut self, bytes: usize, is_written: bool) -> bool {
+        if is_written && self.bytes + bytes > self.limit && std::mem::take(&mut self.has_unwritten) {
+            self.retain(|item| item.is_written);
+        }
+        let has_room = self.bytes + bytes <= if is_written { self.limit } else { self.limit / 2 };
+        self.has_unwritten |= has_room && !is_written;
+        has_room
     }
 
     /// Takes an item's state, which is true at `watermark`.
@@ -76,9 +108,10 @@ impl KeptItems {
             return;
         }
         let as_of = Object::decode(state).map_or(watermark, |object| object.version);
-        let bytes = self.bytes - item.object.len() + state.len();
-        if as_of > item.object_as_of && bytes <= self.limit {
-            self.bytes = bytes;
+        let (growth, is_written) = (state.len().saturating_sub(item.object.len()), item.is_written);
+        if as_of > item.object_as_of && self.make_room(growth, is_written) {
+            let item = self.items.get_mut(&key).expect("no item is evicted for itself");
+            self.bytes = self.bytes - item.object.len() + state.len();
             (item.object, item.object_as_of) = (Bytes::copy_from_slice(state), as_of);
             item.needed_until = item.needed_until.max(as_of);
         }
@@ -107,7 +140,7 @@ impl KeptItems {
                 self.note_state(*key, state, *version);
                 continue;
             }
-            let list = self.items.get_mut(&run[0].key).expect("the list is tracked");
+            let Some(list) = self.items.get(&run[0].key) else { continue };
             // A stream repeats changes after a fallback.
             let kept = list.changes.last().map_or(0, |last| last.version);
             let new = run.iter().filter(|change| change.version > kept);
@@ -115,7 +148,8 @@ impl KeptItems {
                 continue;
             };
             let bytes: usize = copies.iter().map(footprint).sum();
-            if self.bytes + bytes <= self.limit {
+            if self.make_room(bytes, list.is_written) {
+                let list = self.items.get_mut(&run[0].key).expect("no item is evicted for itself");
                 self.bytes += bytes;
                 list.needed_until =
                     copies.iter().map(|change| change.version).fold(list.needed_until, Ord::max);
@@ -193,5 +227,20 @@ mod tests {
 
         lists.prune(|_| 6);
         assert_eq!((lists.items.len(), lists.bytes), (0, 0));
+    }
+
+    #[test]
+    fn the_items_that_others_have_written_give_way_to_the_followers_own() {
+        let (mut lists, other) = (KeptItems::new(1), Key::list(2, 1));
+        let theirs = [Change { key: other, ..add(5, 6, FOLLOWER_BYTES / 3) }];
+        lists.track_changed(0, &theirs);
+        lists.note_changes(&theirs);
+        assert_eq!(lists.changes_after(other, 5).len(), 1);
+
+        lists.track(0, KEY, 6);
+        lists.note_changes(&[add(5, 7, FOLLOWER_BYTES * 3 / 4), Change { key: other, ..add(6, 8, 1) }]);
+        assert_eq!([KEY, other].map(|key| lists.changes_after(key, 5).len()), [1, 0]);
+        lists.prune(|_| 8);
+        assert_eq!(lists.bytes, 0);
     }
 }

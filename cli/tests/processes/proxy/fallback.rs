@@ -1,5 +1,7 @@
 //! A region is cut off while its follower is ahead of its replica, on which the follower then falls back.
 
+use liana_model::slot::slot_of;
+
 use super::Proxy;
 use crate::harness::{Client, DevCluster, TestEnv, eventually};
 
@@ -24,14 +26,35 @@ fn fall_back(env: &TestEnv) -> (DevCluster<'_>, Proxy, Client) {
 fn a_connection_does_not_go_back_with_its_follower() {
     let env = TestEnv::new();
     let (_cluster, _proxy, mut witness) = fall_back(&env);
-    assert_eq!(witness.error_code("OBJ.GET 1"), "UNAVAILABLE");
+    assert_eq!(witness.try_call("OBJ.GET 1"), Ok(redis::Value::Nil));
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_connection_is_not_refused_for_what_another_has_seen() {
     let env = TestEnv::new();
     let (_cluster, proxy, _witness) = fall_back(&env);
     let answer = proxy.client().try_call::<redis::Value>("OBJ.GET 1");
     assert!(answer.is_ok(), "the defect: a new connection got {answer:?}");
+}
+
+/// The proxy demands the write's version of the whole slot, which the replica has not reached.
+#[test]
+fn a_writer_is_answered_its_own_write_and_the_other_items_of_that_slot() {
+    let env = TestEnv::new();
+    let cluster = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut writer = proxy.client();
+    let neighbour = (2..).find(|&id| slot_of(id) == slot_of(1)).unwrap();
+    for id in [1, neighbour] {
+        writer.write_with_retries(&format!("OBJ.PUT {id} post before"));
+    }
+    cluster.fault("cut b a-leader-1");
+    cluster.fault("cut c a-leader-1");
+    writer.write_with_retries("OBJ.PUT 1 post during");
+    cluster.fault("isolate a");
+    eventually("the follower falls back", || {
+        let answer = cluster.client("a").try_call("OBJ.GET 1");
+        answer.is_ok_and(|(_, _, data): (u64, String, String)| data == "before")
+    });
+    assert_eq!([1, neighbour].map(|id| writer.data(id).unwrap()), ["during", "before"]);
 }

@@ -2,7 +2,7 @@
 
 use liana_model::catalog::Catalog;
 use liana_model::query::{MAX_ANSWER, Query};
-use liana_model::{Key, Version};
+use liana_model::{Key, Version, expiry};
 use liana_protocol::resp::{Code, Error, Reply};
 
 use super::pages::{Pages, Paging};
@@ -11,6 +11,7 @@ use crate::context::PartitionContext;
 use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, ReplyBytes, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::ItemState;
+use crate::source::BrokenDetour;
 use crate::source::seen_versions::SeenVersion;
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
@@ -25,6 +26,8 @@ const FRAMING: usize = 128;
 pub enum Origin {
     Cache,
     Stream,
+    /// A replica that was asked outside the stream, whose state may be older than the version that comes with it.
+    Hedge,
 }
 
 impl ReadJob {
@@ -97,7 +100,7 @@ impl ReadJob {
         context: &mut PartitionContext,
     ) {
         if self.key.is_object() {
-            self.answer_from(first, Origin::Stream, context);
+            self.answer_from(first, Origin::Hedge, context);
         } else {
             match Pages::default().add(self, states, false, 0) {
                 Paging::Done(replies) => self.answer_each(replies, first, context),
@@ -110,7 +113,14 @@ impl ReadJob {
     pub fn min_version(&self, context: &PartitionContext) -> Version {
         let must_see = |seen: SeenVersion| if seen.is_absent { 0 } else { seen.version };
         let version = must_see(self.seen).max(must_see(self.written(context)));
-        context.kept_items.version_at(self.key, version)
+        self.version_at(version, context)
+    }
+
+    /// A version from which on the item is known to be no older than it was at `watermark`.
+    fn version_at(&self, watermark: Version, context: &PartitionContext) -> Version {
+        let detour = context.source(self.shard).broken_detour();
+        let version = context.kept_items.version_at(self.key, watermark);
+        detour.map_or(version, |detour| detour.version_at(self.key, version))
     }
 
     /// The newest version that this reader must see, and whether that is a deletion.
@@ -156,11 +166,16 @@ impl ReadJob {
     ) -> bool {
         let mark = context.answers.len();
         let mut size = 0;
-        let seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
+        let mut seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
+        seen.is_exact_absence &= origin != Origin::Hedge;
+        // An object is hidden when it is overdue, with no change.
+        let was_hidden =
+            |detour: &BrokenDetour| expiry::is_hidden(self.key, state.bytes, detour.ended_at.age);
         let goes_back = |known: SeenVersion| {
             known.version > state.as_of
                 && !(seen.is_absent && known.is_absent)
-                && context.kept_items.version_at(self.key, known.version) > state.as_of
+                && (self.version_at(known.version, context) > state.as_of
+                    || context.source(self.shard).broken_detour().is_some_and(was_hidden))
         };
         let written = self.written(context);
         if goes_back(self.seen) || (written.is_absent && goes_back(written)) {
@@ -185,7 +200,7 @@ impl ReadJob {
         }
         match origin {
             Origin::Cache => context.hit_counts.hits += self.parts.len() as u64,
-            Origin::Stream => context.hit_counts.misses += self.parts.len() as u64,
+            Origin::Stream | Origin::Hedge => context.hit_counts.misses += self.parts.len() as u64,
         }
         self.finish(Ok(walk_cost.saturating_add(size.max(state.bytes.len()))), context);
         true

@@ -8,19 +8,25 @@
 //! the follower asks for every change in each slot that it owns or caches anything of. It keeps those changes aside, and
 //! applies to its cache only the ones that it has subscribed to. A miss in those slots is [hedged](crate::reads) at once to a
 //! local replica that has reached the position at which the detour began, and the item's changes bring the answer up to date.
+//!
+//! The same knowledge serves if the region is then cut off, and the follower must fall back on that replica. An item that has not
+//! changed is as new there as any reader can have seen it, and the others are brought up to date from what was
+//! [kept](crate::kept_items).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_model::bloom::{BloomFilter, BloomHash};
 use liana_model::change::Change;
+use liana_model::cluster::Role;
 use liana_model::history::ShardPosition;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::subscriptions::{Subscription, Subscriptions};
-use liana_model::{Key, Map, NodeId, Now, mix64};
+use liana_model::{Key, Map, NodeId, Now, Version, Watermark, mix64};
 
 use super::Source;
 use super::replica::{Replica, reaches};
+use crate::kept_items::KeptItems;
 use crate::shared::PartitionView;
 
 /// Beyond this, the kept changes are forgotten, and the misses of their items wait for the source.
@@ -37,6 +43,24 @@ pub(super) struct Detour {
     kept: Map<Key, Arc<Vec<Change>>>,
     kept_bytes: usize,
     forgotten: BloomFilter,
+}
+
+/// A detour that has ended in a fallback.
+pub struct BrokenDetour {
+    detour: Box<Detour>,
+    pub ended_at: Watermark,
+}
+
+impl BrokenDetour {
+    /// A version after which the item did not change up to `watermark`. If nothing is known, it is that watermark.
+    pub fn version_at(&self, key: Key, watermark: Version) -> Version {
+        if watermark > self.ended_at.version || !self.detour.knows_changes_of(key) {
+            return watermark;
+        }
+        fail::fail_point!("changed-item-passes-for-unchanged", |_| self.detour.began_at.version);
+        let last_change = self.detour.kept.get(&key).and_then(|changes| changes.last());
+        last_change.map_or(self.detour.began_at.version, |change| change.version).min(watermark)
+    }
 }
 
 /// A replica that may be sent a hedge.
@@ -93,22 +117,23 @@ impl Source {
         self.detour.is_some()
     }
 
-    /// Returns what to ask of a new source. A detour begins if that is remote, and a local replica could answer misses.
-    pub(super) fn subscriptions_for(
-        &mut self,
-        node: NodeId,
-        view: &PartitionView,
-        now: Now,
-    ) -> Subscriptions {
+    /// Returns what to ask of a new source. A detour begins if that is remote, and the region has a replica.
+    pub(super) fn subscriptions_for(&mut self, node: NodeId, view: &PartitionView) -> Subscriptions {
         let mut subscriptions = view.subscriptions(self.shard).clone();
         if self.replicas.iter().any(|replica| replica.node == node && replica.is_local()) {
             return subscriptions;
         }
-        // The changes of a shard that nobody reads here are not worth sending between regions.
-        let is_read = !self.is_catalog && subscriptions.slots().next().is_some();
-        if self.detour.is_none() && is_read && self.answering_locally(now).next().is_some() {
-            let owners = view.topology.slot_owners(view.topology.region_of(view.me));
-            let owned = view.topology.slots_of(self.shard).filter(|&slot| owners.of(slot) == Some(view.me));
+        let may_begin = !self.is_catalog && self.position.version > 0 && self.replicas[0].is_local();
+        if self.detour.is_none() && may_begin {
+            let region = view.topology.region_of(view.me);
+            // Any follower may be asked for any item, but many followers cannot each be sent every change.
+            let wants_all = view.topology.present_in(region, Role::Follower).count()
+                <= view.unsubscribe_policy.few_followers;
+            let owners = view.topology.slot_owners(region);
+            let owned = view
+                .topology
+                .slots_of(self.shard)
+                .filter(|&slot| wants_all || owners.of(slot) == Some(view.me));
             self.detour = Some(Box::new(Detour {
                 began_at: self.position,
                 slots: owned.chain(subscriptions.slots()).collect(),
@@ -126,12 +151,34 @@ impl Source {
         self.detour = None;
     }
 
-    /// Notes a remote stream's changes, and removes those that only a detour has asked for.
+    /// The follower is falling back from this watermark, within one history.
+    pub fn break_detour(&mut self, ended_at: Watermark) {
+        if let Some(detour) = self.detour.take() {
+            self.broken_detour = Some(BrokenDetour { detour, ended_at });
+        }
+    }
+
+    /// The last detour that ended in a fallback, until the follower has come as far again.
     #[inline]
-    pub fn sift_changes(&mut self, changes: &mut Vec<Change>, own: &Subscriptions) {
+    pub fn broken_detour(&self) -> Option<&BrokenDetour> {
+        self.broken_detour.as_ref()
+    }
+
+    /// Items differ with no change between two histories, and between the two sides of a bulk load.
+    pub fn forget_broken_detour(&mut self) {
+        self.broken_detour = None;
+    }
+
+    /// Notes a stream's changes, and removes those that only a detour has asked for.
+    #[inline]
+    pub fn sift_changes(&mut self, changes: &mut Vec<Change>, own: &Subscriptions, kept: &mut KeptItems) {
         if let Some(detour) = &mut self.detour {
             changes.iter().for_each(|change| detour.keep(change));
+            kept.track_changed(self.shard, changes);
+            kept.note_changes(changes);
             changes.retain(|change| own.has(change.key));
+        } else {
+            kept.note_changes(changes);
         }
     }
 

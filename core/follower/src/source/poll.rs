@@ -37,7 +37,7 @@ impl Source {
             (Some(choice), Stream::Open { from }) if choice.node == from => {}
             (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
             (Some(choice), _) => {
-                let subscriptions = self.subscriptions_for(choice.node, view, now);
+                let subscriptions = self.subscriptions_for(choice.node, view);
                 self.subscribe(choice, subscriptions, connections)
             }
         }

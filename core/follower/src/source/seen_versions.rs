@@ -4,8 +4,8 @@
 //! After a [fallback](crate::source), a follower serves a shard from a lower watermark than before. That is
 //! allowed for every item, except those that the reader has already written or read at a higher version
 //! (read-your-writes and monotonic reads, promises 2 and 8). So each connection records the version of each
-//! item. A read that would go back is answered from the entry that was cached before the fallback, if that
-//! entry is still in memory and new enough. Otherwise it gets `UNAVAILABLE`.
+//! item. A read that would go back is answered from the entry that was cached before the fallback, or from what was
+//! [kept](crate::kept_items) of the item. If neither is new enough, it gets `UNAVAILABLE`.
 //!
 //! A follower never falls back below the version that all of its local replicas have reached, which is the
 //! shard's *stable* version. So only versions above that are recorded. With one local replica and a stream
@@ -37,8 +37,8 @@ pub struct SeenVersion {
     /// The object was absent. An absent object has no version and may have just been deleted, so `version` is
     /// the shard's watermark. Finding the object absent again never counts as going back.
     pub is_absent: bool,
-    /// A write through this follower deleted the object at exactly `version`, so its state there is known.
-    pub is_deletion: bool,
+    /// The object was absent at exactly `version`, so that answer can be repeated without any copy.
+    pub is_exact_absence: bool,
 }
 
 impl SeenVersion {
@@ -54,16 +54,23 @@ impl SeenVersion {
             is_absent: true,
             ..SeenVersion::written(shard, 0)
         });
-        version.map_or(SeenVersion::absent(shard, watermark), |version| SeenVersion::written(shard, version))
+        version.map_or(SeenVersion::exactly_absent(shard, watermark), |version| {
+            SeenVersion::written(shard, version)
+        })
     }
 
     pub fn written(shard: ShardId, version: Version) -> SeenVersion {
-        SeenVersion { version, shard, is_absent: false, is_deletion: false }
+        SeenVersion { version, shard, is_absent: false, is_exact_absence: false }
     }
 
     /// An object that was absent at this watermark, or shortly before it.
     pub fn absent(shard: ShardId, watermark: Version) -> SeenVersion {
         SeenVersion { is_absent: true, ..SeenVersion::written(shard, watermark) }
+    }
+
+    /// An object that was absent at this very watermark.
+    pub fn exactly_absent(shard: ShardId, watermark: Version) -> SeenVersion {
+        SeenVersion { is_exact_absence: true, ..SeenVersion::absent(shard, watermark) }
     }
 
     /// What a client has seen of an item once it has seen both.
@@ -74,7 +81,9 @@ impl SeenVersion {
             shard: self.shard,
             // Once the object has been seen to exist, its absence on an older replica may date from before its creation.
             is_absent: self.is_absent && other.is_absent,
-            is_deletion: [self, other].iter().any(|seen| seen.is_deletion && seen.version == version),
+            is_exact_absence: [self, other]
+                .iter()
+                .any(|seen| seen.is_exact_absence && seen.version == version),
         }
     }
 }

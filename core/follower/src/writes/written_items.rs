@@ -48,7 +48,7 @@ pub fn versions_written(
             Action::Nothing => SeenVersion::written(shard, watermark),
             _ if key.is_object() && version == 0 => SeenVersion::absent(shard, watermark),
             Action::Delete if key.is_object() => {
-                SeenVersion { is_deletion: true, ..SeenVersion::written(shard, version) }
+                SeenVersion { is_exact_absence: true, ..SeenVersion::written(shard, version) }
             }
             Action::Store | Action::Delete => SeenVersion::written(shard, version),
         };

@@ -50,18 +50,20 @@ fn remote_leaders_that_are_dead_hold_no_reads_although_their_regions_are_heard()
     Ok(())
 }
 
-/// The far replica stalls, and the newer one gives no stream. Each gap in the traffic is too short for a fallback.
 #[test]
 fn repeated_gaps_on_a_link_earn_a_stale_follower_no_further_time() -> Checked {
-    let (mut cluster, id) = heal_without_a_majority(StreamPolicy::AllShards, &[HOME.follower, FAR.follower])?;
-    for _ in 0..5 {
-        cluster.world.delay_next_packet(HOME.leader, FAR.follower, 2100 * MS);
-        assert_eq!(keep_reading(&mut cluster, id, 4 * SECOND)?, ["OVERLOADED"]);
+    let (mut cluster, id) = remote_leaders_hang()?;
+    for _ in 0..3 {
+        cluster.world.isolate(&FAR.nodes());
+        cluster.run_for(2600 * MS)?;
+        cluster.world.reconnect_all();
+        cluster.run_for(2 * SECOND)?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
     }
     Ok(())
 }
 
-/// The follower streams from another region, whose leaders hang a moment after they have committed a last write.
+/// The follower streams from another region, and then the remote leaders hang.
 #[test]
 fn a_follower_that_falls_back_does_not_pass_for_up_to_date() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
@@ -72,6 +74,7 @@ fn a_follower_that_falls_back_does_not_pass_for_up_to_date() -> Checked {
     save(&mut cluster, HOME.follower, put(id, "new"))?;
     cluster.run_for(10 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "new");
+    cluster.run_for(SECOND)?;
     [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
     assert_eq!(keep_reading(&mut cluster, id, 8 * SECOND)?, ["new", "OVERLOADED"]);
     Ok(())

@@ -25,6 +25,15 @@ fn streaming_from_another_region(setup: Setup) -> Checked<(Cluster, [Id; 3])> {
     Ok((cluster, [ids[0], ids[1], ids[2]]))
 }
 
+/// The same, but the follower has restarted since, so it does not know what its region's replica lacks.
+fn streaming_without_a_detour(setup: Setup) -> Checked<(Cluster, [Id; 3])> {
+    let (mut cluster, ids) = streaming_from_another_region(setup)?;
+    cluster.world.kill(FAR.follower);
+    cluster.world.start(FAR.follower)?;
+    cluster.run_for(3 * SECOND)?;
+    Ok((cluster, ids))
+}
+
 fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
     let command_id = cluster.send_read(client, get(id));
     cluster.reply(command_id).map(data_or_error)
@@ -42,7 +51,7 @@ fn evict_all(cluster: &mut Cluster, first: usize) -> Checked {
 
 #[test]
 fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_seen_newer() -> Checked {
-    let (mut cluster, [unchanged, unseen, written]) = streaming_from_another_region(three_regions())?;
+    let (mut cluster, [unchanged, unseen, written]) = streaming_without_a_detour(three_regions())?;
     save(&mut cluster, HOME.follower, put(unseen, "during"))?;
     let writer = cluster.connect(FAR.follower);
     let write = cluster.model.registry.register(put(written, "during"), false).expect("the write is new");
@@ -69,7 +78,7 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
 #[test]
 fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
     let (mut cluster, [changed, unchanged, _]) =
-        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        streaming_without_a_detour(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let early = cluster.connect(FAR.follower);
     (0..2).try_for_each(|_| read_on(&mut cluster, early, changed).map(drop))?;
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
@@ -88,6 +97,67 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     assert_eq!(read_on(&mut cluster, early, changed)?, "before");
     assert_eq!(read_on(&mut cluster, new_reader, changed)?, "before");
     assert_eq!(read_on(&mut cluster, new_reader, changed)?, "before", "and it may ask again");
+    Ok(())
+}
+
+#[test]
+fn after_a_fallback_a_reader_is_answered_the_evicted_items_that_another_region_had_changed() -> Checked {
+    let (mut cluster, [changed, liker, _]) =
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    save(&mut cluster, HOME.follower, put(changed, "during"))?;
+    for id2 in cluster.ids_on(SHARD).skip(3).take(100) {
+        save(&mut cluster, HOME.follower, add_like(liker, id2))?;
+    }
+    cluster.run_for(SECOND)?;
+    let (reader, list) = (cluster.connect(FAR.follower), Key::list(liker, LIKES.id));
+    let deep = ReadQuery::Range { offset: 95, limit: 10 };
+    let shown = read_list(&mut cluster, reader, list, deep.clone())?;
+    assert_eq!(read_on(&mut cluster, reader, changed)?, "during");
+    evict_all(&mut cluster, 3)?;
+    fall_back(&mut cluster)?;
+    cluster.run_for(2 * SECOND)?;
+
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(changed))?), "before");
+    assert_eq!(read_on(&mut cluster, reader, changed)?, "during");
+    assert_eq!(read_list(&mut cluster, reader, list, deep)?, shown);
+    Ok(())
+}
+
+#[test]
+fn after_a_fallback_upto_binds_only_the_item_that_is_read() -> Checked {
+    let (mut cluster, [unchanged, deleted, changed]) = streaming_from_another_region(three_regions())?;
+    save(
+        &mut cluster,
+        HOME.follower,
+        Operation::Object { id: deleted, if_version: None, edit: ObjectEdit::Delete },
+    )?;
+    let reply = cluster.write(HOME.follower, put(changed, "during"))?;
+    let Reply::Integer(version) = reply.parts()[1] else { panic!("{reply:?}") };
+    cluster.run_for(SECOND)?;
+    fall_back(&mut cluster)?;
+    cluster.run_for(2 * SECOND)?;
+
+    let mut read = |id, up_to| {
+        let options = Options { up_to: Some(up_to), ..Options::default() };
+        cluster.read(FAR.follower, Read { options, ..get(id) }).map(data_or_error)
+    };
+    for (id, expected) in [(unchanged, "before"), (deleted, "nil"), (changed, "during")] {
+        assert_eq!([read(id, 1)?, read(id, version)?], ["before", expected]);
+    }
+    assert_eq!(read(unchanged, version + 3 * SECOND)?, "UNAVAILABLE", "the follower never came that far");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn after_a_fallback_without_a_detour_upto_binds_only_the_item_that_is_read() -> Checked {
+    let (mut cluster, [unchanged, changed, _]) = streaming_without_a_detour(three_regions())?;
+    let reply = cluster.write(FAR.follower, put(changed, "during"))?;
+    let Reply::Integer(version) = reply.parts()[1] else { panic!("{reply:?}") };
+    fall_back(&mut cluster)?;
+    let options = Options { up_to: Some(version), ..Options::default() };
+    let answer = data_or_error(cluster.read(FAR.follower, Read { options, ..get(unchanged) })?);
+    assert_eq!(answer, "before", "the defect: an item is refused for the write to another");
     Ok(())
 }
 
@@ -172,8 +242,7 @@ fn fall_back(cluster: &mut Cluster) -> Checked {
 }
 
 #[test]
-fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_object_may_stay_absent()
--> Checked {
+fn after_a_fallback_a_reader_gets_what_it_saw_at_once_and_an_absent_object_stays_absent() -> Checked {
     let (mut cluster, [changed, deleted, _]) = streaming_from_another_region(three_regions())?;
     let never_made = cluster.ids_on(SHARD).nth(3).expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
@@ -190,7 +259,7 @@ fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_o
     fall_back(&mut cluster)?;
 
     let began = cluster.world.now();
-    for (id, expected) in [(changed, "during"), (deleted, "UNAVAILABLE"), (never_made, "nil")] {
+    for (id, expected) in [(changed, "during"), (deleted, "nil"), (never_made, "nil")] {
         // Another connection brings the old version into the cache, so that the second read is a hit.
         assert_eq!(read_on(&mut cluster, reader, id)?, expected);
         cluster.read(FAR.follower, get(id))?;
@@ -205,7 +274,7 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     let mut setup = three_regions();
     setup.leader.cache_bytes = 1 << 10;
     let latencies = setup.latencies;
-    let (mut cluster, [kept, released, _]) = streaming_from_another_region(setup)?;
+    let (mut cluster, [kept, released, _]) = streaming_without_a_detour(setup)?;
     let reader = cluster.connect(FAR.follower);
     for id in [kept, released] {
         save(&mut cluster, HOME.follower, put(id, "during"))?;
@@ -225,12 +294,17 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     cluster.world.reconnect(&[FAR.follower], &[NEAR.leader]);
     cluster.world.reconnect(&[NEAR.leader], &[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
+    // These leave no room to keep the last write.
+    let large = "x".repeat(1_000_000);
+    for id in cluster.ids_on(SHARD).skip(23).take(17) {
+        save(&mut cluster, FAR.follower, put(id, &large))?;
+    }
     for id in cluster.ids_on(SHARD).skip(3).take(20) {
         save(&mut cluster, HOME.follower, put(id, "x".repeat(100)))?;
         cluster.read(NEAR.follower, get(id))?;
     }
     cluster.world.set_latencies(NEAR.leader, Latencies { read: 20 * SECOND, ..latencies });
-    let write = cluster.model.registry.register(put(released, "later"), false).expect("the write is new");
+    let write = cluster.model.registry.register(put(released, large), false).expect("the write is new");
     let command_id = cluster.send_write(reader, write, None);
     let is_fetch = |(.., message): &(NodeId, NodeId, Message)| matches!(message, Message::Fetch { key, .. } if key.id == released);
     cluster.world.take_captured();
@@ -249,7 +323,7 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
 
 #[test]
 fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_again() -> Checked {
-    let (mut cluster, [id, ..]) = streaming_from_another_region(three_regions())?;
+    let (mut cluster, [id, ..]) = streaming_without_a_detour(three_regions())?;
     let writer = cluster.connect(HOME.follower);
     let user = Some(0);
     let write = cluster.model.registry.register(put(id, "during"), false).expect("the write is new");
@@ -358,7 +432,7 @@ fn read_list(cluster: &mut Cluster, client: ClientId, key: Key, query: ReadQuery
 #[test]
 fn after_a_fallback_an_evicted_inverse_list_is_answered_as_the_writers_delete_left_it() -> Checked {
     let (mut cluster, [liker, unchanged, changed]) =
-        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        streaming_without_a_detour(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let writer = cluster.connect(FAR.follower);
     save(&mut cluster, HOME.follower, add_like(unchanged, changed))?;
     for liked in [unchanged, changed] {
@@ -439,7 +513,6 @@ fn after_a_fallback_an_object_that_a_write_found_absent_is_answered_as_absent() 
 
 /// The local replica has the deletion, so its answer could not go back.
 #[test]
-#[ignore = "a known issue"]
 fn after_a_fallback_an_object_that_its_reader_had_deleted_before_the_fault_is_answered() -> Checked {
     let (mut cluster, [id, ..]) =
         streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
@@ -481,7 +554,7 @@ fn after_a_fallback_the_evicted_lists_of_a_block_are_answered() -> Checked {
 #[test]
 fn a_hit_counts_as_seen_once_its_reply_has_been_sent() -> Checked {
     for (has_tickets, expected) in [(false, None), (true, Some("UNAVAILABLE"))] {
-        let (mut cluster, [id, missed, _]) = streaming_from_another_region(three_regions())?;
+        let (mut cluster, [id, missed, _]) = streaming_without_a_detour(three_regions())?;
         for id2 in cluster.ids_on(SHARD).skip(3).take(100) {
             save(&mut cluster, HOME.follower, add_like(id, id2))?;
         }

@@ -11,10 +11,11 @@ use liana_protocol::resp::Code;
 
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
-use crate::job::{AnswerContent, ReadJob};
+use crate::job::{AnswerContent, ReadJob, RequiredFreshness};
 use crate::reads::lost_floors::Witnesses;
 use crate::reads::{not_fresh_enough, unanswered};
 use crate::shared::{Gauge, PartitionView};
+use crate::source::seen_versions::SeenVersion;
 use crate::source::shard_is_lost;
 
 /// With this many reads waiting for one shard's watermark, further reads are shed.
@@ -36,11 +37,14 @@ const FAILURES_PER_ITERATION: usize = 2 * MAX_QUEUED / 16;
 impl PartitionState {
     /// The first step of every read: proceeds if the watermark is fresh enough, and otherwise waits for it.
     #[inline]
-    pub(super) fn check_freshness(&mut self, read: Box<ReadJob>, view: &PartitionView) {
-        let queue = &mut self.freshness_queues[usize::from(read.shard)];
+    pub(super) fn check_freshness(&mut self, mut read: Box<ReadJob>, view: &PartitionView) {
+        let shard = usize::from(read.shard);
         if self.context.source(read.shard).is_lost() {
             read.fail(&shard_is_lost(read.shard), &mut self.context);
         } else if read.required.is_met(&view.watermark(read.shard)) {
+            self.read(read, view);
+        } else if self.was_fresh_before_fallback(&read, view) {
+            read.seen = read.seen.and(SeenVersion::written(read.shard, read.required.floor));
             self.read(read, view);
         } else if view.topology.is_removed(view.me) {
             let error =
@@ -48,12 +52,21 @@ impl PartitionState {
             read.fail(&error, &mut self.context);
         } else if self.deep_pipelines.gives_up(&read, &self.context) {
             read.fail(&not_fresh_enough(read.shard), &mut self.context);
-        } else if queue.len() < MAX_AWAITING_FRESHNESS {
+        } else if self.freshness_queues[shard].len() < MAX_AWAITING_FRESHNESS {
             self.shards_to_check.insert(read.shard);
-            queue.hold(read, &mut self.context);
+            self.freshness_queues[shard].hold(read, &mut self.context);
         } else {
             self.shed(&read);
         }
+    }
+
+    /// Whether the read lacks only an `UPTO` version that the stream had reached before it fell back. Only the read's own item must
+    /// then be that new. A token is not treated so, because only a watermark shows that its write has not been lost.
+    fn was_fresh_before_fallback(&self, read: &ReadJob, view: &PartitionView) -> bool {
+        let detour = self.context.source(read.shard).broken_detour();
+        detour.is_some_and(|detour| read.required.floor <= detour.ended_at.version)
+            && read.token.is_empty()
+            && RequiredFreshness { floor: 0, ..read.required }.is_met(&view.watermark(read.shard))
     }
 
     /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.

@@ -51,7 +51,7 @@ impl PartitionState {
                     && applied.version == watermark.version =>
             {
                 source.on_advanced(applied, health, now);
-                source.sift_changes(&mut changes, view.subscriptions(shard));
+                source.sift_changes(&mut changes, view.subscriptions(shard), &mut self.context.kept_items);
                 self.on_advanced(shard, watermark, &changes, view, now);
             }
             // An advance that does not continue from the follower's position leaves a gap, so the stream is
@@ -152,9 +152,13 @@ impl PartitionState {
         let falls_back = watermark.version < had.version;
         let mut missed = usable_replay(missed, is_same_history, falls_back);
         let source = &mut self.context.sources[usize::from(shard)];
-        match &mut missed {
-            Some(missed) if source.is_remote() => source.sift_changes(missed, view.subscriptions(shard)),
-            _ => source.end_detour(),
+        if falls_back && is_same_history {
+            source.break_detour(view.watermark(shard));
+        } else if missed.is_none() || !source.is_remote() {
+            source.end_detour();
+        }
+        if let Some(missed) = &mut missed {
+            source.sift_changes(missed, view.subscriptions(shard), &mut self.context.kept_items);
         }
         let from = &view.topology.node(from).name;
         if falls_back {
@@ -171,7 +175,7 @@ impl PartitionState {
             self.drop_cache(shard, view);
         }
         if !is_same_history {
-            self.context.kept_items.forget_shard(shard);
+            self.context.forget_kept(shard);
             self.load_barriers.remove(&shard);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {
@@ -179,7 +183,6 @@ impl PartitionState {
         }
         self.context.watermarks[usize::from(shard)] = watermark;
         let missed = missed.unwrap_or_default();
-        self.context.kept_items.note_changes(&missed);
         view.advance(shard, watermark, &missed, now);
         self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
@@ -226,7 +229,6 @@ impl PartitionState {
             unsubscribe,
         );
         self.context.watermarks[usize::from(shard)] = watermark;
-        self.context.kept_items.note_changes(changes);
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);
         self.follow_load(shard, view);

@@ -169,5 +169,5 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         AnswerContent::Shown(_, _, seen) => Some(seen),
         _ => None,
     });
-    assert_eq!(recorded, Some(SeenVersion::absent(shard, 100)));
+    assert_eq!(recorded, Some(SeenVersion::exactly_absent(shard, 100)));
 }

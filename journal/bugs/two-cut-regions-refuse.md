@@ -76,7 +76,9 @@ It does not cover a replica that runs, but [cannot save the write](stalled-disk-
 The argument above needs a region all of whose processes are silent although they have been started. A follower opens no store, and [such a region cannot be told from one that is cut off](starved-leaders-look-like-partition.md) anyway.
 
 **The fix.** The follower asks the leaders within reach, the newer replica's among them, whom they hear. If a region with a follower has been silent to all of them for 2.4 s, while one of them was listening, the faults have not healed, and promise 4 sets no bound.
-A newer replica that gives the follower no stream then [holds no reads](../../core/follower/src/source/health.rs).
+A newer replica that is not current then [holds no reads](../../core/follower/src/source/health.rs).
+
+Nor does a slow voter, if most voters are in such regions. Each leader says how long it has been listening. At first the follower counted that from its own first question, which was too late: `cut_region_refuses_reads.py` had up to a quarter of its reads refused between two lossy regions.
 
 **The tests.** `a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away`. The three scripts of the cases above hold, and so does `stale_beside_an_unproven_replica.py`, in which b's follower runs.
 

@@ -24,7 +24,7 @@ pub struct Contacts {
     heard_here: BTreeMap<RegionId, Range<Millis>>,
     /// When any node within reach last heard from each region.
     heard_anywhere: BTreeMap<RegionId, Millis>,
-    /// The latest period in which each leader answered every request promptly, and so was listening.
+    /// The latest period in which each leader is known to have been listening.
     listening: BTreeMap<NodeId, Range<Millis>>,
     /// The leaders whose machines have lately accepted no connection.
     unreachable: BTreeSet<NodeId>,
@@ -35,7 +35,6 @@ pub struct Contacts {
 impl Contacts {
     /// Notes whether the leader's machine accepts connections, which its kernel does even if the process gets no CPU.
     pub fn note_dial(&mut self, leader: NodeId, accepts: bool) {
-        self.listening.remove(&leader);
         match accepts {
             true => self.unreachable.remove(&leader),
             false => self.unreachable.insert(leader),
@@ -44,7 +43,11 @@ impl Contacts {
 
     /// Notes that a message from the region reached the follower's region at that time.
     pub fn note_heard(&mut self, region: RegionId, at: Millis) {
-        extend(self.heard_here.entry(region).or_insert(at..at), at, FALL_BACK_AFTER);
+        let period = self.heard_here.entry(region).or_insert(at..at);
+        if at > period.end + FALL_BACK_AFTER {
+            period.start = at;
+        }
+        period.end = period.end.max(at);
         self.note_heard_anywhere(region, at);
     }
 
@@ -58,6 +61,7 @@ impl Contacts {
         &mut self,
         (leader, round_trip): (NodeId, Millis),
         asked_at: Millis,
+        listened_for: Millis,
         silences: &[(RegionId, Millis)],
         now: Now,
     ) {
@@ -70,9 +74,7 @@ impl Contacts {
             }
         }
         if now.since(dated) < 2 * HEARTBEAT_EVERY {
-            extend(self.listening.entry(leader).or_insert(dated..dated), dated, SILENT_AFTER);
-        } else {
-            self.listening.remove(&leader);
+            self.listening.insert(leader, dated.saturating_sub(listened_for)..dated);
         }
     }
 
@@ -83,27 +85,15 @@ impl Contacts {
         }
     }
 
-    /// Whether a leader has just listened for a region in vain, and nobody else has heard it either. That shows a fault only
+    /// Whether a leader has just listened for the region in vain, and nobody else has heard it either. That shows a fault only
     /// if the region has a follower, and if followers stay connected to every leader, since a leader that is opening its
     /// store is silent too.
-    fn is_a_region_away(&self, topology: &Topology, now: Now) -> bool {
-        let is_silent = |region| {
-            let heard_at = self.heard_anywhere.get(&region).copied().unwrap_or(0);
-            let mut recent = self.listening.values().filter(|it| now.since(it.end) < SILENT_AFTER);
-            recent.any(|it| it.end >= it.start.max(heard_at) + FALL_BACK_AFTER)
-        };
-        let has_follower =
-            |region| topology.present_in(region, Role::Follower).any(|node| !topology.node(node).seat);
-        (0..topology.regions().len() as RegionId).any(|region| is_silent(region) && has_follower(region))
+    fn is_away(&self, region: RegionId, topology: &Topology, now: Now) -> bool {
+        let heard_at = self.heard_anywhere.get(&region).copied().unwrap_or(0);
+        let mut recent = self.listening.values().filter(|it| now.since(it.end) < SILENT_AFTER);
+        recent.any(|it| it.end >= it.start.max(heard_at) + FALL_BACK_AFTER)
+            && topology.present_in(region, Role::Follower).any(|node| !topology.node(node).seat)
     }
-}
-
-/// Adds a time to the period, which begins afresh after a longer gap.
-fn extend(period: &mut Range<Millis>, at: Millis, longest_gap: Millis) {
-    if at > period.end + longest_gap {
-        period.start = at;
-    }
-    period.end = period.end.max(at);
 }
 
 impl Source {
@@ -135,7 +125,13 @@ impl Source {
         if self.knows_current_replica(now) {
             return;
         }
-        self.is_a_region_away = self.keeps_remote_connections && contacts.is_a_region_away(topology, now);
+        let is_away = |region| self.keeps_remote_connections && contacts.is_away(region, topology, now);
+        self.is_a_region_away = (0..topology.regions().len() as RegionId).any(is_away);
+        // The region is cut off from the shard's majority, whether or not another voter is cut off with it.
+        let voters = self.replicas.iter().filter(|replica| replica.is_voter);
+        if 2 * voters.clone().filter(|voter| is_away(voter.region)).count() > voters.count() {
+            return;
+        }
         fail::fail_point!("slow-voter-taken-for-partition", |_| ());
         let slow = self.replicas.iter().filter(|replica| {
             let may_run = !contacts.unreachable.contains(&replica.node);

@@ -70,13 +70,13 @@ impl Source {
     /// When the follower last knew both that some replica is ahead of it, and that its region is not cut off. That
     /// replica need not be current, or allowed to answer: whatever it has applied was committed.
     ///
-    /// But while a region is away, promise 4 sets no bound, and a replica that gives no stream may stay so until the heal. To wait
-    /// for it would break promise 7.
+    /// But while a region is away, promise 4 sets no bound, and to wait for a replica that gives no stream, or a poor one, would
+    /// break promise 7. A restarted replica that is known to be intact still counts, because only a hold makes the rule take it.
     fn known_behind_at(&self) -> Option<Millis> {
         let (mut ahead_at, mut remote_at) = (None, None);
         for replica in &self.replicas {
             let Some(heartbeat) = &replica.heartbeat else { continue };
-            let is_awaited = heartbeat.may_stream() || !self.is_a_region_away;
+            let is_awaited = !self.is_a_region_away || heartbeat.is_known_intact;
             if is_awaited && !reaches(&self.position, &heartbeat.status.position) {
                 ahead_at = ahead_at.max(Some(heartbeat.dated));
             }

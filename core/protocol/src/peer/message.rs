@@ -372,6 +372,8 @@ pub enum Message {
     Contacts {
         /// The request's stamp.
         stamp: Millis,
+        /// For how long the leader has been reading its connections without a stall.
+        listened_for: Millis,
         /// Each region that the leader has heard from since it started, and how long ago it last did.
         silences: Vec<(RegionId, Millis)>,
     },

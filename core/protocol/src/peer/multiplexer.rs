@@ -79,7 +79,7 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     #[inline]
     pub fn exchange(&mut self, steady: Millis, read_clocks: impl FnOnce() -> Now) -> bool {
         self.announce_new_keys();
-        self.regions_heard.now = steady;
+        self.regions_heard.note_iteration(steady);
         let is_due = self.clocks.is_due(steady);
         if is_due {
             self.clocks.run(read_clocks(), &self.topology, &mut self.connections);
@@ -175,8 +175,14 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
 
     /// Answers a [`Message::ContactRequest`].
     pub fn report_contacts(&mut self, follower: NodeId, stamp: Millis) {
-        self.connections
-            .send(follower, &Message::Contacts { stamp, silences: self.regions_heard.silences() });
+        self.connections.send(
+            follower,
+            &Message::Contacts {
+                stamp,
+                listened_for: self.regions_heard.listened_for(),
+                silences: self.regions_heard.silences(),
+            },
+        );
     }
 
     /// Handles a message about cluster configs, keys or clocks, and ignores any other.

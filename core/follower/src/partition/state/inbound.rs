@@ -41,9 +41,9 @@ impl PartitionState {
                 self.context.contacts.note_heard(view.topology.region_of(from), now.steady);
                 replicas.into_iter().for_each(|status| self.on_heartbeat(from, status, stamp, view, now))
             }
-            Message::Contacts { stamp, silences } => {
+            Message::Contacts { stamp, listened_for, silences } => {
                 let round_trip = view.topology.distance(view.me, from);
-                self.context.contacts.note_report((from, round_trip), stamp, &silences, now);
+                self.context.contacts.note_report((from, round_trip), stamp, listened_for, &silences, now);
                 self.context.contacts.note_heard(view.topology.region_of(from), now.steady);
             }
             Message::LastReported { shard, reported } => {

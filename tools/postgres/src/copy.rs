@@ -25,6 +25,7 @@ pub async fn copy(
     server: &Server,
     mapping: &Mapping,
     is_repeat: bool,
+    server_started: Option<String>,
 ) -> Result<Progress> {
     let name = &mapping.name;
     postgres.check_free_slots(name)?;
@@ -33,7 +34,7 @@ pub async fn copy(
     }
     postgres.publish(name, target.schema)?;
     target.define_link_types().await?;
-    checkpoints.save(&Checkpoint::Copying).await?;
+    checkpoints.save(&Checkpoint::Copying { server_started }).await?;
     let old_slot = OldSlot::retire(postgres, server, name)?;
     let copied = copy_snapshot(postgres, target, checkpoints, mapping, is_repeat).await;
     let dropped = old_slot.finish().await;

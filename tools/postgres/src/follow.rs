@@ -84,10 +84,16 @@ impl Migration {
         let mut owner = Postgres::connect(&self.server)?;
         owner.lock(name)?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
-        if !is_stuck()? || !matches!(checkpoint, Some(Checkpoint::Copying | Checkpoint::Following(_))) {
-            return Ok(());
+        match checkpoint {
+            _ if !is_stuck()? => return Ok(()),
+            None | Some(Checkpoint::Finished) => return Ok(()),
+            Some(Checkpoint::Copying { .. }) => {}
+            Some(Checkpoint::Following(progress)) => {
+                let slot = owner.read_slot(name)?;
+                check_slot(&mut owner, name, slot, &progress)?;
+                checkpoints.save(&Checkpoint::Copying { server_started: Some(owner.start_time()?) }).await?
+            }
         }
-        checkpoints.save(&Checkpoint::Copying).await?;
         let (mut old_slot, started_at) = (OldSlot::retire(&mut owner, &self.server, name)?, Instant::now());
         while is_stuck().unwrap_or(false) && started_at.elapsed() < CONFIRM_TIMEOUT {
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -119,11 +125,22 @@ impl Migration {
         attempts.has_connected = true;
 
         let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
+        let mut server_started = None;
         let resumed = match checkpoint {
             Some(Checkpoint::Following(progress)) if !attempts.must_copy_again => {
                 let slot = check_slot(&mut sql, name, slot, &progress)?;
                 let validity = check_schema(&mut sql, name, &schema, &progress)?;
+                server_started = Some(sql.start_time()?);
                 (validity == Validity::Valid).then_some((slot.confirmed, progress))
+            }
+            Some(Checkpoint::Copying { server_started: Some(time) }) if !attempts.must_copy_again => {
+                ensure!(
+                    time == replication.start_time()?,
+                    "PostgreSQL has restarted or been replaced during a new copy, so it may have gone back to an earlier \
+                     state. To make Liana equal to it, run again with --copy-again"
+                );
+                server_started = Some(time);
+                None
             }
             None if slot.is_some() && !attempts.must_copy_again => bail!(
                 "PostgreSQL has a replication slot '{name}', but this cluster has no checkpoint for it. If the slot \
@@ -134,9 +151,16 @@ impl Migration {
         let (start, progress) = match resumed {
             Some(resumed) => resumed,
             None => {
-                let progress =
-                    copy(&mut replication, &target, &mut checkpoints, &self.server, &self.mapping, is_repeat)
-                        .await?;
+                let progress = copy(
+                    &mut replication,
+                    &target,
+                    &mut checkpoints,
+                    &self.server,
+                    &self.mapping,
+                    is_repeat,
+                    server_started,
+                )
+                .await?;
                 (progress.saved.lsn, progress)
             }
         };

@@ -86,7 +86,7 @@ impl Migration {
         postgres.lock(name)?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         ensure!(
-            matches!(checkpoint, Some(Checkpoint::Copying | Checkpoint::Following(_)))
+            matches!(checkpoint, Some(Checkpoint::Copying { .. } | Checkpoint::Following(_)))
                 || postgres.read_slot(name)?.is_none(),
             "this cluster has no checkpoint for the slot '{name}', which may feed another cluster. To remove the slot \
              anyway, run in PostgreSQL: SELECT pg_drop_replication_slot('{name}')"

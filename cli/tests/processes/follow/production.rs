@@ -199,3 +199,25 @@ fn no_command_that_returns_after_the_finish_overwrites_the_applications_writes()
     let _follow = migration.follow("--copy-again");
     migration.assert_same_data();
 }
+
+#[test]
+fn a_copy_that_nobody_has_asked_for_does_not_go_on_from_a_restored_postgresql() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut migration = Migration::new(&env);
+    migration.postgres.crash_and_run("cp -a data old");
+    let follow = migration.follow("");
+    migration.commit("INSERT INTO users (id) VALUES (1)");
+    // An open transaction holds the new copy up.
+    let url = migration.postgres.url.clone();
+    std::thread::spawn(move || Postgres::try_sql(&url, "SELECT txid_current(), pg_sleep(600)"));
+    eventually("it is open", || {
+        !migration.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'").is_empty()
+    });
+    migration.sql("ALTER TABLE users DROP CONSTRAINT users_pkey, ADD PRIMARY KEY (id)");
+    eventually("a new copy begins", || follow.output().contains("Starting the copy again"));
+
+    migration.postgres.crash_and_run("rm -r data && mv old data");
+    assert_stops_with(follow, "may have gone back");
+    assert!(Client::connect(&env.address()).data(USERS + 1).is_some());
+}

@@ -175,3 +175,20 @@ fn a_table_that_has_left_the_mapping_takes_updates_without_a_replica_identity() 
     let _follow = migration.follow("--copy-again");
     migration.commit("ALTER TABLE likes DROP CONSTRAINT likes_pkey; UPDATE likes SET stars = 1");
 }
+
+#[test]
+fn a_table_whose_column_list_lacks_part_of_its_replica_identity_is_unpublished() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    // Column lists came with version 15.
+    if migration.postgres.version() < 15 {
+        return;
+    }
+    migration.set_mapping("[[objects]]\ntable = 'users'\ntype = 'user'\nid_space = 1\ncolumns = ['karma']");
+    migration.sql("CREATE PUBLICATION liana FOR TABLE users (id, karma)");
+    let follow = migration.follow("");
+    migration.sql("ALTER TABLE users REPLICA IDENTITY FULL");
+    assert_stops_with(follow, "users was taken out of the publication");
+    migration.sql("UPDATE users SET karma = 1");
+}

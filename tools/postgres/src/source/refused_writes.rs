@@ -1,7 +1,8 @@
 //! Keeps the publication from harming the application.
 //!
 //! PostgreSQL refuses every `UPDATE` and `DELETE` on a published table whose replica identity it cannot publish. That is so
-//! if the table has none, and from version 18 also if the identity has a generated column that the publication leaves out.
+//! if the table has none, if a column list leaves part of it out, and from version 18 also
+//! if the identity has a generated column that the publication leaves out.
 //! The refusals go on after `liana follow` has stopped, so stopping is not enough.
 
 use anyhow::{Context, Result, bail};
@@ -14,12 +15,9 @@ use crate::projection::Oid;
 impl Postgres {
     /// Fails if the table would refuse writes while it is in the publication.
     pub(super) fn check_publishable(&mut self, name: &str, table: Oid) -> Result<()> {
-        match self.unpublishable(name, &format!("c.oid = {table}"))?.pop() {
-            Some([table, column]) => {
-                bail!(
-                    "PostgreSQL refuses updates to {table} while it is published, {}",
-                    cause(&table, &column)
-                )
+        match self.unpublishable(name, &format!("c.oid = {table}"))?.last() {
+            Some(found @ [table, ..]) => {
+                bail!("PostgreSQL refuses updates to {table} while it is published, {}", cause(found))
             }
             None => Ok(()),
         }
@@ -39,8 +37,8 @@ impl Postgres {
     /// longer streamed.
     pub fn unpublish_refusing_tables(&mut self, name: &str) -> Result<()> {
         let refusing = self.unpublishable(name, &is_published(name))?;
-        let Some([table, column]) = refusing.first() else { return Ok(()) };
-        let tables = Vec::from_iter(refusing.iter().map(|[table, _]| format!("ONLY {table}")));
+        let Some(found @ [table, ..]) = refusing.first() else { return Ok(()) };
+        let tables = Vec::from_iter(refusing.iter().map(|[table, ..]| format!("ONLY {table}")));
         let sql = format!("ALTER PUBLICATION \"{name}\" DROP TABLE {}", tables.join(", "));
         self.execute(&sql).with_context(|| {
             format!("PostgreSQL is refusing your updates to {table}; ask the publication's owner to run `{sql}` at once")
@@ -48,23 +46,27 @@ impl Postgres {
         bail!(
             "{table} was taken out of the publication, because PostgreSQL had begun to refuse updates to it, {}. Then run \
              again with --copy-again",
-            cause(table, column)
+            cause(found)
         )
     }
 
-    /// Returns the unpublishable tables `c` that meet the condition, each with the generated column to blame, if any.
-    fn unpublishable(&mut self, name: &str, condition: &str) -> Result<Vec<[String; 2]>> {
-        // Only version 18 and later have `pubgencols`, so the query cannot name that column.
+    /// Returns the unpublishable tables `c` that meet the condition, each with the generated column to blame, if any,
+    /// and whether its column list is.
+    fn unpublishable(&mut self, name: &str, condition: &str) -> Result<Vec<[String; 3]>> {
+        // Only version 18 and later have `pubgencols`, and 15 and later `prattrs`, so the query cannot name those columns.
         self.query(&format!(
-            "SELECT c.oid::regclass, a.attname FROM pg_class c
+            "SELECT c.oid::regclass, a.attname, r.oid IS NOT NULL FROM pg_class c
              LEFT JOIN pg_index i ON i.indexrelid = pg_get_replica_identity_index(c.oid)
              LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attgenerated <> '' AND NOT a.attisdropped
                  AND current_setting('server_version_num')::int >= 180000
                  AND (c.relreplident = 'f' OR a.attnum = ANY((i.indkey::int2[])[0:i.indnkeyatts - 1]))
                  AND NOT EXISTS (SELECT FROM pg_publication p
                      WHERE pubname = '{name}' AND to_jsonb(p) ->> 'pubgencols' = a.attgenerated::text)
+             LEFT JOIN pg_publication_rel r ON r.prrelid = c.oid AND to_jsonb(r) ->> 'prattrs' IS NOT NULL
+                 AND r.prpubid = (SELECT oid FROM pg_publication WHERE pubname = '{name}')
+                 AND (c.relreplident = 'f' OR NOT to_jsonb(r) -> 'prattrs' @> to_jsonb((i.indkey::int2[])[0:i.indnkeyatts - 1]))
              WHERE {condition} AND c.relkind = 'r'
-             AND (a.attname IS NOT NULL OR (c.relreplident <> 'f' AND i.indexrelid IS NULL))"
+             AND (a.attname IS NOT NULL OR r.oid IS NOT NULL OR (c.relreplident <> 'f' AND i.indexrelid IS NULL))"
         ))
     }
 }
@@ -75,8 +77,10 @@ fn is_published(name: &str) -> String {
     )
 }
 
-fn cause(table: &str, generated_column: &str) -> String {
-    let fault = if generated_column.is_empty() {
+fn cause([table, generated_column, has_short_list]: &[String; 3]) -> String {
+    let fault = if has_short_list == "t" {
+        "the publication's list of its columns does not cover its replica identity".to_owned()
+    } else if generated_column.is_empty() {
         "it has no replica identity".to_owned()
     } else {
         format!("its replica identity has the generated column '{generated_column}'")

@@ -185,6 +185,11 @@ impl Postgres {
         self.execute(&sql).map(drop).with_context(hint)
     }
 
+    pub fn start_time(&mut self) -> Result<String> {
+        let [time] = self.query_one("SELECT extract(epoch FROM pg_postmaster_start_time())")?;
+        Ok(time)
+    }
+
     /// The end of the log on disk.
     pub fn current_lsn(&mut self) -> Result<Lsn> {
         let [lsn] = self.query_one("SELECT pg_current_wal_flush_lsn()")?;

@@ -19,7 +19,12 @@ const OBJECT_TYPE: &str = "postgres_checkpoint";
 #[serde(tag = "phase", rename_all = "lowercase")]
 pub enum Checkpoint {
     /// A copy has begun, so Liana may hold any part of it.
-    Copying,
+    Copying {
+        /// When PostgreSQL had started, if no operator has asked for the copy. Without a slot, nothing else shows that it has not
+        /// gone back to an earlier state since.
+        #[serde(default)]
+        server_started: Option<String>,
+    },
     Following(Progress),
     /// The application may since have written to Liana. Without this, a command that returns would take itself for the first.
     Finished,

@@ -11,9 +11,8 @@
 **Fix.** `ExpiryDriver::tick` proposes a barrier for each shard with deadlines whose age has not been logged for 1.5 s, whether or not a read has reached it.
 In one run with 1.6 million objects on a busy machine, the last sample was then read 4.0 s late. With 1.8 million and the default number of shards, it was 4.1 s.
 
-**Cost.** During a burst, each waiting shard logs a small entry every 1.5 s.
+**Cost.** During a burst, each waiting shard logs a small entry every 1.5 s or sooner.
 
-**What it does not cover.** A barrier is applied after the shard's earlier expiries, which wait for their reads. In the simulator, with no page cache and 2,100 objects on each of 24 shards,
-samples were still read 5.6 s late when a read took 5 to 20 ms, and 13 s late at 12 to 50 ms. With reads of up to 5 ms none was 2 s late. That has not been tried on real disks.
+Slow disks needed [a further fix](burst-on-slow-disks-expires-late.md).
 
 **Test.** The story `an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines`.

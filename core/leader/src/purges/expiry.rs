@@ -13,11 +13,10 @@ use liana_model::{Millis, Now, ShardId};
 use liana_store::engine::{CopyPrefix, Result};
 use liana_store::{Reader, Replica, Store};
 
+use super::expiry_budget::{ExpiryBudget, MAX_BUDGET, Proposed};
 use crate::damage::unless_damaged;
 use crate::timeouts::PURGE_STEP_TIMEOUT;
 
-/// How many small objects one read may find, and so one command may name.
-const BUDGET: usize = 2048;
 /// A worker with this many commands on their way reads only once a tick. They fill a round trip between regions, and a
 /// client's write may wait behind all of them.
 const MAX_IN_FLIGHT: usize = 16;
@@ -31,6 +30,7 @@ const MAX_UNLOGGED_AGE: Millis = 1500;
 pub struct ExpiryDriver {
     /// The shards whose primaries are here, and which have ever had a deadline.
     shards: BTreeMap<ShardId, Progress>,
+    budget: ExpiryBudget,
     is_tick_due: bool,
     is_reading: bool,
     /// The last read used up its budget, so the next does not wait for a tick.
@@ -73,17 +73,20 @@ struct ShardRead {
     age: Millis,
     /// `None` if the budget did not reach the shard. Otherwise what is due, and whether that is all.
     found: Option<(Vec<Expiry>, bool)>,
+    cost: usize,
 }
 
 impl ExpiryDriver {
     /// Followers hide objects by the age in the log, so that must not wait for a read.
     pub fn tick(&mut self, store: &mut Store, now: Now) {
         self.is_tick_due = true;
+        // In a burst, each entry also waits for the reads of the expiries before it.
+        let unlogged = if self.is_behind { REST } else { MAX_UNLOGGED_AGE };
         for (&shard, progress) in &mut self.shards {
             let Some(replica) = store.replica(shard) else { continue };
             progress.note_age(replica, now);
             if progress.earliest <= replica.latest_deadline()
-                && now.since(progress.age.1) >= MAX_UNLOGGED_AGE
+                && now.since(progress.age.1) >= unlogged
                 && now.since(progress.barrier_at) >= REST
             {
                 progress.barrier_at = now.steady;
@@ -97,6 +100,7 @@ impl ExpiryDriver {
         if self.is_reading || !(self.is_tick_due || self.is_behind && self.has_room(store, now)) {
             return None;
         }
+        let budget = Some(self.budget.of_next_read(store, now)).filter(|&budget| budget > 0)?;
         self.is_tick_due = false;
         self.shards
             .retain(|&shard, progress| store.replica(shard).and_then(term_to_drive) == Some(progress.term));
@@ -109,7 +113,7 @@ impl ExpiryDriver {
         }
         shards.sort_by_key(|read| self.shards[&read.shard].next_read_at);
         self.is_reading = !shards.is_empty();
-        self.is_reading.then(|| ExpiryRead { reader: store.reader(), shards, budget: BUDGET })
+        self.is_reading.then(|| ExpiryRead { reader: store.reader(), shards, budget })
     }
 
     fn has_room(&self, store: &Store, now: Now) -> bool {
@@ -127,7 +131,7 @@ impl ExpiryDriver {
         let Some(read) = self.finished.take() else { return };
         self.is_reading = false;
         self.is_behind = read.budget == 0;
-        for ShardRead { shard, term, applied_age, found, .. } in read.shards {
+        for ShardRead { shard, term, applied_age, found, cost, .. } in read.shards {
             let (Some((mut due, is_all)), Some(progress), Some(replica)) =
                 (found, self.shards.get_mut(&shard), store.replica(shard))
             else {
@@ -150,6 +154,7 @@ impl ExpiryDriver {
                 !due.is_empty() && store.propose(shard, Some(term), None, Command::Expire(due)).is_ok();
             if is_proposed {
                 (progress.commands_proposed, progress.proposed_at) = (commands + 1, now.steady);
+                self.budget.note(Proposed { shard, number: commands + 1, cost, at: now.steady });
             }
             progress.resume = next.filter(|_| is_proposed);
             progress.next_read_at = now.steady + if progress.resume.is_some() { 0 } else { REST };
@@ -186,7 +191,8 @@ impl Progress {
         let applied_age = self.age.0;
         let earliest =
             if replica.format() >= Format::STRICT { replica.earliest_deadline() } else { self.earliest };
-        let has_room = replica.purges().room_for_expiries() >= BUDGET * (self.in_flight(replica, now) + 1);
+        let has_room =
+            replica.purges().room_for_expiries() >= MAX_BUDGET * (self.in_flight(replica, now) + 1);
         let is_due = now.steady >= self.next_read_at
             && earliest <= replica.latest_deadline()
             && (has_room || now.since(self.proposed_at) >= REST);
@@ -198,6 +204,7 @@ impl Progress {
             applied_age,
             age: applied_age.saturating_add(now.since(self.age.1)),
             found: None,
+            cost: 0,
         })
     }
 }
@@ -205,9 +212,11 @@ impl Progress {
 impl ExpiryRead {
     pub fn run(mut self) -> Result<ExpiryRead> {
         for shard in &mut self.shards {
+            let before = self.budget;
             // The store quarantines a damaged copy on its next tick, and the next primary reads its own index.
             let due = self.reader.due_expiries(shard.prefix, shard.from, shard.age, &mut self.budget);
             shard.found = unless_damaged(due)?.map(|due| (due, self.budget > 0));
+            shard.cost = before - self.budget;
             if self.budget == 0 {
                 break;
             }

@@ -11,6 +11,7 @@
 //! All progress is in the shard's log. This module keeps only whose turn it is, which a new primary does not need.
 
 mod expiry;
+mod expiry_budget;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};

@@ -60,7 +60,7 @@ fn an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines
             let ttl = (moment - cluster.world.now()) / MS;
             save(&mut cluster, HOME.follower, block(ids.iter().map(|&id| story(id, ttl))))?;
         }
-        samples.push(ids[0]);
+        samples.push(ids[2099]);
     }
     let read_samples = |cluster: &mut Cluster| -> Checked<Vec<String>> {
         samples.iter().map(|&id| cluster.read(HOME.follower, get(id)).map(data_or_error)).collect()
@@ -71,6 +71,31 @@ fn an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines
     cluster.run_for(6 * SECOND)?;
     // The first few shards have had their turn, and the slow reads now keep them from applying their logs.
     assert_eq!(read_samples(&mut cluster)?[12..], ["nil"; 12]);
-    assert_eq!(cluster.model.expiring_objects(), 24 * 2100);
+    // Each sample is the last of 700 with its deadline, so none has been deleted.
+    assert!(cluster.model.expiring_objects() > 24 * 2100 - 700);
+    Ok(())
+}
+
+#[test]
+fn a_burst_of_objects_that_slow_disks_must_read_is_hidden_in_time() -> Checked {
+    let mut setup = Setup::standard(1, Survive::Nothing);
+    setup.spec.shards = 24;
+    let slow = Latencies { read: 50 * MS, ..setup.latencies };
+    let mut cluster = Cluster::ready(setup)?;
+    let (moment, mut samples) = (cluster.world.now() + 30 * SECOND, Vec::new());
+    for shard in 0..24 {
+        let ids = Vec::from_iter(cluster.ids_on(shard).take(2100));
+        for ids in ids.chunks(700) {
+            let ttl = (moment - cluster.world.now()) / MS;
+            save(&mut cluster, HOME.follower, block(ids.iter().map(|&id| story(id, ttl))))?;
+        }
+        samples.push(ids[2099]);
+        assert_ne!(data_or_error(cluster.read(HOME.follower, get(ids[2099]))?), "nil");
+    }
+    cluster.world.set_latencies(HOME.leader, slow);
+    cluster.run_for(moment + 5 * SECOND - cluster.world.now())?;
+    for id in samples {
+        assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "nil");
+    }
     Ok(())
 }

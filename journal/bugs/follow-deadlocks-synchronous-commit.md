@@ -15,6 +15,9 @@ once its `xmax` names a transaction that has not aborted. The stream then ends b
 
 **The cost.** One more session in PostgreSQL. A drop of the index that is later rolled back can restart the stream.
 
-**With no other standby**, a commit that called for a new copy still hung: the next attempt waited for its lock, and a copy's slot waits for open transactions. If such a commit has waited for a second,
-the command now records that it needs a new copy. Until that ends, the old slot [confirms all that it is sent](../../tools/postgres/src/source/old_slot.rs). To confirm only during the copy failed, since the attempt never got so far.
-The test is `a_commit_that_calls_for_a_new_copy_is_confirmed`. A command that starts while such a commit waits notices it only if its user has `pg_read_all_stats`.
+**With no other standby**, a commit that called for a new copy still hung: the next attempt waited for its lock, and a copy's slot waits for open transactions. If the commit that the stream has refused waits for a second,
+the command now records that it needs a new copy. Until that ends, a temporary twin of the old slot [confirms all that it is sent](../../tools/postgres/src/source/old_slot.rs). A command that starts while such a commit waits says so, and needs `--copy-again`.
+The tests are `a_commit_that_calls_for_a_new_copy_is_confirmed` and the two after it.
+
+To confirm only during the copy failed, since the attempt never got so far. An independent test of the next version found two bugs. It copied for any waiting commit, even that of a named standby, and so overwrote Liana with a restored PostgreSQL.
+And it kept the old slot itself, which a killed copy left behind.

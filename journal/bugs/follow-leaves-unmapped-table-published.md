@@ -8,7 +8,8 @@
 
 **Cause.** A copy kept any publication that had every mapped table, and only mapped tables are watched.
 
-**Fix.** A copy takes the other tables out of the publication, if its user owns that.
+**Fix.** `--copy-again` takes the last copy's other tables out of the publication, if its user owns that, and says so.
+At first it took out every other table. An independent test of the fix showed that this cut off another subscriber.
 
 **Test.** `a_table_that_has_left_the_mapping_takes_updates_without_a_replica_identity`.
 

@@ -7,25 +7,33 @@ use indicatif::HumanCount;
 use liana_data::KeyRegistry;
 
 use crate::changes::StreamPosition;
+use crate::follow::Migration;
 use crate::lag::REPORT_INTERVAL;
-use crate::mapping::Mapping;
+use crate::origin::Origin;
 use crate::projection::Projection;
 use crate::retry::Temporary;
-use crate::source::{OldSlot, Postgres, Server};
+use crate::source::{Postgres, StandIn};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Step, Target, Writer};
+
+pub struct Reason {
+    /// An earlier run has written to Liana, and so Liana may hold items whose rows have since been deleted.
+    pub is_repeat: bool,
+    /// See [`Checkpoint::Copying`].
+    pub server_started: Option<String>,
+    /// Those of the last whole copy, if an operator has asked for this one.
+    pub former_origins: Vec<Origin>,
+}
 
 /// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues.
 ///
-/// A snapshot ends with its connection, so an interrupted copy starts over. `is_repeat` says that an earlier run has
-/// written to Liana, and so Liana may hold items whose rows have since been deleted.
+/// A snapshot ends with its connection, so an interrupted copy starts over.
 pub async fn copy(
     postgres: &mut Postgres,
     target: &Target<'_>,
     checkpoints: &mut CheckpointStore,
-    server: &Server,
-    mapping: &Mapping,
-    is_repeat: bool,
-    server_started: Option<String>,
+    Migration { server, mapping, .. }: &Migration,
+    Reason { is_repeat, server_started, former_origins }: Reason,
+    stand_in: &mut Option<StandIn>,
 ) -> Result<Progress> {
     let name = &mapping.name;
     postgres.check_free_slots(name)?;
@@ -33,27 +41,10 @@ pub async fn copy(
         postgres.check_readable(projection)?;
     }
     postgres.publish(name, target.schema)?;
+    postgres.unpublish_unmapped_tables(name, target.schema, &former_origins)?;
     target.define_link_types().await?;
     checkpoints.save(&Checkpoint::Copying { server_started }).await?;
-    let old_slot = OldSlot::retire(postgres, server, name)?;
-    let copied = copy_snapshot(postgres, target, checkpoints, mapping, is_repeat).await;
-    let dropped = old_slot.finish().await;
-    let (temporary_slot, progress) = copied?;
-    dropped?;
-    postgres.keep_slot(&temporary_slot, name)?;
-    checkpoints.save_progress(&progress).await?;
-    Ok(progress)
-}
-
-/// Also returns the name of the snapshot's temporary slot.
-async fn copy_snapshot(
-    postgres: &mut Postgres,
-    target: &Target<'_>,
-    checkpoints: &mut CheckpointStore,
-    mapping: &Mapping,
-    is_repeat: bool,
-) -> Result<(String, Progress)> {
-    let name = &mapping.name;
+    *stand_in = postgres.retire_slot(server, name)?.or(stand_in.take());
     checkpoints.raise_fence(&target.cluster).await?;
     if is_repeat {
         println!("Starting the copy again");
@@ -79,6 +70,10 @@ async fn copy_snapshot(
         copy_table(postgres, projection, &mut writer_for(Step::Write)).await?;
     }
     postgres.end_snapshot()?;
+    if let Some(stand_in) = stand_in.take() {
+        stand_in.end(postgres).await?;
+    }
+    postgres.keep_slot(&temporary_slot, name)?;
 
     let progress = Progress {
         copy_id,
@@ -89,7 +84,8 @@ async fn copy_snapshot(
         saved: start,
         writing: start,
     };
-    Ok((temporary_slot, progress))
+    checkpoints.save_progress(&progress).await?;
+    Ok(progress)
 }
 
 async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &mut Writer<'_>) -> Result<()> {

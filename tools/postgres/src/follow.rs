@@ -8,21 +8,23 @@ use anyhow::{Result, bail, ensure};
 use liana_client::Client;
 use pg_walstream::format_lsn;
 
+use crate::changes::Lsn;
 use crate::continuity::LOG_DIFFERS;
-use crate::copy::copy;
+use crate::copy::{Reason, copy};
 use crate::lag::LagMeter;
 use crate::mapping::Mapping;
 use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
+use crate::projection::Schema;
 use crate::replicate::{Replicator, UNIQUENESS_CHANGED};
 use crate::retry::{Temporary, is_temporary};
-use crate::source::{OldSlot, Postgres, Server, Slot};
+use crate::source::{Postgres, Server, Slot, StandIn};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure that lasts this long before anything has worked is probably a mistake, such as a wrong address.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
-const CONFIRM_TIMEOUT: Duration = Duration::from_secs(60);
+const AWAITS_STANDBY: &str = "a commit keeps a mapped table locked while it waits for a synchronous standby";
 const GUARD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The two sides, and the mapping between them.
@@ -35,10 +37,12 @@ pub struct Migration {
 }
 
 /// What lasts from one attempt to the next.
+#[derive(Default)]
 struct Attempts {
     must_copy_again: bool,
     has_connected: bool,
     has_refused_commit: bool,
+    stand_in: Option<StandIn>,
 }
 
 impl Migration {
@@ -58,7 +62,7 @@ impl Migration {
 
     async fn repeat_attempts(&self, must_copy_again: bool) -> Result<()> {
         let started_at = Instant::now();
-        let mut attempts = Attempts { must_copy_again, has_connected: false, has_refused_commit: false };
+        let mut attempts = Attempts { must_copy_again, ..Attempts::default() };
         loop {
             let Err(error) = self.attempt(&mut attempts).await;
             if !is_temporary(&error) || (!attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT) {
@@ -70,46 +74,89 @@ impl Migration {
         }
     }
 
-    /// A commit that only this command can confirm may have locked a table that it must first read. It then gives up its
-    /// position for a new copy, after which it may confirm anything.
-    async fn end_deadlock(&self, sql: &mut Postgres, is_suspected: bool) -> Result<()> {
+    /// A commit that only this command can confirm may have locked a table that it must first read. If a new copy is due anyway,
+    /// it gives up its position now, after which it may confirm anything.
+    async fn end_deadlock(&self, sql: &mut Postgres, attempts: &mut Attempts) -> Result<()> {
         let name = &self.mapping.name;
-        let first = sql.unconfirmed_commits(name, is_suspected)?;
+        let first = sql.unconfirmed_commits(name, attempts.has_refused_commit)?;
         if first.is_empty() {
             return Ok(());
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
-        let mut is_stuck =
-            || anyhow::Ok(sql.unconfirmed_commits(name, is_suspected)?.iter().any(|it| first.contains(it)));
-        let mut owner = Postgres::connect(&self.server)?;
-        owner.lock(name)?;
+        if !sql.unconfirmed_commits(name, attempts.has_refused_commit)?.iter().any(|it| first.contains(it)) {
+            return Ok(());
+        }
+        sql.lock(name)?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         match checkpoint {
-            _ if !is_stuck()? => return Ok(()),
-            None | Some(Checkpoint::Finished) => return Ok(()),
             Some(Checkpoint::Copying { .. }) => {}
-            Some(Checkpoint::Following(progress)) => {
-                let slot = owner.read_slot(name)?;
-                check_slot(&mut owner, name, slot, &progress)?;
-                checkpoints.save(&Checkpoint::Copying { server_started: Some(owner.start_time()?) }).await?
+            Some(Checkpoint::Following(_)) if attempts.must_copy_again => {
+                checkpoints.save(&Checkpoint::Copying { server_started: None }).await?
+            }
+            Some(Checkpoint::Following(progress)) if attempts.has_refused_commit => {
+                let slot = sql.read_slot(name)?;
+                check_slot(sql, name, slot, &progress)?;
+                checkpoints.save(&Checkpoint::Copying { server_started: Some(sql.start_time()?) }).await?
+            }
+            _ => {
+                attempts.has_connected = true;
+                bail!(Temporary(format!(
+                    "{AWAITS_STANDBY}. If there is no other, change synchronous_standby_names, or run again with --copy-again"
+                )))
             }
         }
-        let (mut old_slot, started_at) = (OldSlot::retire(&mut owner, &self.server, name)?, Instant::now());
-        while is_stuck().unwrap_or(false) && started_at.elapsed() < CONFIRM_TIMEOUT {
-            tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-        old_slot.release().await?;
-        bail!(Temporary(
-            "a commit has waited for this command as its synchronous standby, so the tables need a new copy"
-                .to_owned()
-        ))
+        attempts.stand_in = sql.retire_slot(&self.server, name)?.or(attempts.stand_in.take());
+        bail!(Temporary(format!(
+            "{AWAITS_STANDBY}, so this command confirms it, and copies the tables again"
+        )))
+    }
+
+    /// Returns where the stream goes on, unless the tables must be copied. Fails if that needs an operator's word.
+    fn find_start(
+        &self,
+        sql: &mut Postgres,
+        schema: &Schema,
+        checkpoint: Option<Checkpoint>,
+        slot: Option<Slot>,
+        attempts: &Attempts,
+    ) -> Result<(Option<(Lsn, Progress)>, Reason)> {
+        let name = &self.mapping.name;
+        let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
+        let (mut server_started, mut former_origins) = (None, Vec::new());
+        let resumed = match checkpoint {
+            Some(Checkpoint::Following(progress)) if !attempts.must_copy_again => {
+                let slot = check_slot(sql, name, slot, &progress)?;
+                let validity = check_schema(sql, name, schema, &progress)?;
+                server_started = Some(sql.start_time()?);
+                (validity == Validity::Valid).then_some((slot.confirmed, progress))
+            }
+            Some(Checkpoint::Copying { server_started: Some(time) }) if !attempts.must_copy_again => {
+                ensure!(
+                    time == sql.start_time()?,
+                    "PostgreSQL has restarted or been replaced during a new copy, so it may have gone back to an earlier \
+                     state. To make Liana equal to it, run again with --copy-again"
+                );
+                server_started = Some(time);
+                None
+            }
+            Some(Checkpoint::Following(progress)) => {
+                former_origins = progress.origins;
+                None
+            }
+            None if slot.is_some() && !attempts.must_copy_again => bail!(
+                "PostgreSQL has a replication slot '{name}', but this cluster has no checkpoint for it. If the slot \
+                 feeds another cluster, give the mapping another name. Otherwise run again with --copy-again"
+            ),
+            _ => None,
+        };
+        Ok((resumed, Reason { is_repeat, server_started, former_origins }))
     }
 
     async fn attempt(&self, attempts: &mut Attempts) -> Result<Infallible> {
         let name = &self.mapping.name;
         let mut sql = Postgres::connect(&self.server)?;
         sql.check_wal_level()?;
-        self.end_deadlock(&mut sql, attempts.has_refused_commit).await?;
+        self.end_deadlock(&mut sql, attempts).await?;
         let schema = sql.read_schema(&self.mapping)?;
         let mut replication = Postgres::connect_for_replication(&self.server)?;
         replication.lock(name)?;
@@ -124,43 +171,13 @@ impl Migration {
         );
         attempts.has_connected = true;
 
-        let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
-        let mut server_started = None;
-        let resumed = match checkpoint {
-            Some(Checkpoint::Following(progress)) if !attempts.must_copy_again => {
-                let slot = check_slot(&mut sql, name, slot, &progress)?;
-                let validity = check_schema(&mut sql, name, &schema, &progress)?;
-                server_started = Some(sql.start_time()?);
-                (validity == Validity::Valid).then_some((slot.confirmed, progress))
-            }
-            Some(Checkpoint::Copying { server_started: Some(time) }) if !attempts.must_copy_again => {
-                ensure!(
-                    time == replication.start_time()?,
-                    "PostgreSQL has restarted or been replaced during a new copy, so it may have gone back to an earlier \
-                     state. To make Liana equal to it, run again with --copy-again"
-                );
-                server_started = Some(time);
-                None
-            }
-            None if slot.is_some() && !attempts.must_copy_again => bail!(
-                "PostgreSQL has a replication slot '{name}', but this cluster has no checkpoint for it. If the slot \
-                 feeds another cluster, give the mapping another name. Otherwise run again with --copy-again"
-            ),
-            _ => None,
-        };
+        let (resumed, reason) = self.find_start(&mut sql, &schema, checkpoint, slot, attempts)?;
         let (start, progress) = match resumed {
             Some(resumed) => resumed,
             None => {
-                let progress = copy(
-                    &mut replication,
-                    &target,
-                    &mut checkpoints,
-                    &self.server,
-                    &self.mapping,
-                    is_repeat,
-                    server_started,
-                )
-                .await?;
+                let progress =
+                    copy(&mut replication, &target, &mut checkpoints, self, reason, &mut attempts.stand_in)
+                        .await?;
                 (progress.saved.lsn, progress)
             }
         };

@@ -172,8 +172,10 @@ fn a_table_that_has_left_the_mapping_takes_updates_without_a_replica_identity() 
     let migration = Migration::new(&env);
     drop(migration.follow(""));
     migration.set_mapping("[[objects]]\ntable = 'users'\ntype = 'user'\nid_space = 1");
+    migration.sql("CREATE TABLE others (id int PRIMARY KEY); ALTER PUBLICATION liana ADD TABLE others");
     let _follow = migration.follow("--copy-again");
     migration.commit("ALTER TABLE likes DROP CONSTRAINT likes_pkey; UPDATE likes SET stars = 1");
+    assert!(migration.sql("SELECT tablename FROM pg_publication_tables").contains("others"));
 }
 
 #[test]

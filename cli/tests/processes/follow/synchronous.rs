@@ -87,3 +87,41 @@ fn a_commit_that_calls_for_a_new_copy_is_confirmed() {
     migration.run("--wait");
     migration.assert_same_data();
 }
+
+#[test]
+fn a_command_that_starts_beside_a_waiting_commit_copies_only_if_it_is_asked_to() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    drop(follow_as_only_standby(&migration));
+    let follow = std::cell::OnceCell::new();
+    commit_until(&migration, &["ALTER TABLE likes ADD unmapped int"], |has_committed| {
+        if !migration.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'").is_empty() {
+            follow.get_or_init(|| {
+                let unasked = env.spawn(&migration.command(""));
+                eventually("it waits", || unasked.output().contains("or run again with --copy-again"));
+                drop(unasked);
+                migration.follow("--copy-again")
+            });
+        }
+        has_committed
+    });
+}
+
+#[test]
+fn a_copy_that_is_killed_while_it_stands_in_for_a_standby_leaves_no_slot() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    drop(follow_as_only_standby(&migration));
+    let url = migration.postgres.url.clone();
+    std::thread::spawn(move || {
+        crate::harness::Postgres::try_sql(&url, "SELECT txid_current(), pg_sleep(600)")
+    });
+    let has_row = |rest: &str| !migration.sql(&format!("SELECT 1 FROM {rest}")).is_empty();
+    eventually("a transaction is open", || has_row("pg_stat_activity WHERE wait_event = 'PgSleep'"));
+    let copy = env.spawn(&migration.command("--copy-again"));
+    eventually("the copy waits", || copy.output().contains("Creating the replication slot"));
+    drop(copy);
+    eventually("no slot is left", || !has_row("pg_replication_slots"));
+}

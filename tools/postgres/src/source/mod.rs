@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pg_walstream::{PgReplicationConnection, PgResult, quote_literal};
 
 use crate::retry::{Temporary, is_temporary};
-pub use old_slot::OldSlot;
+pub use old_slot::StandIn;
 pub use server::Server;
 pub use slot::Slot;
 pub use stream::{ChangeStream, Event};

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Postgres;
 use crate::changes::Lsn;
+use crate::origin::Origin;
 use crate::projection::Schema;
 use crate::retry::Temporary;
 
@@ -153,7 +154,7 @@ impl Postgres {
     /// administrator may have done so beforehand.
     pub fn publish(&mut self, name: &str, schema: &Schema) -> Result<()> {
         if self.is_published(name, schema)? {
-            return self.unpublish_unmapped_tables(name, schema);
+            return Ok(());
         }
         let tables: BTreeSet<_> =
             schema.projections.iter().map(|projection| format!("ONLY {}", projection.sql_table)).collect();
@@ -164,17 +165,26 @@ impl Postgres {
         self.execute(&sql).map(drop).with_context(|| format!("ask the tables' owner to run `{sql}`"))
     }
 
-    /// Nothing watches such a table, and PostgreSQL would refuse its updates if it lost its replica identity.
-    fn unpublish_unmapped_tables(&mut self, name: &str, schema: &Schema) -> Result<()> {
+    /// Takes out the tables of the last copy that are no longer mapped. Nothing watches them, and PostgreSQL would refuse their
+    /// updates if they lost their replica identities. Any other table may be another subscriber's.
+    pub fn unpublish_unmapped_tables(
+        &mut self,
+        name: &str,
+        schema: &Schema,
+        copied: &[Origin],
+    ) -> Result<()> {
         let mapped =
             Vec::from_iter(schema.projections.iter().map(|projection| projection.table_oid.to_string()));
         let sql = format!(
-            "SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+            "SELECT prrelid::regclass, r.oid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
              WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE') AND prrelid NOT IN ({})",
             mapped.join(", ")
         );
-        for [table] in self.query(&sql)? {
-            self.execute(&format!("ALTER PUBLICATION \"{name}\" DROP TABLE ONLY {table}"))?;
+        for [table, row] in self.query(&sql)? {
+            if copied.iter().any(|origin| origin.publication.ends_with(&format!(" {row}"))) {
+                self.execute(&format!("ALTER PUBLICATION \"{name}\" DROP TABLE ONLY {table}"))?;
+                println!("Took {table} out of the publication, since it has left the mapping");
+            }
         }
         Ok(())
     }

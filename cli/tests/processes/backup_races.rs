@@ -126,6 +126,35 @@ fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
     assert!(time_left(&mut restored, 1) < HOUR - 14_000, "the object has gained time");
 }
 
+#[test]
+fn a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl() {
+    [11, 12].into_iter().for_each(check_ttl_after_a_stop_of_both);
+}
+
+fn check_ttl_after_a_stop_of_both(format: u8) {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(
+        &env,
+        &["a"],
+        0,
+        &format!("--followers 1 --survive nothing --shards 2 --format {format}"),
+    );
+    let (mut db, mut backup) = (dev.client("a"), start_backup(&env, ""));
+    db.write(&format!("OBJ.PUT 1 story text TTL {HOUR}"));
+    assert!(backup.stop(Signal::TERM).success());
+    dev.fault("kill a-leader-1");
+    std::thread::sleep(Duration::from_secs(15));
+    dev.fault("start a-leader-1");
+    (0..2).for_each(|shard| _ = db.write_with_retries(&format!("SHARD.READVIEW {shard}")));
+    let (moment, live) = (now(), time_left(&mut db, 1));
+    // No row of the feed shows the age for a while after the moment either.
+    std::thread::sleep(Duration::from_secs(10));
+    let _backup = start_backup(&env, "");
+    await_covered(&env, "place", moment);
+    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    assert!(time_left(&mut restored, 1) > live - 7000);
+}
+
 /// The cluster never has that link with that data. But nothing else has the whole block, and no write from after the moment.
 #[test]
 fn a_retype_that_was_on_its_way_moves_the_link_that_the_moment_has() {

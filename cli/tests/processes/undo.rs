@@ -263,7 +263,7 @@ fn no_ttl_is_put_back_whose_purge_would_delete_a_later_link() {
     await_covered(&env, "place", to);
 
     env.run(&(undo(from, to, &env.address()) + " --type likes"));
-    let report = env.run(&undo(from, to, &env.address()));
+    let report = env.run(&(undo(from, to, &env.address()) + " --type story"));
     assert!(report.contains(&format!("left alone: object {liked}")), "{report}");
     assert_eq!(ids.map(|id| db.data(format!("{id} FRESH")).unwrap()), ["kept", "draft", "draft", "draft"]);
 }
@@ -385,4 +385,22 @@ fn a_new_object_does_not_get_the_links_of_an_expired_one_with_its_id() {
     await_covered(&env, "place", to);
     env.run(&(undo(from, to, &env.address()) + " --type follows"));
     assert_eq!(count(&mut db, 1, "follows"), 0);
+}
+
+#[test]
+fn a_second_run_keeps_a_link_without_an_inverse_to_an_id_that_was_purged_after_the_first() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE inbox");
+    db.write("LINK.ADD 1 inbox 2");
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write("LINK.DEL 1 inbox 2");
+    let command = undo(from, now(), &env.address());
+    await_covered(&env, "place", now());
+    env.run(&command);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    db.write("OBJ.PURGE 2");
+    env.run(&command);
+    assert_eq!(count(&mut db, 1, "inbox"), 1);
 }

@@ -89,7 +89,7 @@ impl ConnectArgs {
     }
 
     /// The nodes that the config names, to be reached over HTTP.
-    pub(crate) fn nodes_of(&self, cluster: &ClusterSpec) -> Result<Nodes> {
+    pub fn nodes_of(&self, cluster: &ClusterSpec) -> Result<Nodes> {
         let (follower, credentials) = self.first_follower()?;
         let mut cluster = cluster.clone();
         // A standalone server's config names loopback, even if the server listens on every interface.

@@ -85,7 +85,7 @@ impl Nodes {
     }
 
     /// The report of each leader that answers.
-    pub(crate) async fn leaders_reports(&self) -> Vec<Report> {
+    pub async fn leaders_reports(&self) -> Vec<Report> {
         let leaders = self.members.iter().filter(|member| member.role == Role::Leader).cloned().collect();
         let reports = survey::reports(leaders, &self.node_client).await;
         reports.into_iter().filter_map(|(_, report)| report.ok()).collect()

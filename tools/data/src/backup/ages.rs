@@ -145,8 +145,11 @@ impl Ages {
         let paced = |time| offset + Age::from(pace.at(time));
         let pass = boundary.passes[usize::from(shard)];
         let moment = match (pass.last, pass.next.and_then(|next| next.age)) {
+            // The age may have stood still anywhere between the two entries, so this takes the lowest that it can have been.
             (Entry { age: Some(last), time, .. }, next) => {
-                next.unwrap_or(last).min(last + boundary.time.since(time).as_millis() as Millis).into()
+                let until_next = pass.next.map_or(0, |next| millis_between(boundary.time, next.time));
+                let by_next = next.unwrap_or(last).saturating_sub(until_next);
+                by_next.clamp(last, last + millis_between(time, boundary.time)).into()
             }
             (_, next) => paced(boundary.time).min(next.map_or(Age::MAX, Age::from)),
         };

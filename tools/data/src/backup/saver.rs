@@ -18,8 +18,9 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use liana_admin::ConnectArgs;
 use liana_client::Error;
+use liana_model::format::Format;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::metrics::Metrics;
 use super::segment::{Body, Chain, Header, Part, Watcher};
@@ -224,10 +225,15 @@ impl<'a> Saver<'a> {
         let delivered =
             others.iter().map(|head| head.unwrap_or_default().delivered).fold(self.head.delivered, Time::min);
         let is_stopping = *self.is_stopping.borrow();
-        let uptime = Uptime::now().filter(|_| !self.has_missed_shard);
+        let mut uptime = Uptime::now().filter(|_| !self.has_missed_shard);
         self.has_missed_shard = true;
         let mut round = tail.begin_round(&self.cluster).await?;
         let settled = (round.latest(), Instant::now());
+        let pause = round.latest().since(self.head.delivered);
+        if uptime.is_some() && pause > 2 * ROUND && self.head.delivered > Time::default() {
+            let have_run = timeout(ROUND, self.have_leaders_run_for(pause)).await;
+            uptime = uptime.filter(|_| matches!(have_run, Ok(Ok(true))));
+        }
         let mut batch = tail.next_batch(&self.cluster, &mut round).await?;
         while round.has_more() {
             if !self.append(self.head, &mut tail, batch, None).await? {
@@ -266,6 +272,17 @@ impl<'a> Saver<'a> {
             }));
         }
         Ok(is_saved.then_some(tail))
+    }
+
+    /// The cluster may have been stopped together with this process. Its shards' ages have then stood still. From format 12
+    /// on the rows have those ages, and nobody is asked.
+    async fn have_leaders_run_for(&self, time: Duration) -> Result<bool> {
+        let config = self.cluster.config().await?;
+        if config.format() >= Format::STRICT {
+            return Ok(false);
+        }
+        let reports = self.connect.nodes_of(config.spec())?.leaders_reports().await;
+        Ok(reports.iter().map(|report| report.uptime_seconds).min().is_some_and(|it| it >= time.as_secs()))
     }
 
     /// Saves the next segment, whose times are those of `header`. Returns false unless it has become the chain's newest.

@@ -178,7 +178,8 @@ impl ColumnMap {
             }
             ensure!(
                 columns.id_names(is_links).iter().any(|name| name.parse::<usize>().is_err()),
-                "the first line could be a row; add --no-header, or if it is a header, give {flags} by name"
+                "the first line could be a row; add --no-header, or if it is a header, give {flags} by name, \
+                 after renaming any columns that share one"
             );
         }
         let (id, id2, time, data);

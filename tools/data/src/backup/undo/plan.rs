@@ -45,6 +45,8 @@ pub struct Plan {
     used_since: HashSet<Id>,
     /// Those of them in whose lists a client has set a link. Their objects must not get an earlier deadline either.
     linked_since: HashSet<Id>,
+    /// The links of objects that expire whose next change is an undo's, whatever its type.
+    watched_links: HashSet<Item>,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ pub struct Planned {
     is_named_since: bool,
     /// When some run of an undo began to watch the link, before its first change after the window.
     watched_at: Option<Time>,
+    changed_at: Time,
     /// The object's last change has deleted it.
     is_deleted: bool,
     /// The object was gone after its earlier deadline, and a new one has taken its id.
@@ -148,6 +151,7 @@ impl Plan {
             purged_since,
             used_since,
             linked_since: HashSet::new(),
+            watched_links: HashSet::new(),
         };
         for shard in 0..history.manifest.shards {
             history.events(shard, |event| {
@@ -164,12 +168,12 @@ impl Plan {
         self.present_ages[shard] = event.age.map_or(self.present_ages[shard], Age::from);
         match event.what {
             What::Change { ref change, ttl, version, .. } => {
-                let mut is_undo = false;
+                let is_undo = self.watched_links.remove(&item_of(change));
                 if let Some(planned) = self.items.get_mut(&item_of(change)) {
                     let expires = ttl.map(|ttl| self.ages[shard].deadline_after(event, ttl).age);
                     planned.present_value = Value::of(change, expires);
                     planned.changes_since += u64::from(is_later);
-                    is_undo = planned.watched_at.is_some() && planned.changes_since == 1;
+                    planned.changed_at = event.made;
                     planned.has_successor |=
                         planned.is_deleted && planned.earlier_value.has_expired_at(self.present_ages[shard]);
                     planned.is_deleted = matches!(change, FeedChange::Delete { .. });
@@ -191,6 +195,9 @@ impl Plan {
                 self.note_use((key, id2));
             }
             What::Mark(Mark::Undoing(list, id2)) if is_later => {
+                if ids_of((list, id2)).any(|id| self.had_deadline(id)) {
+                    self.watched_links.insert((list, id2));
+                }
                 if let Some(planned) = self.items.get_mut(&(list, id2)).filter(|it| it.changes_since == 0) {
                     planned.watched_at = Some(event.made);
                 }
@@ -210,17 +217,26 @@ impl Plan {
     }
 
     fn note_use(&mut self, item: Item) {
-        let expires =
-            |id| self.items.get(&(Key::object(id), 0)).is_some_and(|it| it.earlier_value.expires.is_some());
-        self.used_since.extend(ids_of(item).filter(|&id| id >= FIRST_HASHED_ID || expires(id)));
+        for id in ids_of(item) {
+            if id >= FIRST_HASHED_ID || self.had_deadline(id) {
+                self.used_since.insert(id);
+            }
+        }
+    }
+
+    fn had_deadline(&self, id: Id) -> bool {
+        self.items.get(&(Key::object(id), 0)).is_some_and(|it| it.earlier_value.expires.is_some())
     }
 
     pub fn verdict(&self, item @ (key, _): Item, catalog: &Catalog) -> Verdict {
         let planned = &self.items[&item];
         let purged_at = self.purged_at(item, catalog).filter(|_| planned.earlier.is_some());
-        // Another run has seen a purge from before its watch, so that purge was in its own window.
+        // Another run has seen a purge from before its watch, so that purge was in its own window. One from after its
+        // write has met the link like any other.
         let has_raced = purged_at.zip(planned.watched_at).is_some_and(|(purged, watched)| {
-            planned.outcome.is_some() || watched <= purged.plus_millis(USUAL_SKEW)
+            planned.outcome.is_some()
+                || (watched <= purged.plus_millis(USUAL_SKEW)
+                    && purged <= planned.changed_at.plus_millis(USUAL_SKEW))
         });
         let is_erased = |id| self.erased.contains(&id) || self.has_expired(id, item, catalog);
         let would_go = match planned.earlier {

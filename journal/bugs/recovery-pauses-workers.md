@@ -9,3 +9,10 @@
 - **What remains.** The waiting inverse writes are still renumbered while the workers are paused. The scans are repeated in that pause if the copy's bookkeeping loses further rows between the two steps.
 
 **Review.** Damage between the steps found [one fault](recovery-ignores-complete-log.md), which is fixed. A change of config between them was only read: the last step takes the voters, the term and the catalog's config from the newest one.
+
+## The outbox
+
+The renumbering also read each row from the disk during the pause. The step before it now copies them into its batch: `a_recovery_reads_its_outbox_before_it_pauses_the_workers`.
+That helps only where reads are slow. With 142,000 waiting inverses in the page cache, on busy cores, the leader's oldest report was 1.1 s old before the change and 1.6 s after it, in one run each. Reports come every 0.5 s.
+
+To renumber before the pause too, the first number must be chosen before the history's id is. Two recoveries that knew nothing of each other could then have their ids and their numbers in opposite orders. We did not risk that for a second's pause.

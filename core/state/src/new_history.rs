@@ -51,6 +51,20 @@ impl StateMachine {
         self.has_had_earlier_history() || new_ids::follows_lost_history(self.applied.last_id)
     }
 
+    /// Copies the outbox's rows into the batch, so that [`StateMachine::begin_history`] need not read them from the disk.
+    pub fn stage_outboxes(&self, batch: &mut WriteBatch) -> Result<()> {
+        for (&to, backlog) in &self.backlogs {
+            for key in
+                (backlog.settled + 1..=backlog.issued).map(|number| self.prefix.outbox_write(to, number))
+            {
+                if let Some(row) = batch.get(key.clone())? {
+                    batch.put(Space::Graph, key, row);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Moves the counters past the old history's, and saves the state as if an entry of the new term had been applied.
     pub fn begin_history(
         &mut self,

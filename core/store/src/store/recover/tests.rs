@@ -7,7 +7,7 @@ use liana_engine::{Batch, MemoryEngine, Read, StoreDamage, Visit};
 use liana_log as log;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
-use liana_model::command::{Command, ObjectEdit, Operation, Write};
+use liana_model::command::{Command, ObjectEdit, Operation, OutboxPayload, OutboxWrite, Write};
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::object::Object;
@@ -25,12 +25,13 @@ const LOST_ID: Id = 3;
 const OBJECTS: Id = 100;
 const OBJECT_BYTES: usize = 256 << 10;
 
-/// Records the size of the largest batch.
+/// Records the size of the largest batch, and counts the gets.
 #[derive(Default)]
-struct Disk(MemoryEngine, Mutex<usize>);
+struct Disk(MemoryEngine, Mutex<usize>, Mutex<usize>);
 
 impl Read for Disk {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        *self.2.lock().unwrap() += 1;
         self.0.get(space, key)
     }
 
@@ -200,7 +201,7 @@ fn a_power_cut_after_any_batch_of_a_long_replay_loses_nothing() {
     assert!(disk.0.unsynced() > 5);
     while disk.0.unsynced() > 0 {
         disk.0.sync(1);
-        let after = Arc::new(Disk(disk.0.after_power_cut(), Mutex::default()));
+        let after = Arc::new(Disk(disk.0.after_power_cut(), Mutex::default(), Mutex::default()));
         let mut store = open(&after);
         if store.replica(SALVAGED.shard).unwrap().history() == HISTORY {
             assert_eq!(objects(&after, SALVAGED), salvaged);
@@ -527,4 +528,33 @@ fn a_probe_at_the_end_of_a_log_does_not_count_as_a_change() {
     let write = || put(2, 1, (1, 1));
     assert_eq!(changes(write()), Some(2));
     assert_eq!(changes(write().map(|it| EntryPayload { commands: vec![probe], ..it })), Some(1));
+}
+
+/// The gets of the last step of a recovery whose outbox has 1,000 rows, and the bytes of its largest batch.
+fn work_while_paused() -> (usize, usize) {
+    let row = OutboxWrite::new(OutboxPayload::Relayed(
+        Write { operation: Operation::NewId, once: None, expires: 0 }.into(),
+    ));
+    let disk = salvaged_disk(vec![(1, None), (1, put(1, 10, (0, 1)))], |batch| {
+        batch.clear(Space::Log, SALVAGED.all());
+        (1..=1000).for_each(|number| batch.save(Space::Graph, SALVAGED.outbox_write(1, number), &row));
+    });
+    let mut store = open(&disk);
+    let recovery = repair(&mut store);
+    *disk.1.lock().unwrap() = 0;
+    *disk.2.lock().unwrap() = 0;
+    assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
+    assert_eq!(store.replica(0).unwrap().outbox_backlog(1).count(), 1000);
+    (*disk.2.lock().unwrap(), *disk.1.lock().unwrap())
+}
+
+#[test]
+fn a_recovery_reads_its_outbox_before_it_pauses_the_workers() {
+    assert!(work_while_paused().0 < 500);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_recovery_does_not_rewrite_its_outbox_while_the_workers_are_paused() {
+    assert!(work_while_paused().1 < 1000, "the defect");
 }

@@ -12,4 +12,6 @@ The follower refuses the write after a second. The proxy may [move it only toget
 
 **Tests.** `a_connection_that_reads_the_feed_leaves_a_follower_that_is_cut_off`, and `proxy_stays_with_cut_off_follower.py`.
 
+**Other writes.** An independent check of recorded histories found that, with over 256 shards, writes on a shared link still waited 2.9 s for such a follower. They now avoid it too (`no_write_is_sent_to_a_follower_that_says_that_it_is_cut_off`).
+
 **Cost.** Each of the proxy's threads keeps a connection to every follower of its region, even while idle. Followers of earlier releases do not say that they are cut off.

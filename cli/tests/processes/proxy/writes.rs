@@ -74,6 +74,9 @@ fn a_pipeline_that_a_cut_off_follower_refuses_moves_to_another_in_its_order() {
     let env = TestEnv::new();
     let (cluster, proxy) = start(&env);
     let id = ids_of(&cluster, "a-follower-2").next().unwrap();
+    // The proxy is stopped meanwhile, or it would learn to avoid that follower.
+    let (mut client, pid) = (proxy.client(), proxy.process.pid());
+    kill_process(pid, Signal::STOP).unwrap();
     cluster.fault("isolate a-follower-2");
     let mut direct = cluster.client_of("a-follower-2");
     eventually("the follower refuses writes at once", || {
@@ -81,9 +84,13 @@ fn a_pipeline_that_a_cut_off_follower_refuses_moves_to_another_in_its_order() {
         timed(|| code = direct.error_code(&format!("OBJ.DEL {id} ONCE key"))).as_millis() < 100
             && code == "UNAVAILABLE"
     });
-    let written: Vec<Written> =
-        proxy.client().pipeline((0..20).map(|step| format!("OBJ.PUT {id} post {step}")));
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        kill_process(pid, Signal::CONT).unwrap();
+    });
+    let written: Vec<Written> = client.pipeline((0..20).map(|step| format!("OBJ.PUT {id} post {step}")));
     assert!(written.is_sorted_by(|earlier, later| earlier.1 < later.1), "{written:?}");
+    assert!(proxy.metric("retries_total") > 0);
 
     // A write stays refused once a later command has run that could have been a read of the feed.
     for _ in 0..20 {
@@ -154,4 +161,18 @@ fn large_writes_that_wait_for_a_lost_shard_hold_up_no_other_clients_write() {
     let first = waiting[0].get_ref();
     first.set_nonblocking(true).unwrap();
     assert!(first.peek(&mut [0]).is_err(), "the write has waited until the others had failed");
+}
+
+#[test]
+fn no_write_is_sent_to_a_follower_that_says_that_it_is_cut_off() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let id = ids_of(&cluster, "a-follower-2").next().unwrap();
+    cluster.fault("isolate a-follower-2");
+    let mut client = proxy.client();
+    eventually("a write needs no retry", || {
+        let before = proxy.metric("retries_total");
+        client.try_call::<Written>(&format!("OBJ.PUT {id} post hello")).is_ok()
+            && proxy.metric("retries_total") == before
+    });
 }

@@ -146,14 +146,6 @@ impl Ordered {
         self.blocking_read.as_ref().is_some_and(|read| read.is_from_now())
     }
 
-    fn next_follower(&self, first: Option<usize>, upstream: &Upstream) -> Option<usize> {
-        if self.is_private {
-            upstream.followers.choose_for_private_link(self.id, first, &self.tried)
-        } else {
-            upstream.followers.choose(self.id, first, &self.tried)
-        }
-    }
-
     /// A purge overlaps subjects that it does not name. A read of the feed must follow earlier writes, and precede later ones.
     fn overlaps_all(&self) -> bool {
         self.kind != Kind::Write || self.subjects.iter().any(|subject| matches!(subject, Subject::Lists(_)))
@@ -248,7 +240,8 @@ impl Connection {
             self.order.link.filter(|&link| self.is_on_shared_link() && upstream.links.contains_key(link));
         let link = tied_to.unwrap_or_else(|| {
             let id = *draft.id.get_or_insert_with(rand::random);
-            let follower = upstream.followers.choose(id, None, &Tried::new()).expect("none has been tried");
+            let follower =
+                upstream.followers.choose_for_ordered(id, None, &Tried::new()).expect("none has been tried");
             upstream.shared_link(follower, self.account(), Lane::Writes)
         });
         upstream.links[link]
@@ -294,7 +287,10 @@ impl Connection {
         // The follower that took the last write is the likeliest to have all of the connection's writes in its feed.
         let last =
             self.order.link.filter(|_| is_private).and_then(|link| Some(upstream.links.get(link)?.follower));
-        let follower = command.next_follower(last, upstream).expect("none has been tried");
+        let follower = upstream
+            .followers
+            .choose_for_ordered(command.id, last, &command.tried)
+            .expect("none has been tried");
         self.order.unanswered += 1;
         self.order.bytes += command.text.len();
         let bytes = size_of::<Ordered>()
@@ -389,7 +385,8 @@ impl Connection {
             if is_early
                 && !could_apply_twice
                 && !self.order.is_overtaken(number, command)
-                && let Some(follower) = command.next_follower(None, upstream)
+                && let Some(follower) =
+                    upstream.followers.choose_for_ordered(command.id, None, &command.tried)
             {
                 upstream.metrics.retries.inc();
                 if let Some(read) = &mut command.blocking_read {

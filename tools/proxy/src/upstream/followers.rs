@@ -57,9 +57,9 @@ impl Followers {
         self.choose_trusting(id, first, tried, |health| !health.is_suspect)
     }
 
-    /// Like [`Followers::choose`]. A follower that is cut off refuses writes at once, but holds a read of the feed to its
-    /// deadline, and with it the whole private link.
-    pub fn choose_for_private_link(&self, id: Id, first: Option<usize>, tried: &Tried) -> Option<usize> {
+    /// Like [`Followers::choose`]. A follower that is cut off may hold a write for seconds before it refuses it, and holds a
+    /// read of the feed to its deadline.
+    pub fn choose_for_ordered(&self, id: Id, first: Option<usize>, tried: &Tried) -> Option<usize> {
         let has_choice = self.health.iter().any(Health::reaches_leaders);
         self.choose_trusting(id, first, tried, |health| {
             if has_choice { health.reaches_leaders() } else { !health.is_suspect }

@@ -11,6 +11,9 @@ That request also ends a second fault that we saw in the code: the stranger coul
 
 **Test.** `a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_leader_reaches_it`, which fails with the program of a11d24e7.
 
+**A bug of this fix.** An independent test of it restored a cluster on purpose, and recovered it. A forgotten leader then booted, and every other leader stopped. A leader now stops only for a shard that it serves, and that no operator has recovered.
+The test is `a_forgotten_leader_does_not_stop_a_cluster_that_was_recovered_without_it`. So a fork of shards that were recovered long before goes unnoticed.
+
 **Cost.** A whole config is sent in place of a difference.
 
 **What is left.** The stop is not saved, so a restarted leader serves until it is dialled again. If the fork has added nodes of its own, neither config has all of the other's nodes. Nothing then says which side is the fork, and both go on.

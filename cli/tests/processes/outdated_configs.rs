@@ -301,7 +301,29 @@ fn remove_follower_that_has_lost_config(is_a_leader_silent: bool) {
 #[test]
 fn a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_leader_reaches_it() {
     let env = TestEnv::new();
-    let mut cluster = Cluster::start(&env, 1, "nothing");
+    let mut cluster = overtake_grown_cluster(&env);
+    cluster.serve("a-leader-2", "a-leader-2.toml");
+    let forked = cluster.running.get_mut("a-leader-1").unwrap();
+    eventually("the fork is found", || forked.output().contains("gone back to before a-leader-2 joined"));
+    assert!(!forked.wait().success());
+}
+
+#[test]
+fn a_forgotten_leader_does_not_stop_a_cluster_that_was_recovered_without_it() {
+    let env = TestEnv::new();
+    let mut cluster = overtake_grown_cluster(&env);
+    cluster.attempt("recover --restored --all --accept-loss --allow-duplicates").unwrap();
+    cluster.await_health();
+    cluster.serve("a-leader-2", "a-leader-2.toml");
+    wait_for("it runs", || TcpStream::connect(("127.0.0.1", cluster.ports["a-leader-2"] + 1)).ok());
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(!cluster.running["a-leader-1"].output().contains("gone back"));
+    cluster.client("a-follower-1").write_with_retries("OBJ.PUT 1 note new");
+}
+
+/// Restores the nodes from before a second leader joined, and changes their config more often than the growth has.
+fn overtake_grown_cluster(env: &TestEnv) -> Cluster<'_> {
+    let mut cluster = Cluster::start(env, 1, "nothing");
     let first = ["a-leader-1", "a-follower-1", "a-follower-2"];
     first.into_iter().for_each(|name| cluster.copy_disk(name));
     cluster.add("a-leader-2", "");
@@ -313,10 +335,7 @@ fn a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_
     for minutes in 10..30 {
         cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
     }
-    cluster.serve("a-leader-2", "a-leader-2.toml");
-    let forked = cluster.running.get_mut("a-leader-1").unwrap();
-    eventually("the fork is found", || forked.output().contains("gone back to before a-leader-2 joined"));
-    assert!(!forked.wait().success());
+    cluster
 }
 
 #[test]

@@ -151,6 +151,10 @@ impl Controller {
 
     /// The rules, the most urgent first.
     fn decide(&mut self, config: &Topology, now: Now) -> Option<Change> {
+        // The previous release knows the migrated format, but would go on in the retired one until the config names it.
+        if config.spec().format.is_retired() {
+            return config.finalized(config.format()).ok().map(Change::step);
+        }
         self.absences
             .next(config, now)
             .or_else(|| self.slots.next(config, &self.seen))

@@ -168,6 +168,9 @@ pub struct ReplicaReport {
     pub voters: Vec<Vec<String>>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
+    /// An operator has recovered the shard at some time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_recovered: bool,
     /// A bulk load or a restore has closed the shard to clients.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_closed_for_load: bool,

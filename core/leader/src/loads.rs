@@ -137,7 +137,7 @@ impl Watch {
             self.begin(Round::AskFirstShard, router);
         } else if phase.must_finish() {
             self.begin(Round::Ingest, router);
-        } else if replica.may_have_lost_commit() {
+        } else if replica.is_recovered() {
             self.begin(Round::AskAll, router);
         } else {
             self.abandon(0);

@@ -93,7 +93,7 @@ impl Lifecycle {
         self.witness_of_fork.send_replace(Some(witness));
     }
 
-    /// Returns the error with which a leader must stop, once a visitor [shows a fork](liana_protocol::peer::Visitor::shows_fork).
+    /// Returns the error with which a leader must stop, once a visitor [shows a fork](liana_protocol::peer::Visitor::forked_shards).
     pub async fn found_on_fork(&self) -> anyhow::Error {
         let witness = first_value(&self.witness_of_fork).await;
         anyhow!(

@@ -8,7 +8,7 @@
 //!
 //! Each config records the cells of the one before it, and `arrange` fits in the leaders that have come or gone since. So
 //! no leader changes its cell, unless that cell is split or dissolved. In a [migrated](Format::migrated) cluster,
-//! a region is one cell until the next upgrade is finalised, since its first placement was made without cells.
+//! a region is one cell until the config names the new format, since its first placement was made without cells.
 
 use std::cmp::Reverse;
 

@@ -11,8 +11,8 @@
 //! The visitor sees an ordinary connection and ordinary [gossip](super::gossip), so it may run any release. The
 //! leader's workers never hear of it.
 
-use liana_model::ShardId;
 use liana_model::cluster::{Role, Topology};
+use liana_model::{NodeId, ShardId};
 
 use super::message::{HeartbeatEntry, Message};
 use super::stream::Health;
@@ -55,14 +55,13 @@ impl Visitor {
         self.fuller_config(message, topology).filter(|config| config.epoch() > topology.epoch())
     }
 
-    /// Whether the message shows that the leader's own config is on a fork. A config names every node of all earlier ones, so
-    /// one that names more cannot be earlier. The leader would never adopt it, so it must stop if it misses voters by that.
-    pub fn shows_fork(&self, message: &Message, topology: &Topology) -> bool {
-        self.fuller_config(message, topology).is_some_and(|config| {
-            let mut voters = config.shards().flat_map(|shard| &config.group(shard).voters);
-            config.epoch() <= topology.epoch()
-                && voters.any(|&voter| usize::from(voter) >= topology.nodes().len())
-        })
+    /// The shards that the message shows to have voters of which the leader would never learn. A config names every node of all
+    /// earlier ones, so if one names more without a later epoch, the leader's own is on a fork.
+    pub fn forked_shards(&self, message: &Message, topology: &Topology) -> Vec<ShardId> {
+        let overtaken = self.fuller_config(message, topology).filter(|it| it.epoch() <= topology.epoch());
+        let Some(config) = overtaken else { return Vec::new() };
+        let is_unknown = |&voter: &NodeId| usize::from(voter) >= topology.nodes().len();
+        config.shards().filter(|&shard| config.group(shard).voters.iter().any(is_unknown)).collect()
     }
 
     /// The config in the message, if it adds the visitor as a leader to the nodes of `topology`.

@@ -44,7 +44,12 @@ fn the_greeting_the_framing_and_the_cluster_config_are_frozen() {
         let node = NodeSpec::new("added".into(), Role::Leader, "r1", "added:1".into(), "added:2".into());
         let node = NodeSpec { zone: Some("z".into()), host: Some("h".into()), ..node };
         let edited = first.edited(&[Edit::Add(node), Edit::Remove(3), Edit::Drain(2)]).unwrap().unwrap();
-        let finalized = edited.finalized(Format::COMPACT_FEED).unwrap();
+        let mut spec = edited.finalized(Format::COMPACT_FEED).unwrap().spec().clone();
+        // The releases of those formats recorded neither of these, but the followers that had come or gone.
+        let changes = spec.changes.as_mut().unwrap();
+        (changes.upkeep, changes.slots) = Default::default();
+        changes.follower_changes = vec![3];
+        let finalized = Topology::new(spec).unwrap();
         lines.push(String::from_utf8(finalized.encode()).unwrap().replace("},", "},\n") + "\n");
     }
     let mut frame = Vec::new();

@@ -67,8 +67,8 @@ impl Replica {
         self.load_status().phase.is_closed()
     }
 
-    /// Whether a recovery may have taken the shard back to before a load's commit.
-    pub fn may_have_lost_commit(&self) -> bool {
+    /// Whether the shard has been recovered, which may have taken it back to before a load's commit.
+    pub fn is_recovered(&self) -> bool {
         self.state.has_had_earlier_history()
     }
 

@@ -6,6 +6,7 @@ use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
 
+use liana_health::Condition;
 use liana_model::ShardId;
 use liana_protocol::buffer::discard;
 use liana_protocol::peer::{self, Visitor};
@@ -55,6 +56,14 @@ impl Mesh {
             let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
             replicas.filter(|replica| replica.loss().is_some()).map(|replica| replica.shard).collect()
         });
+        // By a recovery, an operator has chosen this branch.
+        let unrecovered = LazyCell::new(|| -> Vec<ShardId> {
+            let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
+            replicas
+                .filter(|it| it.condition == Condition::Current && !it.is_recovered)
+                .map(|it| it.shard)
+                .collect()
+        });
         // A visitor has nothing larger to send than a follower has.
         let mut rest = &connection.input[..];
         while let Some(message) = peer::decode_from_follower(&mut rest).map_err(io::Error::other)? {
@@ -64,7 +73,11 @@ impl Mesh {
                     "a leader that this node did not know has a later config"
                 );
                 self.later_config = Some(Arc::new(config));
-            } else if visitor.shows_fork(&message, &self.topology) {
+            } else if visitor
+                .forked_shards(&message, &self.topology)
+                .iter()
+                .any(|it| unrecovered.contains(it))
+            {
                 self.lifecycle.note_fork(visitor.name.clone());
             } else if connection.greeting.len() < MAX_BUFFERED
                 && let Some(notice) = Visitor::notice_of_loss(&message, &lost_shards)

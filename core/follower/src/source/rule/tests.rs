@@ -222,12 +222,12 @@ fn a_replica_that_is_ahead_but_may_not_answer_holds_the_reads_unless_the_region_
 #[test]
 fn a_follower_that_lags_its_own_current_source_holds_its_reads_until_it_has_caught_up() {
     let mut fixture = Fixture::streaming_from(LOCAL);
-    // The follower takes a second over each quarter of a second of its stream.
+    // The follower takes a second over each quarter of a second of its stream. The three seconds count from that first quarter.
     for second in 1..=20 {
         fixture.now.steady += 1000;
         fixture.on_late_heartbeat(750 * second, LOCAL, at(200 + second), Current);
         fixture.source.on_advanced(at(200 + second), Current, fixture.now);
-        assert_eq!(fixture.source.reads_held().contains(&(fixture.now.steady + 999)), second >= 4);
+        assert_eq!(fixture.source.reads_held().contains(&(fixture.now.steady + 999)), second >= 3);
     }
     fixture.on_heartbeat(LOCAL, at(300), Current);
     fixture.source.on_advanced(at(300), Current, fixture.now);

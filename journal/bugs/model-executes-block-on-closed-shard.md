@@ -13,7 +13,7 @@ The refusal depends on replicated state alone, so the replicas agree. It changes
 
 The model now has the rule, worked out from its own copy of the load's phase. It demands the refusal, and does not merely allow it.
 
-The story `a_block_that_is_relayed_to_a_closed_shard_changes_nothing_and_can_be_retried` reaches this state, both with and without a first attempt that took effect.
+The story `a_block_that_is_delegated_to_a_closed_shard_changes_nothing_and_can_be_retried` reaches this state, both with and without a first attempt that took effect.
 It fails with the old model. It also fails if the store's rule is deleted, which was tried by hand; there is no planted defect for that.
 
 The store can refuse a relayed write for two more reasons that the model lacks. No run reaches either, and one that did would fail:

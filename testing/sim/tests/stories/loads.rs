@@ -390,9 +390,9 @@ fn tell_shard(shard: ShardId, cluster: &mut Cluster, command: &str) -> Checked {
     Ok(())
 }
 
-/// The second block is delegated to shard 1. Its retry comes there through an outbox, which a closed shard still drains.
+/// The second block is delegated to shard 1. So its retry is sent there, although it writes to other shards.
 #[test]
-fn a_block_that_is_relayed_to_a_closed_shard_changes_nothing_and_can_be_retried() -> Checked {
+fn a_block_that_is_delegated_to_a_closed_shard_changes_nothing_and_can_be_retried() -> Checked {
     let mut first_outcomes = Vec::new();
     for delay in (0..200 * MS).step_by(20_000) {
         let (mut cluster, _) = start_cluster(three_regions())?;
@@ -409,7 +409,11 @@ fn a_block_that_is_relayed_to_a_closed_shard_changes_nothing_and_can_be_retried(
         first_outcomes.push(was_made);
 
         let retry = send(&mut cluster, FAR.follower, &writes[1..]);
-        assert_eq!(codes(&mut cluster, retry)?, ["OVERLOADED"], "after {delay} microseconds");
+        let refusal = format!("{:?}", cluster.reply(retry[0])?);
+        assert!(
+            refusal.starts_with("UNAVAILABLE") && refusal.contains("bulk load"),
+            "{refusal} after {delay} µs"
+        );
         for id in [home, far] {
             assert_eq!(read_everywhere(&mut cluster, id)?, [if was_made { "1" } else { "0" }; 3]);
         }

@@ -4,6 +4,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
+- An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
 - A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
 - On a link with one side, `LINK.RETYPE` and `NX` once gave results that contradicted a `FRESH` read.
 - `liana reconfigure` counts vacant seats, and followers that have never started, when it checks that a region keeps a follower.
@@ -11,6 +12,9 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
+- The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
+- After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.
 - With one of three leaders down and another's clock 30 s ahead, a restart of the third voids its proof, and writes stop until the first returns. An independent test of restarts showed that twice. 0404238f resumed in 2.5 s.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.

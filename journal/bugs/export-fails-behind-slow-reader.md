@@ -12,4 +12,4 @@
 
 **Test.** `an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unused_read_view_lasts`.
 
-**Cost.** A reader that hangs keeps those views open, and deletes free no space on their replicas meanwhile.
+**Cost.** A reader that takes nothing for over about 75 s still loses its views. At first they were kept for as long as it lived, and an independent test showed that this kept a full disk full.

@@ -207,9 +207,14 @@ fn an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unuse
     let _server = env.serve("");
     put_300_large_objects(&env);
     let commands = ["export --objects user --format jsonl", "changes --from snapshot --until-caught-up"];
+    let stopped = with_paused_reader(&env, commands[0]);
     let readers = commands.map(|command| with_paused_reader(&env, command));
     std::thread::sleep(std::time::Duration::from_secs(65));
     assert_eq!(readers.map(|finish| finish()), [(300, true); 2]);
+
+    // A view that stayed open for good would keep a full disk full.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    assert!(!stopped().1);
 }
 
 #[test]
@@ -221,4 +226,15 @@ fn an_export_that_a_bulk_load_has_overtaken_fails() {
     std::fs::write(env.path("rows.csv"), "id,data\n1000,x\n").unwrap();
     env.run(&format!("import --bulk --objects user rows.csv --connect {}", env.address()));
     assert!(!finish().1);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn an_export_outlasts_eight_others() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    put_300_large_objects(&env);
+    let finish = with_paused_reader(&env, "export --objects user --format jsonl");
+    (0..8).for_each(|_| _ = env.run(&format!("export --objects post --connect {}", env.address())));
+    assert_eq!(finish(), (300, true), "the defect");
 }

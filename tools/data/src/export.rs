@@ -1,7 +1,9 @@
 //! `liana export`: writes all objects or links of one type to a file that `liana import` can read.
 
-use std::cell::Cell;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
@@ -42,23 +44,26 @@ pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
         let mut writer = Writer::create(&file, &dialect, row_type.is_links()).with_context(cannot_write)?;
         eprintln!("Exporting {row_type} from {} shards to {}", cluster.shards.len(), file.display());
         let progress = Progress::new(cluster.shards.len() as u64);
-        let written = Cell::new(0);
+        let written = Arc::new(AtomicU64::new(0));
+        let count = written.clone();
         // A slow pipe blocks only this thread, so the read views can be kept open meanwhile.
         let (sender, mut pages) = mpsc::channel::<Vec<Row>>(1);
         let writing = tokio::task::spawn_blocking(move || {
             while let Some(rows) = pages.blocking_recv() {
-                rows.iter().try_for_each(|row| writer.write(row))?;
+                rows.iter()
+                    .try_for_each(|row| writer.write(row).inspect(|()| _ = count.fetch_add(1, Relaxed)))?;
             }
             std::io::Result::Ok(writer)
         });
         let export = async |shard| {
             let mut scan = cluster.start_scan(shard).await?;
-            let views = [scan.read_view];
             while let Some(page) = scan.next_page().await? {
                 progress.add_rows(page.rows());
                 let rows = select(page, &row_type);
-                written.update(|written| written + rows.len() as u64);
-                tokio::select! { sent = sender.send(rows) => sent?, never = cluster.keep_open(&views) => never }
+                tokio::select! {
+                    sent = sender.send(rows) => sent?,
+                    never = cluster.keep_open_for_reader(scan.read_view, &written) => never,
+                }
             }
             progress.bar.inc(1);
             Ok(())
@@ -70,7 +75,10 @@ pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
         histories.check_unchanged(cluster).await.context("the export is incomplete; run it again")?;
         writer.finish().with_context(cannot_write)?;
         let time = progress.finish();
-        eprintln!("Exported {} {row_type}, having read the whole graph {time}", HumanCount(written.get()));
+        eprintln!(
+            "Exported {} {row_type}, having read the whole graph {time}",
+            HumanCount(written.load(Relaxed))
+        );
         Ok(())
     })
 }

@@ -125,3 +125,20 @@ fn a_copy_that_is_killed_while_it_stands_in_for_a_standby_leaves_no_slot() {
     drop(copy);
     eventually("no slot is left", || !has_row("pg_replication_slots"));
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_command_that_starts_beside_a_waiting_commit_confirms_it() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    drop(follow_as_only_standby(&migration));
+    let follow = std::cell::OnceCell::new();
+    commit_until(&migration, &["ALTER TABLE likes ADD unmapped int"], |has_committed| {
+        if !migration.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'").is_empty() {
+            let output = follow.get_or_init(|| env.spawn(&migration.command(""))).output();
+            assert!(!output.contains("waits for a synchronous standby"), "the defect");
+        }
+        has_committed
+    });
+}

@@ -3,8 +3,6 @@
 //!
 //! The rows of format 11 have no ages. There the backup's own [pace](Pace) stands in, which counts too little time if anything.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use liana_model::Millis;
 
@@ -18,19 +16,15 @@ use crate::cluster::Shard;
 const LONGEST_STEP: Millis = 2_500;
 /// A round's two clocks are read up to this far apart.
 const JITTER: Millis = 500;
-/// The times of changes are kept no more exactly, which bounds their memory.
-const GRAIN_US: u64 = 100_000;
 
 /// An age in milliseconds. One that stands in for a missing age can be negative.
 pub type Age = i128;
 
 /// The time that one chain's rounds show to have passed. A step of the cluster's clock counts as far as something shows that it
-/// was no jump: the monotonic clock of the backup's machine, or else changes that were made all along it.
+/// was no jump and no outage: the monotonic clock of the backup's machine, or else its being as short as a round.
 #[derive(Default)]
 pub struct Pace {
     rounds: Vec<Reading>,
-    /// When the changes since the last round were made.
-    changes: BTreeSet<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,34 +54,19 @@ pub struct Ages {
 }
 
 impl Pace {
-    /// Takes the next segment. One that ends no round has the time of the round before it. `changes` gives its changes' times.
-    pub fn push(
-        &mut self,
-        settled: Time,
-        uptime: Option<Uptime>,
-        changes: impl FnOnce() -> Result<Vec<Time>>,
-    ) -> Result<()> {
+    /// Takes the next segment. One that ends no round has the time of the round before it.
+    pub fn push(&mut self, settled: Time, uptime: Option<Uptime>) {
         let before = self.rounds.last().copied().unwrap_or_default();
-        let (step, ends_round) = (millis_between(before.settled, settled), settled != before.settled);
-        if !ends_round || step > LONGEST_STEP {
-            self.changes.extend(changes()?.into_iter().map(|time| Time(time.0 - time.0 % GRAIN_US)));
-        }
-        if !ends_round {
-            return Ok(());
-        }
-        let changes = std::mem::take(&mut self.changes);
+        let step = millis_between(before.settled, settled);
         let counted = match uptime.zip(before.uptime).and_then(|(now, then)| now.millis_since(then)) {
             Some(measured) if step <= measured + JITTER => step,
             Some(measured) => measured,
-            None => {
-                let within = changes.into_iter().filter(|time| (before.settled..settled).contains(time));
-                let times = Vec::from_iter([before.settled].into_iter().chain(within).chain([settled]));
-                let steps = times.windows(2).map(|pair| millis_between(pair[0], pair[1]));
-                steps.filter(|&step| step <= LONGEST_STEP).sum()
-            }
+            None if step <= LONGEST_STEP => step,
+            None => 0,
         };
-        self.rounds.push(Reading { settled, uptime, pace: before.pace + counted });
-        Ok(())
+        if settled != before.settled {
+            self.rounds.push(Reading { settled, uptime, pace: before.pace + counted });
+        }
     }
 
     pub fn rounds(&self) -> usize {
@@ -180,32 +159,21 @@ mod tests {
         Time(seconds * 1_000_000)
     }
 
-    /// Each segment's time, and those of its changes. They have no uptimes, as the program of format 11 wrote them.
-    fn pace_of<'c>(segments: impl IntoIterator<Item = (u64, &'c [u64])>) -> Pace {
+    /// The rounds have no uptimes, as the program of format 11 wrote them.
+    fn pace_of(rounds: &[u64]) -> Pace {
         let mut pace = Pace::default();
-        for (settled, changes) in segments {
-            pace.push(at(settled), None, || Ok(changes.iter().copied().map(at).collect())).unwrap();
-        }
+        rounds.iter().for_each(|&settled| pace.push(at(settled), None));
         pace
     }
 
     #[test]
     fn the_pace_counts_no_jump_of_the_clock() {
-        let pace = pace_of([0, 100, 102, 104, 3706, 3708, 110, 112, 14, 116].map(|it| (it, &[][..])));
-        assert_eq!(pace.at(Time::END), 8_000);
+        assert_eq!(pace_of(&[0, 100, 102, 104, 3706, 3708, 110, 112, 14, 116]).at(Time::END), 8_000);
     }
 
     #[test]
     #[ignore = "a known issue"]
-    fn an_idle_pause_counts_without_uptimes() {
-        let pace = pace_of([100, 102, 123].map(|it| (it, &[][..])));
-        assert_eq!(pace.at(Time::END), 23_000, "the defect");
-    }
-
-    #[test]
-    fn a_long_step_counts_as_far_as_changes_were_made_all_along_it() {
-        let pace = pace_of([(100, &[][..]), (100, &[102, 104]), (3710, &[106, 3706, 3708]), (3712, &[])]);
-        assert_eq!([100, 3710, 3712].map(|it| pace.at(at(it))), [0, 10_000, 12_000]);
-        assert_eq!([104, 3708, 3711].map(|it| pace.of_change(at(it), 1)), [4_000, 10_000, 11_000]);
+    fn a_pause_counts_without_uptimes() {
+        assert_eq!(pace_of(&[100, 102, 123]).at(Time::END), 23_000, "the defect");
     }
 }

@@ -75,7 +75,7 @@ impl History {
             while let Some((header, body)) = segments.try_next().await? {
                 history.last_id = history.last_id.max(body.last_id);
                 history.add(body.changes.clone(), body.catalog.as_deref())?;
-                history.paces[part].push(header.delivered, body.settled_at, || times_of(&body.changes))?;
+                history.paces[part].push(header.delivered, body.settled_at);
                 if header.covered > time {
                     break;
                 }
@@ -152,17 +152,6 @@ impl History {
         })?;
         (0..count).try_for_each(|number| job(&Slice { share: Some((&events, &rows, number)), ..whole }))
     }
-}
-
-fn times_of(runs: &[(Shard, Bytes)]) -> Result<Vec<Time>> {
-    let mut times = Vec::new();
-    for (shard, run) in runs {
-        records::decode(*shard, run, |event| {
-            times.push(event.made);
-            Ok(())
-        })?;
-    }
-    Ok(times)
 }
 
 impl Slice<'_> {

@@ -22,6 +22,9 @@ use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -33,6 +36,8 @@ use self::event::Event;
 use crate::cluster::{Cluster, Shard};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// A snapshot's page is written in such pieces, which shows whether its reader still reads.
+const PIECE_BYTES: usize = 16 << 10;
 /// In a region that is cut off, the other regions' shards merely look quiet, so this often the command finds out.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -150,9 +155,16 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
     while let Some(page) = scan.next_page().await? {
         let (mut out, lines) =
             (output.borrow().out.try_clone()?, lines_of(&Event::all_of_page(shard, page))?);
+        let pieces = Arc::new(AtomicU64::new(0));
+        let count = pieces.clone();
+        let write = move || {
+            lines.chunks(PIECE_BYTES).try_for_each(|piece| {
+                write_lines(&mut out, piece).inspect(|()| _ = count.fetch_add(1, Relaxed))
+            })
+        };
         tokio::select! {
-            written = tokio::task::spawn_blocking(move || write_lines(&mut out, &lines)) => written??,
-            never = cluster.keep_open(std::slice::from_ref(&scan.read_view)) => never,
+            written = tokio::task::spawn_blocking(write) => written??,
+            never = cluster.keep_open_for_reader(scan.read_view, &pieces) => never,
         }
     }
     output.borrow_mut().checkpoint.end_snapshot(shard);
@@ -217,7 +229,7 @@ fn lines_of(events: &[Event]) -> Result<Vec<u8>> {
     Ok(lines)
 }
 
-/// Writes whole lines, with no buffer that a kill could lose.
+/// Writes with no buffer that a kill could lose.
 fn write_lines(out: &mut File, lines: &[u8]) -> Result<()> {
     match out.write_all(lines) {
         Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => bail!(OutputClosed),

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -22,6 +24,7 @@ const CONCURRENT_FENCES: usize = 128;
 /// A follower takes 8 MiB of writes from a connection before it has answered them, which is 20 MB a second to distant shards.
 const LOAD_CLIENTS: usize = 8;
 const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
+const MAX_IDLE_TURNS: u64 = 3;
 const CONCURRENT_KEEP_OPENS: usize = 32;
 /// The cursor of an empty last page.
 const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
@@ -229,6 +232,21 @@ impl Cluster {
 
     /// Keeps the views open on every replica, so that a scan that starts late, or that loses its replica, can go on.
     pub async fn keep_open(&self, views: &[ReadView]) -> ! {
+        self.keep_open_if(views, || true).await
+    }
+
+    /// The same, while a count of the output keeps rising. A reader that has stopped must not keep deletes from freeing a disk.
+    pub async fn keep_open_for_reader(&self, view: ReadView, output: &AtomicU64) -> ! {
+        let (mut seen, mut idle_turns) = (0, 0);
+        let is_reading = || {
+            let count = output.load(Relaxed);
+            idle_turns = if std::mem::replace(&mut seen, count) == count { idle_turns + 1 } else { 0 };
+            idle_turns <= MAX_IDLE_TURNS
+        };
+        self.keep_open_if(&[view], is_reading).await
+    }
+
+    async fn keep_open_if(&self, views: &[ReadView], mut is_wanted: impl FnMut() -> bool) -> ! {
         let touch = async |&view: &ReadView| {
             let replicas = self.replicas(view.shard).await.unwrap_or_default();
             let touch_replica = async |node: &String| self.page(view, END_OF_SHARD, &["REPLICA", node]).await;
@@ -236,7 +254,9 @@ impl Cluster {
         };
         loop {
             tokio::time::sleep(KEEP_OPEN_EVERY).await;
-            stream::iter(views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
+            if is_wanted() {
+                stream::iter(views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
+            }
         }
     }
 

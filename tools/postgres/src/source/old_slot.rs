@@ -61,8 +61,9 @@ impl Postgres {
         self.query(&format!(
             "SELECT virtualtransaction FROM pg_locks JOIN pg_stat_activity USING (pid)
              JOIN pg_publication_rel ON prrelid = relation JOIN pg_publication p ON p.oid = prpubid
-             WHERE pubname = '{name}' AND datname = current_database() AND granted AND mode = 'AccessExclusiveLock'
-             AND {MAY_BE_STANDBY} AND (wait_event = 'SyncRep' OR (state IS NULL AND {is_suspected}))"
+             WHERE pubname = '{name}' AND datname = current_database() AND granted
+             AND prrelid IN (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock')
+             AND {MAY_BE_STANDBY} AND (wait_event = 'SyncRep' OR (state IS NULL AND mode = 'AccessExclusiveLock' AND {is_suspected}))"
         ))
     }
 }

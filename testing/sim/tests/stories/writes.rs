@@ -182,10 +182,13 @@ fn unfriend(cluster: &mut Cluster) -> CommandId {
 }
 
 fn unfriend_from(cluster: &mut Cluster, id1: Id) -> CommandId {
+    send(cluster, unfriending(cluster, id1))
+}
+
+fn unfriending(cluster: &Cluster, id1: Id) -> Operation {
     let link = |id2| Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Delete };
     let is_ours = |link: &Operation| cluster.world.topology().shards_for(link) == Some((SHARD, Some(2)));
-    let link = cluster.ids_on(2).map(link).find(is_ours).unwrap();
-    send(cluster, link)
+    cluster.ids_on(2).map(link).find(is_ours).unwrap()
 }
 
 fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
@@ -214,6 +217,19 @@ fn hand_over_while_an_inverse_waits(setup: Setup) -> Checked {
 
     save(&mut cluster, NEAR.follower, put(id, "meanwhile"))?;
     assert_eq!(cluster.clients.kept_replies[&slow], None);
+    assert_eq!(cluster.reply(slow)?.code(), None);
+    Ok(())
+}
+
+/// The successor has not forwarded the write, and has applied it before its election, so it finds the row only in the outbox.
+#[test]
+fn a_successor_keeps_an_inherited_inverse_until_it_is_delivered() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.world.pause(FAR.leader);
+    let (client, link) = (cluster.connect(HOME.follower), unfriending(&cluster, id));
+    let slow = send_on(&mut cluster, client, link);
+    cluster.run_for(500 * MS)?;
+    cluster.world.begin_shutdown(HOME.leader);
     assert_eq!(cluster.reply(slow)?.code(), None);
     Ok(())
 }

@@ -6,6 +6,7 @@
 //! replaces the entry, as any fill does, which repairs it.
 
 use liana_model::list::List;
+use liana_model::object::Object;
 use liana_model::{Key, Millis, Now, ShardId};
 use liana_protocol::peer::Message;
 
@@ -90,7 +91,8 @@ impl Auditor {
 /// Two states of a list may hold different numbers of links, so only the links that both hold are compared.
 fn agree(key: Key, cached: &[u8], fill: &[u8]) -> bool {
     if key.is_object() {
-        return cached == fill;
+        // A state that was cached in format 11 lacks its deadline, until its shard's turn to be dropped.
+        return cached == fill || Object::decode(fill).is_some_and(|object| object.encode() == cached);
     }
     let cached = List::decode(cached);
     let fill = List::decode(fill);

@@ -125,3 +125,11 @@ fn holding_less_of_a_list_than_the_leader_is_no_mismatch() {
     fixture.wait_until_asked_for(LIKES);
     assert_eq!(fixture.fill(LIKES, &whole), (1, 0));
 }
+
+#[test]
+fn a_state_from_format_11_may_lack_its_deadline_and_nothing_else() {
+    let story = |data| super::Object { version: 1, kind: b"story", data };
+    let fill = story(b"a").encode_with_deadline(Some(9), liana_model::format::Format::STRICT);
+    assert!(super::agree(Key::object(1), &story(b"a").encode(), &fill));
+    assert!(!super::agree(Key::object(1), &story(b"b").encode(), &fill));
+}

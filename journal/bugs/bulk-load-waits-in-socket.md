@@ -12,6 +12,8 @@
   The proxy dates and sheds its clients' writes in the same way. There, answers still took 5 to 9 s until it also measured a socket that it was busy reading, and limited the receive buffer, as the follower now does too.
   That buffer holds a client to about 256 KiB in each round trip.
 - **Another failed attempt.** Whenever a client was slow to read, its commands' time began again. A burst of refusals made it slow for a moment, and answers still took 6 s. Now only the length of that pause is left out.
+- **A third.** A socket that was full for a moment counted as holding its sender back for 0.1 s. So a client that sent a large write more often than that seemed ever further behind.
+  Rereading the code found that. Through a proxy, 57 of 90 such writes of 100 KB were refused, and `bursts_that_are_read_at_once_hold_no_sender_back` failed. The socket must now be full for most of the time.
 - **Tests.** The process test `an_import_without_a_window_gets_every_answer_within_five_seconds`, which failed without the fix, and the unit tests of `send_times`.
 - **Cost.** **A load that keeps no window, such as `redis-cli --pipe`, now gets `OVERLOADED` unless the sockets' buffers, of about 6 MB, are saved in 2.5 s.** On three busy cores, 80% of the script's two million writes were refused, on a standalone server too. The slowest answer took 3.0 to 4.5 s.
   A follower gets the same bytes at the same times from a client with a small send buffer, so it sheds that one too, although it could have served it in time.

@@ -39,7 +39,9 @@ pub struct SendTimes {
     marks: VecDeque<(u64, Millis)>,
     has_unread: bool,
     was_full: bool,
-    held_back_until: Millis,
+    /// Rises while the socket is full, and falls while it is not. A socket that is full only for moments holds nobody back.
+    held_back_for: Millis,
+    updated_at: Millis,
 }
 
 impl SendTimes {
@@ -48,7 +50,7 @@ impl SendTimes {
     pub fn note_unread(&mut self, unread: u64, now: Millis) {
         self.catch_up(now);
         (self.has_unread, self.was_full) = (unread > 0, unread >= LEAST_FULL_BYTES);
-        let is_held_back = self.was_full || now < self.held_back_until;
+        let is_held_back = self.was_full || self.held_back_for > 0;
         match self.marks.back() {
             None if unread == 0 => return,
             None => self.marks.push_back((self.read, now)),
@@ -81,9 +83,13 @@ impl SendTimes {
 
     #[inline]
     fn catch_up(&mut self, now: Millis) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         if self.was_full {
-            self.held_back_until = now + CATCH_UP_TIME;
-        } else if !self.has_unread && now >= self.held_back_until {
+            self.held_back_for = (self.held_back_for + elapsed).min(CATCH_UP_TIME);
+            return;
+        }
+        self.held_back_for = self.held_back_for.saturating_sub(elapsed);
+        if !self.has_unread && self.held_back_for == 0 {
             self.marks.clear();
         }
     }
@@ -110,6 +116,17 @@ mod tests {
         assert_eq!(age(1000, 10_000), 550);
         assert_eq!(age(1 << 20, 1 << 20), 300);
         assert!(age(1000, 1 << 20) >= HORIZON);
+    }
+
+    #[test]
+    fn bursts_that_are_read_at_once_hold_no_sender_back() {
+        let mut times = SendTimes::default();
+        for now in (0..10_000).step_by(50) {
+            for (now, unread) in [(now, 40_000), (now + 1, 0)] {
+                assert!(now - times.note_read(40_000, now) <= 1, "at {now}");
+                times.note_unread(unread, now);
+            }
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use liana_model::catalog::Catalog;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 
 use super::{PipelineLimits, Session, ThreadState};
+use crate::job::JobKind;
 use crate::shared::{NodeView, Schema, Shared};
 use crate::{PartitionLayout, Settings};
 
@@ -56,6 +57,15 @@ fn a_write_is_shed_only_if_it_has_itself_waited_too_long_to_be_taken() {
         assert_eq!(thread.jobs.len(), if is_shed { 1 } else { 2 });
         assert_eq!(session.sendable().any(|reply| reply.starts_with(b"-OVERLOADED")), is_shed);
     }
+}
+
+#[test]
+fn a_reads_time_runs_from_when_it_was_sent() {
+    let (shared, thread) = (follower(), &mut ThreadState::default());
+    thread.now.steady = 10_000;
+    Session::new(1).receive_sent_at(b"OBJ.GET 1\r\n", 7000, &mut NodeView::open(&shared, 0), thread);
+
+    assert!(matches!(&thread.jobs[0].0, JobKind::Read(read) if read.deadline < 12_000));
 }
 
 #[test]

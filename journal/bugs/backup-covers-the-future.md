@@ -19,4 +19,5 @@ has the time of the backup's machine, which counts as such a later reading. The 
 If the backup's clock leaps together with the cluster's, and it stops before the correction, nothing can tell. Two slow clocks that are corrected leave the same files, and then those times are rightly covered.
 Nor can a cluster that stays ahead for longer than its leap be told from a backup's clock that is behind. In both cases times hold give or take that skew.
 
-**Cost.** Such a correction costs a full backup, and an undo cannot cross it. If the backup's clock is over ten seconds behind, a longer pause just before its stop is taken for a leap, and `--until` refuses the times since the pause began.
+**Cost.** Such a correction costs a full backup, and an undo cannot cross it. If the backup's clock falls back by over ten seconds, a longer pause just before its stop is taken for a leap, and `--until` refuses the times since the pause began.
+An independent test showed that at first for a clock that had always been slow, so the record now allows for that (`a_pause_of_a_backup_with_a_slow_clock_is_not_taken_for_a_leap`).

@@ -142,3 +142,16 @@ fn a_full_backup_that_was_taken_while_the_clock_was_ahead_covers_no_time_either(
     assert_future_is_refused(&env);
     assert_eq!(restored(&env, None), "ahead");
 }
+
+#[test]
+fn a_pause_of_a_backup_with_a_slow_clock_is_not_taken_for_a_leap() {
+    let (env, _server, mut db) = set_up();
+    shift_clock(&env.path("place"), -12);
+    stop(start_backup(&env, ""));
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    db.write("OBJ.PUT 1 post later");
+    let written = now();
+    stop(start_backup(&env, ""));
+    shift_clock(&env.path("place"), 0);
+    assert_eq!(restored(&env, Some(written)), "later");
+}

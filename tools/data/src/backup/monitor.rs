@@ -122,7 +122,7 @@ impl Monitor {
             _ => {}
         }
         self.is_ready = reaches(saved.first).is_some() && is_checked;
-        if reaches(saved.first).is_some() || self.metrics.has_been_ready() {
+        if self.is_ready || self.metrics.has_been_ready() {
             // A time that is ahead of the cluster's says nothing of the lag.
             match self.latest {
                 Some(latest) if latest > saved.now() => {}

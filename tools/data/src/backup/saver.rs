@@ -182,7 +182,7 @@ impl<'a> Saver<'a> {
         let Some(last) = self.chain.last_number(self.head.number).await? else {
             // A number is never used again, since a full backup would take the new segment for the one that it needs.
             ensure!(self.head.number == 0, Gap(format!("{} is gone", self.chain.name(self.head.number))));
-            self.chain.note_end(0).await?;
+            self.chain.note_end(0, Time::END).await?;
             return self.start().await;
         };
         match self.chain.positions_after(last).await? {
@@ -256,7 +256,9 @@ impl<'a> Saver<'a> {
         // If another writer has come first, its segment serves as well.
         if finished.is_ok() {
             if is_saved {
-                self.chain.note_end(self.head.number).await?;
+                self.chain
+                    .note_end(self.head.number, settled.0.plus_millis(settled.1.elapsed().as_millis() as u64))
+                    .await?;
             }
             let Header { number, checkpoint, unbroken_since, .. } = self.head;
             let before = self.rounds.borrow().filter(|before| before.unbroken_since == unbroken_since);

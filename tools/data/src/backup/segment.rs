@@ -71,8 +71,10 @@ pub struct Body {
 pub struct End {
     /// The chain has had a segment with this number.
     pub number: u64,
-    /// By the writer's own clock.
+    /// By the writer's own clock, plus `lag_us`.
     pub written: Time,
+    /// The least by which that clock has ever been behind the cluster's. A clock that is always slow shows no leap.
+    lag_us: u64,
 }
 
 /// The segments of one part.
@@ -155,8 +157,13 @@ impl Chain {
         format!("{}.end", self.folder)
     }
 
-    pub async fn note_end(&self, number: u64) -> Result<()> {
-        self.store.write(&self.name_of_end(), self.encode_end(End { number, written: Time::now() })).await
+    /// `present` is the cluster's time, or [`Time::END`] if that is not known yet.
+    pub async fn note_end(&self, number: u64, present: Time) -> Result<()> {
+        let now = Time::now();
+        let before = self.end().await?.ok().flatten().map_or(u64::MAX, |end| end.lag_us);
+        let lag_us = before.min(present.0.saturating_sub(now.0));
+        let end = End { number, written: Time(now.0 + lag_us), lag_us };
+        self.store.write(&self.name_of_end(), self.encode_end(end)).await
     }
 
     /// Returns `None` if none has been noted. The results are as for [`Chain::read`].
@@ -164,13 +171,13 @@ impl Chain {
         let name = self.name_of_end();
         let Some(file) = self.store.read(&name).await? else { return Ok(Ok(None)) };
         let words = file.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes));
-        let end = words.map(|[number, written]| End { number, written: Time(written) });
+        let end = words.map(|[number, written, lag_us]| End { number, written: Time(written), lag_us });
         let intact = end.filter(|&end| self.encode_end(end) == file);
         Ok(intact.with_context(|| format!("{name} does not match its checksum")).map(Some))
     }
 
-    fn encode_end(&self, End { number, written }: End) -> Vec<u8> {
-        let checked = [number, written.0].map(u64::to_le_bytes).concat();
+    fn encode_end(&self, End { number, written, lag_us }: End) -> Vec<u8> {
+        let checked = [number, written.0, lag_us].map(u64::to_le_bytes).concat();
         [&checked[..], &xxh3_64_with_seed(&checked, self.seed).to_le_bytes()].concat()
     }
 

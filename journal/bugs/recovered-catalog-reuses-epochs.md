@@ -13,4 +13,4 @@
 **Cost.** Epochs and terms have more digits afterwards. No format changes.
 
 **What is left.** With `--ignore-unreachable`, no epoch is skipped. A silent leader's config may be the only one that knows where a shard has moved, and a leader deletes the replicas that a later config does not give it. We did not risk that, and have tried nothing else.
-A follower whose lost config has added a node takes no config that lacks it, and needs an empty folder. That case was not staged.
+A follower whose lost config has added a node, or finalised an upgrade, takes no config that lacks that, and needs an empty folder. An independent test of this fix showed the second case, in which `liana status` says nothing.

@@ -93,8 +93,8 @@ impl<'a> Cluster<'a> {
     fn replace_machine(&mut self, name: &str) {
         self.kill(name);
         fs::remove_dir_all(self.env.path(name)).unwrap();
-        fs::copy(self.env.path("cluster.toml"), self.env.path("first.toml")).unwrap();
-        self.serve(name, "first.toml");
+        fs::copy(self.env.path("cluster.toml"), self.env.path(&format!("{name}.first"))).unwrap();
+        self.serve(name, &format!("{name}.first"));
     }
 
     /// Copies the node's disk while it is stopped.
@@ -224,7 +224,7 @@ fn a_follower_that_knows_no_present_leader_does_not_hold_up_a_cold_start() {
 }
 
 #[test]
-fn no_shard_is_recovered_until_the_leaders_have_the_config_that_only_the_followers_have_kept() {
+fn no_shard_is_recovered_while_the_followers_have_a_later_config_than_the_leaders() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env, 1, "nothing");
     cluster.reboots = true;
@@ -232,7 +232,6 @@ fn no_shard_is_recovered_until_the_leaders_have_the_config_that_only_the_followe
     for minutes in 10..13 {
         cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
     }
-    cluster.save_config_as("checked.toml");
     cluster.kill("a-leader-1");
     cluster.restore_machine("a-leader-1");
     eventually("the status asks for the config", || {
@@ -241,12 +240,11 @@ fn no_shard_is_recovered_until_the_leaders_have_the_config_that_only_the_followe
     let recover = "recover --restored --all --accept-loss --allow-duplicates";
     assert!(cluster.attempt(recover).unwrap_err().contains("the leaders have lost the later cluster config"));
 
-    cluster.kill("a-leader-1");
-    cluster.serve("a-leader-1", "checked.toml");
+    ["a-follower-1", "a-follower-2"].into_iter().for_each(|name| cluster.replace_machine(name));
     eventually("the shards are recovered", || cluster.attempt(recover).is_ok_and(|it| it.contains("shard")));
     cluster.await_health();
     cluster.kill("a-leader-1");
-    cluster.serve("a-leader-1", "checked.toml");
+    cluster.serve("a-leader-1", "a-leader-1.first");
     cluster.await_health();
     cluster.client("a-follower-1").write_with_retries("OBJ.PUT 1 note new");
     cluster.attempt("reconfigure repair-after 20m").unwrap();

@@ -1,7 +1,7 @@
 //! Bounds when a client sent the bytes that are being read from its socket, so that their deadlines can run from then.
 //!
 //! Input that is left unread waits in the socket, and once that is full, in the client's own send buffer. The first can be
-//! measured. The second cannot be seen, but holds no more than [`SEND_BUFFER_BYTES`].
+//! measured. The second cannot be seen, but holds no more than `SEND_BUFFER_BYTES`.
 
 use std::collections::VecDeque;
 

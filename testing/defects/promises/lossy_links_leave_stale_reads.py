@@ -21,7 +21,12 @@ for number in range(1, 5 * SECONDS):
 ages = []
 for reader, sent_at in reads:
     if not isinstance(reply := reader.read(), Err):
-        ages.append(max([0, *(sent_at - at for number, at in acknowledged.items() if number > int(reply[2]))]))
+        ages.append(
+            max([0, *(sent_at - at for number, at in acknowledged.items() if number > int(reply[2]))])
+        )
 assert len(acknowledged) > len(reads) / 2, "too few writes were saved"
 stale = sum(age > 5 for age in ages)
-verdict(stale, f"{stale} of {len(ages)} answers were over 5 s stale, the worst {max(ages):.1f} s; {len(reads) - len(ages)} reads were refused")
+verdict(
+    stale,
+    f"{stale} of {len(ages)} answers were over 5 s stale, the worst {max(ages):.1f} s; {len(reads) - len(ages)} reads were refused",
+)

@@ -38,5 +38,9 @@ try:
 finally:
     done.set()
 replies = [reader.read() for reader in readers]
-answers = collections.Counter(reply.split()[0] if isinstance(reply, Err) else reply[2].decode() for reply in replies)
-verdict(set(answers) - {"new", "OVERLOADED"}, f"from 5 s to 20 s after the heal, the answers were {dict(answers)}")
+answers = collections.Counter(
+    reply.split()[0] if isinstance(reply, Err) else reply[2].decode() for reply in replies
+)
+verdict(
+    set(answers) - {"new", "OVERLOADED"}, f"from 5 s to 20 s after the heal, the answers were {dict(answers)}"
+)

@@ -1,6 +1,7 @@
 //! After a reboot, voters wait for every node that may show their disks to be old, until an operator excuses it.
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
+use liana_model::format::Format;
 use liana_model::recovery::{CopyState, Declined};
 use liana_model::{Id, NodeId, ShardId};
 use liana_sim::world::{Proofs, Setup};
@@ -256,7 +257,17 @@ fn a_shard_is_recovered_although_most_of_its_voters_were_excused_and_they_can_th
 
 #[test]
 fn excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
+    excuse_voters_of_recovered_shard(Format::STRICT)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn in_format_11_excused_disks_do_not_vote_after_an_earlier_recovery() -> Checked {
+    excuse_voters_of_recovered_shard(Format::FLEET)
+}
+
+fn excuse_voters_of_recovered_shard(format: Format) -> Checked {
+    let (mut cluster, id) = start_cluster(in_format(format, three_regions()))?;
     cluster.clients.allow_failures();
     let gone = [NEAR.leader, FAR.leader];
     cluster.world.cut_power(HOME.leader);
@@ -272,7 +283,7 @@ fn excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse() -
     cluster.run_for(10 * SECOND)?;
     cluster.clients.allow_failures();
     let reply = data_or_error(cluster.write(HOME.follower, put(id, "with their votes"))?);
-    assert_eq!(reply, "UNAVAILABLE", "the excused disks have voted");
+    assert_eq!(reply, "UNAVAILABLE", "the defect: the excused disks have voted");
 
     [HOME.leader, NEAR.leader, FAR.leader].into_iter().for_each(|leader| cluster.world.cut_power(leader));
     cluster.world.heal()?;

@@ -162,8 +162,9 @@ async fn check_leaders_have_config(nodes: &Nodes) -> Result<()> {
     let ahead = nodes.followers_ahead().await;
     ensure!(
         ahead.is_empty(),
-        "the leaders have lost the later cluster config of {}, and nothing was changed. Check the file that \
-         `liana reconfigure file` prints there, restart the leaders with it, and run this again",
+        "the leaders have lost the later cluster config of {}, and nothing was changed. Start any leader that \
+         still has it. Otherwise, if the leaders are on old disks, restart those followers with empty data folders and the \
+         leaders' cluster file. If they are on empty disks, restart them with the file from `liana reconfigure file`",
         ahead.join(", ")
     );
     Ok(())

@@ -1,8 +1,13 @@
-"""The links between regions lose many packets, but none is cut. Regions a and b are near each other, and so keep committing writes.
-Region c is far away. Its follower may refuse reads, but no answer may lack a write that was acknowledged over five seconds before.
+"""The links between regions lose many packets, but none is cut. Regions a and b are near each other, and so
+keep committing writes. Region c is far away. Its follower may refuse reads, but no answer may lack a write
+that was acknowledged over five seconds before.
 """
 
-from cluster import *
+import os
+import time
+
+from cluster import healthy, ids_by_shard, must, ports, saved, start
+from harness import C, Err, enc, verdict
 
 LOSS, SECONDS = os.environ.get("LOSS", "0.3"), int(os.environ.get("DURATION", 90))
 start("--survive", "node", rtt=[[0, 2, 300], [2, 0, 300], [300, 300, 0]])
@@ -28,5 +33,6 @@ assert len(acknowledged) > len(reads) / 2, "too few writes were saved"
 stale = sum(age > 5 for age in ages)
 verdict(
     stale,
-    f"{stale} of {len(ages)} answers were over 5 s stale, the worst {max(ages):.1f} s; {len(reads) - len(ages)} reads were refused",
+    f"{stale} of {len(ages)} answers were over 5 s stale, the worst {max(ages):.1f} s; "
+    f"{len(reads) - len(ages)} reads were refused",
 )

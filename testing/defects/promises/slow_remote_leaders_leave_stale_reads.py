@@ -1,9 +1,16 @@
-"""Region c misses a write. The network then heals, but the other regions' leaders run for only a moment at a time, as on overloaded machines.
-c is not cut off, so from five seconds after the heal its follower may answer only with the new value or with OVERLOADED.
-STOP and RUN are the leaders' turns, in seconds.
+"""Region c misses a write. The network then heals, but the other regions' leaders run for only a moment at
+a time, as on overloaded machines. c is not cut off, so from five seconds after the heal its follower may
+answer only with the new value or with OVERLOADED. STOP and RUN are the leaders' turns, in seconds.
 """
 
-from cluster import *
+import collections
+import os
+import signal
+import threading
+import time
+
+from cluster import healthy, ids_by_shard, must, ports, saved, start
+from harness import C, Err, enc, pid, verdict
 
 STOP, RUN = float(os.environ.get("STOP", 4)), float(os.environ.get("RUN", 0.02))
 start(rtt=100)
@@ -18,7 +25,7 @@ assert C(port)("OBJ.GET", id)[2] == b"old", "the control failed"
 leaders, done = [pid("a-leader-1"), pid("b-leader-1")], threading.Event()
 
 
-def starve():
+def starve() -> None:
     while not done.is_set():
         for number, seconds in [(signal.SIGSTOP, STOP), (signal.SIGCONT, RUN)]:
             for leader in leaders:

@@ -136,3 +136,19 @@ fn explain_disagreement(peer: &str, theirs: Formats, ours: Formats) -> String {
     let (theirs, ours) = (theirs.in_words(), ours.in_words());
     format!("{peer} speaks {theirs}, and this node speaks {ours}; run a newer release on {older}")
 }
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_offers_a_retired_format_is_admitted_only_once_the_config_names_a_later_one() {
+        let agreed = |format| {
+            let spec = ClusterSpec { format, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
+            agree(&Topology::new(spec).unwrap(), Formats::parse("10-11").unwrap())
+        };
+        assert_eq!([Format::SAFEGUARDS, Format::FLEET].map(agreed), [None, Some(Format::FLEET)]);
+    }
+}

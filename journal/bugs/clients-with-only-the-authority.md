@@ -17,6 +17,9 @@
 
 **The cost.** `ca.pem` changes with each revocation. One that an earlier release made enters the file at the next `liana keys revoke`, which may be repeated. The Python client needs a temporary file if it has a list only in `ca.pem`.
 
+**Review.** The Python client loaded the lists in a fixed order, so an older one from the same second won: `test_the_newer_of_two_revocation_lists_counts`.
+An earlier release's `liana keys` does not update the lists in `ca.pem`, so use this release's once the file has them.
+
 **What stays as it is.**
 
 - No client can learn of a revocation from the follower that it doubts, so it needs the new file.

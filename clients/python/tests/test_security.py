@@ -138,3 +138,18 @@ def test_a_revoked_follower_gets_no_password(connect, cluster, closed, id, tmp_p
     (folder / "cluster.keys/ca.crl").unlink()
     with pytest.raises(liana.Unavailable, match="revoked"):
         read(0)
+
+
+@pytest.mark.parametrize("stale", ["ca.pem", "ca.crl"])
+def test_the_newer_of_two_revocation_lists_counts(connect, cluster, id, tmp_path, stale):
+    original, _, passwords = cluster
+    keys = shutil.copytree(original / "cluster.keys", tmp_path / "cluster.keys")
+    subprocess.run([LIANA, "keys", "revoke", "a-leader-1"], cwd=tmp_path, check=True)
+    older = (keys / stale).read_bytes()
+    subprocess.run([LIANA, "keys", "revoke", "a-follower-1"], cwd=tmp_path, check=True)
+    (keys / stale).write_bytes(older)
+    client = connect(
+        f"127.0.0.1:{PORT}", password=passwords["read"], retry_for=0, ssl_ca_certs=str(keys / "ca.pem")
+    )
+    with pytest.raises(liana.Unavailable, match="revoked"):
+        client.session().get(query.obj(id))

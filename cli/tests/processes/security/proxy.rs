@@ -165,5 +165,8 @@ fn idle_sockets_keep_no_client_out_of_a_proxy() {
     }
     let refusal = crate::harness::read_until_closed(TcpStream::connect(&proxy.address).unwrap());
     assert!(refusal.starts_with("-ERR max number of clients"), "{refusal}");
-    clients.iter().for_each(|client| assert_eq!(ask(client, "PING"), "+PONG"));
+    for mut client in clients {
+        client.write_all(b"OBJ.GET 1\nQUIT\n").unwrap();
+        assert!(crate::harness::read_until_closed(client).ends_with("hello\r\n+OK\r\n"));
+    }
 }

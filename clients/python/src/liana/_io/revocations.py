@@ -1,6 +1,7 @@
 """Finds the lists of revoked certificates."""
 
 import ssl
+from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -13,14 +14,16 @@ def obey_revocations(context: ssl.SSLContext, authority: str | None, lists: str 
     if authority and not lists and Path(authority).with_suffix(".crl").exists():
         lists = Path(authority).with_suffix(".crl")
     carried = _carried_lists(Path(authority)) if authority else ""
-    if carried and not (lists and Path(lists).read_bytes() == carried.encode()):
-        # The `ssl` module takes a list only from a file.
-        with TemporaryDirectory() as folder:
-            Path(folder, "ca.crl").write_text(carried)
-            context.load_verify_locations(Path(folder, "ca.crl"))
-    if lists:
-        context.load_verify_locations(lists)
-    if carried or lists:
+    files = [Path(lists)] if lists else []
+    with ExitStack() as cleanup:
+        if carried and not any(file.read_bytes() == carried.encode() for file in files):
+            # The `ssl` module takes a list only from a file.
+            files.append(Path(cleanup.enter_context(TemporaryDirectory()), "ca.crl"))
+            files[-1].write_text(carried)
+        # Of an authority's lists from one second, OpenSSL consults the first. A list only grows.
+        for file in sorted(files, key=lambda file: -file.stat().st_size):
+            context.load_verify_locations(file)
+    if files:
         context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
 
 

@@ -45,6 +45,9 @@ impl Misses {
         view: &PartitionView,
         context: &mut PartitionContext,
     ) {
+        if let Some(read) = self.closed_reads.remove(&answer.request) {
+            return read.finish(&answer, view, context);
+        }
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
         hedge.bring_up_to_date(&mut answer);
         let watermark = view.watermark(hedge.shard);

@@ -2,6 +2,7 @@
 //! ingests the chunks, and [`rows`] turns their records into rows.
 
 mod rows;
+mod search;
 mod step;
 
 use liana_engine::{Result, Space, WriteBatch, keys};
@@ -13,6 +14,7 @@ use liana_model::load::{Load, LoadCommand, LoadStatus, OpenedLoad, Phase};
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
+pub use self::search::leaves_alone;
 pub use self::step::{BuiltStep, LoadStep};
 use super::StateMachine;
 use super::applier::Applier;

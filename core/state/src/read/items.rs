@@ -135,6 +135,12 @@ fn lacking_deadline(key: Key, row: &[u8]) -> Option<(Object<'_>, Millis)> {
 }
 
 impl StoredItem<'_> {
+    /// Whether a bulk load has closed the item's copy, and does not bring this item. It reads several of the load's chunks.
+    pub fn is_left_alone_by_load(&self) -> Result<bool> {
+        fail::fail_point!("closed-shard-shows-loaded-item", |_| Ok(true));
+        crate::load::leaves_alone(&*self.reader.view, self.prefix, self.key)
+    }
+
     /// The item's encoded state, for a cache. A list's state holds at least `depth` links, if the list has that many
     /// and a cache can hold them.
     pub fn fill(self, depth: u64) -> Result<Bytes> {

@@ -283,7 +283,6 @@ fn a_region_that_is_cut_off_answers_from_before_a_load() -> Checked {
 
 /// Its replicas have closed for the load, and cannot learn that the load has ended.
 #[test]
-#[ignore = "a known issue"]
 fn a_region_that_is_cut_off_during_a_load_answers_for_an_object_that_the_load_leaves_alone() -> Checked {
     let (mut cluster, other) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(other, "before"))?;
@@ -300,6 +299,53 @@ fn a_region_that_is_cut_off_during_a_load_answers_for_an_object_that_the_load_le
     cluster.run_for(5 * SECOND)?;
     assert_eq!(read_everywhere(&mut cluster, other)?, ["before"; 3]);
     assert_eq!(far, "before", "the defect: the region refused the read until the heal");
+    Ok(())
+}
+
+#[test]
+fn a_region_that_is_cut_off_during_a_load_refuses_exactly_the_items_of_the_load() -> Checked {
+    for round in [Round::Check, Round::Open] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let mut loader = Loader::new(1, FIRST_ID, 150, &mut cluster);
+        loader.avoided = Some(FAR.follower);
+        run_until(round, &mut loader, &mut cluster)?;
+        cluster.run_for(SECOND)?;
+        cluster.world.isolate(&FAR.nodes());
+        run_until(Round::Done, &mut loader, &mut cluster)?;
+        cluster.run_for(5 * SECOND)?;
+
+        let mut counts = [0, 0];
+        for key in (0..FIRST_ID + 400).flat_map(|id| (0..=TAG.id).map(move |kind| Key::list(id, kind))) {
+            let loaded = cluster.read(HOME.follower, Read::whole(key))?;
+            let is_loaded = cluster.model.items.states(key).iter().any(|state| state.version > 0);
+            let reply = cluster.read(FAR.follower, Read::whole(key))?;
+            assert!(
+                if is_loaded { reply.code() == Some("UNAVAILABLE") } else { reply == loaded },
+                "{key:?}: {reply:?}"
+            );
+            counts[usize::from(is_loaded)] += 1;
+        }
+        assert!(counts.iter().all(|&count| count > 10), "{counts:?}");
+    }
+    Ok(())
+}
+
+/// Shard 0 opens last.
+#[test]
+#[ignore = "a known issue"]
+fn a_region_that_is_cut_off_while_a_load_opens_answers_for_an_object_that_the_load_leaves_alone() -> Checked {
+    let (mut cluster, other) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(other, "before"))?;
+    let mut loader = Loader::new(1, FIRST_ID, 5, &mut cluster);
+    loader.avoided = Some(FAR.follower);
+    run_until(Round::Open, &mut loader, &mut cluster)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    cluster.world.block_packets(&[NEAR.leader], &[FAR.follower]);
+    run_until(Round::Done, &mut loader, &mut cluster)?;
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(10 * SECOND)?;
+    let answer = data_or_error(cluster.read(FAR.follower, get(other))?);
+    assert_eq!(answer, "before", "the defect: the region refuses the shard that is still closed");
     Ok(())
 }
 

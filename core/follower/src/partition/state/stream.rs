@@ -7,7 +7,6 @@ use liana_protocol::peer::{Message, StreamEvent};
 
 use super::{Fill, PartitionState};
 use crate::shared::{Gauge, ItemState, PartitionView, visible_state};
-use crate::source::closed_for_load;
 
 impl PartitionState {
     pub(super) fn on_stream_event(
@@ -82,8 +81,7 @@ impl PartitionState {
             }
             StreamEvent::Loading => {
                 source.note_closed_for_load();
-                let error = closed_for_load(shard);
-                self.misses.take(shard).iter().for_each(|read| read.fail(&error, &mut self.context));
+                self.misses.source_is_closed(shard, &mut self.context);
             }
             StreamEvent::Busy { key, request } => {
                 self.context.activity.shed.by_leader += 1;

@@ -6,7 +6,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 - An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
 - A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
-- On a link with one side, `LINK.RETYPE` and `NX` once gave results that contradicted a `FRESH` read.
+- A remote leader that hangs until its kernel's queue of connections is full would [count as down](bugs/starved-leaders-look-like-partition.md), and a follower would then serve its stale copy. That was not staged.
 - `liana reconfigure` counts vacant seats, and followers that have never started, when it checks that a region keeps a follower.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
 
@@ -24,7 +24,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
 - For 2.3 s after a stream opens, reads that time out on a busy leader [get `UNAVAILABLE`](bugs/timed-out-miss-says-overloaded.md), and not `OVERLOADED`.
-- A region that is cut off refuses some items that it could answer, once [a connection has seen millions](bugs/cut-region-refuses-after-many-reads.md), once [its kept writes exceed 16 MiB](bugs/cut-region-refuses-evicted-objects.md), or if [a list is hot or its answer takes several pages](bugs/cut-region-refuses-inverse-lists.md).
+- A region that is cut off refuses some items once [its kept changes exceed their limit](bugs/cut-region-refuses-http-after-missed-change.md), or if [a list is hot or its answer takes several pages](bugs/cut-region-refuses-inverse-lists.md). Without a detour, so it does once [a connection has seen millions](bugs/cut-region-refuses-after-many-reads.md).
+- In seed 410019923, on a draft, two regions were cut off together, and a follower with lazy connections held its reads for a position that its own replica had once heard of, and that nobody within reach had.
 - In seed 174047616, at c1588989 and in format 10, a region that was cut off refused a list that the connection had written just before. The follower had dropped a subscription while the write was in flight.
   A [detour](bugs/cut-region-refuses-http-after-missed-change.md) now brings that change unless the whole slot is dropped. The seed can no longer be replayed.
 - In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.

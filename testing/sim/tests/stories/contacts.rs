@@ -2,6 +2,7 @@
 
 use liana_follower::StreamPolicy;
 use liana_model::Id;
+use liana_model::format::{Format, Formats};
 use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -38,6 +39,18 @@ fn a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off() ->
     let (mut cluster, id) = remote_leaders_hang()?;
     cluster.world.isolate(&FAR.nodes());
     assert_eq!(keep_reading(&mut cluster, id, 10 * SECOND)?, ["old"]);
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_follower_beside_a_leader_of_the_last_release_refuses_while_remote_leaders_hang() -> Checked {
+    let (mut cluster, id) = far_region_behind(in_format(Format::FLEET, three_regions()))?;
+    cluster.world.install(FAR.leader, Formats::PREVIOUS)?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
+    cluster.world.reconnect_all();
+    cluster.run_for(6 * SECOND)?;
+    assert_ne!(data_or_error(cluster.read(FAR.follower, get(id))?), "old", "the defect: the read is stale");
     Ok(())
 }
 

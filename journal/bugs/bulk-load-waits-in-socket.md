@@ -17,3 +17,8 @@
 - **Tests.** The process test `an_import_without_a_window_gets_every_answer_within_five_seconds`, which failed without the fix, and the unit tests of `send_times`.
 - **Cost.** **A load that keeps no window, such as `redis-cli --pipe`, now gets `OVERLOADED` unless the sockets' buffers, of about 6 MB, are saved in 2.5 s.** On three busy cores, 80% of the script's two million writes were refused, on a standalone server too. The slowest answer took 3.0 to 4.5 s.
   A follower gets the same bytes at the same times from a client with a small send buffer, so it sheds that one too, although it could have served it in time.
+
+## Reads through a proxy
+
+**That is still open.** We pipelined 400,000 `FRESH` reads, between regions 500 ms apart. At a follower, the slowest answer had taken 7.2 s, and with the dates it took 4.99 s. A read that has waited now times out up to 0.5 s sooner, for slack.
+Through a proxy it took 74 s. The proxy could shed reads as it does writes, but [a test demands](proxy-paced-reads-time-out.md) that it fails none of a pipeline that takes far over 5 s. We have tried no fix.

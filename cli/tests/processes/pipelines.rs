@@ -105,3 +105,17 @@ fn the_writes_of_a_proxys_clients_do_not_wait_for_each_other() {
         }
     });
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_deep_pipeline_of_slow_reads_through_a_proxy_is_answered_within_five_seconds() {
+    let env = TestEnv::new();
+    let _cluster = DevCluster::start(&env, &["a", "b", "c"], 500, "--shards 3");
+    let proxy = Proxy::start(&env, "", &[]);
+    let slowest_at =
+        |address: &str| slowest_answer(address, 60, |id| format!("OBJ.GET {} FRESH\r\n", id % 10));
+    let direct = slowest_at(&env.address());
+    assert!(direct < Duration::from_secs(5), "the control took {direct:?}");
+    let slowest = slowest_at(&proxy.address);
+    assert!(slowest < Duration::from_secs(5), "the defect: {slowest:?}, and {direct:?} without the proxy");
+}

@@ -20,5 +20,5 @@
 
 ## Reads through a proxy
 
-**That is still open.** We pipelined 400,000 `FRESH` reads, between regions 500 ms apart. At a follower, the slowest answer had taken 7.2 s, and with the dates it took 4.99 s. A read that has waited now times out up to 0.5 s sooner, for slack.
+**That is still open.** We pipelined 400,000 `FRESH` reads, between regions 500 ms apart. At a follower, the slowest answer had taken 7.2 s, and with the dates it took 4.99 s. A read that has waited now times out up to 0.5 s sooner, and it took 4.7 s.
 Through a proxy it took 74 s. The proxy could shed reads as it does writes, but [a test demands](proxy-paced-reads-time-out.md) that it fails none of a pipeline that takes far over 5 s. We have tried no fix.

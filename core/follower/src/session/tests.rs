@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use liana_health::Stage;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
+use liana_protocol::resp::Code;
 
 use super::{PipelineLimits, Session, ThreadState};
-use crate::job::JobKind;
+use crate::job::{JobKind, error_reply};
+use crate::monitoring::Trace;
 use crate::shared::{NodeView, Schema, Shared};
 use crate::{PartitionLayout, Settings};
 
@@ -56,6 +59,23 @@ fn a_write_is_shed_only_if_it_has_itself_waited_too_long_to_be_taken() {
 
         assert_eq!(thread.jobs.len(), if is_shed { 1 } else { 2 });
         assert_eq!(session.sendable().any(|reply| reply.starts_with(b"-OVERLOADED")), is_shed);
+    }
+}
+
+#[test]
+fn a_deep_pipeline_is_not_shed_for_a_slow_verdict() {
+    for code in [Code::Conflict, Code::Err] {
+        let (shared, thread) = (follower(), &mut ThreadState::default());
+        thread.pipeline_limits = PipelineLimits::within(256 << 10);
+        let mut session = send(&"OBJ.PUT 1 post x IFVERSION 0\r\n".repeat(20_000), &shared, thread);
+        let JobKind::Write(first) = thread.jobs.drain(..).next().unwrap().0 else { panic!("not a write") };
+        let mut trace = Trace::default();
+        trace.waits.enter(Stage::WriteQueue, 3000);
+        let reply = error_reply(&code.because("of the test"));
+        session.finish_write(first.reply_id, reply, Some(code), &trace, &shared, thread);
+        session.resume(&mut NodeView::open(&shared, 0), thread);
+
+        assert!(!thread.jobs.is_empty(), "{code:?}");
     }
 }
 

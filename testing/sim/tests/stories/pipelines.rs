@@ -417,3 +417,45 @@ fn delay_one_turn(turns: fn(&Cluster, u64) -> Vec<Operation>) -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn blocks_and_merges_in_turn_all_succeed_at_any_distance_and_on_slow_disks() -> Checked {
+    for (once, round_trip) in
+        [false, true].into_iter().flat_map(|once| [2, 40, 150, 280].map(|ms| (once, ms)))
+    {
+        for sync in [2 * MS, 50 * MS, 200 * MS] {
+            let mut setup = three_regions();
+            setup
+                .spec
+                .rtt_ms
+                .iter_mut()
+                .flatten()
+                .filter(|rtt| **rtt > 0.0)
+                .for_each(|rtt| *rtt = round_trip as f64);
+            setup.latencies.sync = sync;
+            let (mut cluster, _) = start_cluster(setup)?;
+            let operations = turns(&cluster, if round_trip < 40 { 500 } else { 40 });
+            let codes = codes_of_pipeline(&mut cluster, operations, once)?;
+            assert!(codes.iter().all(|code| code == "ok"), "{round_trip} ms, {sync} µs: {codes:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn merges_and_blocks_with_links_in_turn_all_succeed_between_distant_regions() -> Checked {
+    for rtt in [100.0, 280.0, 400.0, 500.0] {
+        let mut setup = far_apart();
+        setup.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = rtt);
+        let (mut cluster, _) = start_cluster(setup)?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let is_ordered_near =
+            |&id: &Id| cluster.world.topology().shards_for(&link(near, id, "")).unwrap().0 == 1;
+        let friend = cluster.ids_on(2).find(is_ordered_near).unwrap();
+        let round = |n| [merge(far, n), block([put(home, n), put(far, r#"{"a":1}"#), link(near, friend, n)])];
+        let writes =
+            [block([put(home, "first"), put(far, r#"{"a":0}"#)])].into_iter().chain((0..10).flat_map(round));
+        assert_eq!(codes_of_pipeline(&mut cluster, writes.collect(), true)?, ["ok"; 21], "at {rtt} ms");
+    }
+    Ok(())
+}

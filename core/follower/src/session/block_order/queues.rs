@@ -78,6 +78,11 @@ impl Queues {
         (2 * self.all.len() + self.exclusive.len()) * size_of::<Place>()
     }
 
+    #[cfg(test)]
+    pub fn places(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn insert(
         &mut self,
         group: OrderGroup,

@@ -179,7 +179,7 @@ fn many_purges_behind_many_links_list_those_links_once() {
         reply_id,
         Operation::Purge(PurgeTarget { id: 7, kind: Some(1) })
     )));
-    assert!(order.bytes() <= 200 * 300, "{}", order.bytes());
+    assert_eq!(order.queues.places(), 400);
 
     assert!((0..99).all(|reply_id| released_by(order, reply_id).is_empty()));
     assert_eq!(released_by(order, 99), Vec::from_iter(100..200));

@@ -12,7 +12,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- A lasting read error of one file of a backup counts as an outage of the store. So no new full backup is taken, and a restore does not try the older one. An independent test of backups showed that.
 - After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
 - The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use rustix::process::{Signal, kill_process};
 
 use crate::backup_continuous::{await_covered, covered, empty_server, now, restored_at, start_backup};
-use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, scrape};
+use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, scrape, scrape_text};
 
 /// The folders of the complete full backups, oldest first.
 pub fn fulls(env: &TestEnv) -> Vec<PathBuf> {
@@ -335,4 +335,31 @@ fn a_restore_does_not_take_the_empty_state_that_follows_a_recovery() {
     let refusal = env.run_failing(&format!("restore place {connect}"));
     env.run(&format!("restore place {connect} --until {}", refusal.split("--until").last().unwrap()));
     assert_eq!(db.data(1).unwrap(), "kept");
+}
+
+/// Returns the number of full backups and the lag, a while after a backup has started on a file that cannot be read.
+fn start_on_an_unreadable_file() -> (usize, f64) {
+    let env = TestEnv::with_read_errors();
+    let _server = env.serve("");
+    stop(start_backup(&env, ""));
+    let folder = fulls(&env)[0].file_name().unwrap().to_str().unwrap().to_owned();
+    fs::write(env.path("unreadable"), format!("{folder}/shard-1.")).unwrap();
+    let metrics = format!("127.0.0.1:{}", env.port + 20);
+    let backup =
+        env.spawn(&format!("backup place --continuous --metrics {metrics} --connect {}", env.address()));
+    eventually("it has tried twice", || {
+        backup.output().matches("cannot read the newest backup back").count() > 1
+    });
+    (fulls(&env).len(), scrape_text(&metrics, "liana_backup_lag_seconds").parse().unwrap())
+}
+
+#[test]
+fn the_lag_rises_while_a_file_cannot_be_read_back() {
+    assert!(start_on_an_unreadable_file().1 >= 9.0);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_file_that_cannot_be_read_starts_a_full_backup() {
+    assert_eq!(start_on_an_unreadable_file().0, 2, "the defect");
 }

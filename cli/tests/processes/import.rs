@@ -209,8 +209,13 @@ fn an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unuse
     let commands = ["export --objects user --format jsonl", "changes --from snapshot --until-caught-up"];
     let stopped = with_paused_reader(&env, commands[0]);
     let readers = commands.map(|command| with_paused_reader(&env, command));
+    assert!(std::process::Command::new("mkfifo").arg(env.path("pipe")).status().unwrap().success());
+    let mut named = env.spawn(&format!("{} pipe --connect {}", commands[0], env.address()));
+    let pipe = std::fs::File::open(env.path("pipe")).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(65));
+    let piped = std::thread::spawn(|| std::io::read_to_string(pipe).unwrap().lines().count());
     assert_eq!(readers.map(|finish| finish()), [(300, true); 2]);
+    assert_eq!((piped.join().unwrap(), named.wait().success()), (300, true));
 
     // A view that stayed open for good would keep a full disk full.
     std::thread::sleep(std::time::Duration::from_secs(30));

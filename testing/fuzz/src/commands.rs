@@ -103,6 +103,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.LOAD n n BEGIN n",
     "SHARD.LOAD n n STAGE n n",
     "SHARD.LOAD n n ABANDON",
+    "SHARD.SETTLE n",
     "SHARD.SETTLE n FORMAT n",
     "SHARD.WATCH n n",
     "OBJ.DEL n WATCHED n",

@@ -26,10 +26,14 @@ fn stable_value(http: &str, series: &str, pause: Duration) -> u64 {
 
 /// Returns the current value of one series.
 pub fn scrape(http: &str, series: &str) -> u64 {
+    scrape_text(http, series).parse().unwrap()
+}
+
+pub fn scrape_text(http: &str, series: &str) -> String {
     let mut node = TcpStream::connect(http).unwrap();
     node.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut page = String::new();
     node.read_to_string(&mut page).unwrap();
     let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
-    value.unwrap_or_else(|| panic!("no {series} in:\n{page}")).parse().unwrap()
+    value.unwrap_or_else(|| panic!("no {series} in:\n{page}")).to_owned()
 }

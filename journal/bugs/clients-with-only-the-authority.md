@@ -15,9 +15,11 @@
 
 **The tests.** `a_client_that_has_only_the_authoritys_file_refuses_a_revoked_follower_and_no_other`, its namesake in `security.test.ts`, and the end of `test_a_revoked_follower_gets_no_password`.
 
-**The cost.** `ca.pem` changes with each revocation. One that an earlier release made enters the file at the next `liana keys revoke`, which may be repeated. The Python client needs a temporary file if it has a list only in `ca.pem`.
+**The cost.** `ca.pem` changes with each revocation. One that an earlier release made enters the file at the next `liana keys revoke`, which may be repeated.
 
-**Review.** The Python client loaded the lists in a fixed order, so an older one from the same second won: `test_the_newer_of_two_revocation_lists_counts`.
+**Review.** Python and TypeScript first gave the carried lists to OpenSSL. An independent test showed that they then refused every follower if their clock was behind the list's, if one authority had no list, or if Python could write no temporary file.
+An older list from the same second could also win (`test_the_newer_of_two_revocation_lists_counts`). They now look for the certificate's serial number in those lines. `liana status --keys` also counted each revocation twice.
+A `ca.crl` still goes to OpenSSL, so it must be replaced whenever `ca.pem` is.
 An earlier release's `liana keys` does not update the lists in `ca.pem`, so use this release's once the file has them.
 
 **What stays as it is.**

@@ -2,6 +2,7 @@
 //! reserved never to resolve.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -122,7 +123,12 @@ impl Trust {
     /// How many certificates are revoked.
     pub fn revoked(&self) -> usize {
         let lists = self.revocation_lists.iter().flat_map(|list| x509_parser::parse_x509_crl(list));
-        lists.map(|(_, list)| list.iter_revoked_certificates().count()).sum()
+        // `ca.pem` repeats the lists of `ca.crl`.
+        let mut serials = BTreeSet::new();
+        for (_, list) in lists {
+            serials.extend(list.iter_revoked_certificates().map(|it| it.raw_serial().to_vec()));
+        }
+        serials.len()
     }
 }
 

@@ -222,6 +222,9 @@ async fn a_client_that_has_only_the_authoritys_file_refuses_a_revoked_follower_a
     env.run("keys ca add");
     assert!(Client::connect(config()).await.is_ok());
 
+    let keys = liana_security::KeyFolder(env.path("cluster.keys"));
+    assert_eq!(liana_security::Identity::load(&keys, "a-follower-1").unwrap().report.revoked, 1);
+
     let older_lists = read("ca.crl");
     env.run("keys revoke a-follower-1");
     for config in [config(), config().revocations(older_lists.clone())] {

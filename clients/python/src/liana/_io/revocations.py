@@ -1,33 +1,42 @@
-"""Finds the lists of revoked certificates."""
+"""Refuses revoked certificates."""
 
 import ssl
-from contextlib import ExitStack
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 # Begins each line of a cluster's `ca.pem` that holds a revocation list, as hexadecimal DER.
 LIST_LABEL = "Revocation list: "
 
 
 def obey_revocations(context: ssl.SSLContext, authority: str | None, lists: str | Path | None) -> None:
-    """Loads the lists that the authority's file carries, and those in `lists`, or else beside that file."""
+    """Obeys the lists that the authority's file carries, and those in `lists`, or else beside that file."""
     if authority and not lists and Path(authority).with_suffix(".crl").exists():
         lists = Path(authority).with_suffix(".crl")
-    carried = _carried_lists(Path(authority)) if authority else ""
-    files = [Path(lists)] if lists else []
-    with ExitStack() as cleanup:
-        if carried and not any(file.read_bytes() == carried.encode() for file in files):
-            # The `ssl` module takes a list only from a file.
-            files.append(Path(cleanup.enter_context(TemporaryDirectory()), "ca.crl"))
-            files[-1].write_text(carried)
-        # Of an authority's lists from one second, OpenSSL consults the first. A list only grows.
-        for file in sorted(files, key=lambda file: -file.stat().st_size):
-            context.load_verify_locations(file)
-    if files:
+    if lists:
+        context.load_verify_locations(lists)
         context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    lines = Path(authority).read_text(errors="replace").splitlines() if authority else []
+    if carried := "".join(line for line in lines if LIST_LABEL in line):
+        _refuse_serials_in(carried.upper(), context)
 
 
-def _carried_lists(authority: Path) -> str:
-    lines = map(str.strip, authority.read_text(errors="replace").splitlines())
-    lists = (bytes.fromhex(line.removeprefix(LIST_LABEL)) for line in lines if line.startswith(LIST_LABEL))
-    return "".join(map(ssl.DER_cert_to_PEM_cert, lists)).replace(" CERTIFICATE-", " X509 CRL-")
+def _refuse_serials_in(carried: str, context: ssl.SSLContext) -> None:
+    """OpenSSL would need a file, a list for every authority, and a clock that is not behind the list's.
+
+    These lists are as trusted as their file, and a serial number has 120 random bits, so a search is enough.
+    """
+
+    def check(stream: ssl.SSLSocket | ssl.SSLObject) -> None:
+        if (certificate := stream.getpeercert()) and str(certificate["serialNumber"]).zfill(32) in carried:
+            raise ssl.SSLCertVerificationError("the certificate is revoked")
+
+    class Socket(ssl.SSLSocket):
+        def do_handshake(self, block: bool = False) -> None:
+            super().do_handshake(block)
+            check(self)
+
+    class Object(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            check(self)
+
+    context.sslsocket_class, context.sslobject_class = Socket, Object

@@ -22,3 +22,9 @@ Such a write waits for one `XINFO STREAM` of each stream, and for half a second 
 
 Reading this code showed another failure. A second attempt blocked for its whole time again, and so ran into the proxy's deadline, and no attempt began after 3 s. It now blocks for the time that is left, and may begin until 4.5 s.
 The test is `a_blocking_read_whose_follower_dies_late_waits_only_for_the_rest_of_its_time`.
+
+## A second attempt skipped other clients' changes
+
+An independent test of these fixes paused the follower of a read from `$` that had no write behind it. The second attempt took `$` anew, and silently skipped a change that had been made meanwhile.
+The proxy now asks for the positions of every such read as it sends it, and asks another follower unless the connection has just written. A read without them is refused, unless it fails within 100 ms.
+That costs one `XINFO STREAM` for each `$`. The test is `a_read_from_now_skips_no_change_that_is_made_while_its_follower_hangs`.

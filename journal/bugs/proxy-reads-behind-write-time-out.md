@@ -10,4 +10,5 @@
 
 **The test.** `no_more_wide_reads_are_taken_behind_a_write_than_can_be_sent_in_time`.
 
-**The cost.** Commands behind 8,192 such ids stay in the socket until the write is answered.
+**The cost.** Commands behind 8,192 such ids stay in the socket until the write is answered, or for 1.5 s.
+The first fix had no such limit, and an independent test showed that a write to a lost shard then got a later write to a healthy one shed. Behind a slower write, very many reads can still time out.

@@ -103,3 +103,20 @@ fn the_feed_shows_a_connection_the_write_that_another_follower_took() {
     let lines = lines_until_closed(replies);
     assert!(lines.contains(&"mine".into()), "{lines:?}");
 }
+
+#[test]
+fn a_read_from_now_skips_no_change_that_is_made_while_its_follower_hangs() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let mut direct = cluster.client_of("a-follower-1");
+    direct.write("OBJ.PUT 1 post before");
+    let shard = locate(&mut direct, 1).0;
+    let mut connection = connect_through(&proxy, "a-follower-2");
+    send(&mut connection, &format!("XREAD BLOCK 4000 STREAMS changes:{shard} $\nQUIT\n"));
+    sleep(Duration::from_secs(1));
+    cluster.fault("pause a-follower-2");
+    direct.write("OBJ.PUT 1 post meanwhile");
+    let lines = lines_until_closed(connection);
+    cluster.fault("resume a-follower-2");
+    assert!(lines.contains(&"meanwhile".into()), "{lines:?}");
+}

@@ -133,12 +133,16 @@ fn no_more_wide_reads_are_taken_behind_a_write_than_can_be_sent_in_time() {
     let (cluster, proxy) = super::start(&env);
     let read = format!("READ{}\n", String::from_iter((0..1000).map(|id| format!(" OBJ {id}"))));
     cluster.fault("pause a-leader-1");
+    let began = std::time::Instant::now();
     let replies = proxy.send("OBJ.PUT 1 post hello\n");
     let mut socket = replies.get_ref().try_clone().unwrap();
     std::thread::spawn(move || socket.write_all((read.repeat(40) + "QUIT\n").as_bytes()));
     std::thread::sleep(std::time::Duration::from_millis(300));
     let taken = proxy.metric("commands_total{kind=\"read\"}");
+    assert!(taken < 20 || began.elapsed().as_millis() >= 1500, "{taken} reads were taken");
+    // A write that is stuck must not keep the commands behind them out until it fails.
+    eventually("all are taken", || proxy.metric("commands_total{kind=\"read\"}") == 40);
+    assert!(began.elapsed().as_millis() < 4000);
     cluster.fault("resume a-leader-1");
-    assert!(taken < 20, "{taken} reads were taken");
     assert_eq!(lines_until_closed(replies).iter().filter(|line| *line == "*1000").count(), 40);
 }

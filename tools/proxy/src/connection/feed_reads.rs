@@ -1,8 +1,7 @@
 //! Lets another follower take over a blocking `XREAD`.
 //!
-//! A further attempt blocks only for the time that is left. But its `$` would mean a later moment, and so skip the writes that the
-//! connection has pipelined behind the read. So the first such write waits while the proxy asks where each of those streams ends,
-//! and a further attempt starts there.
+//! A further attempt blocks only for the time that is left. But its `$` would mean a later moment, and so skip changes. So the
+//! proxy asks where each of those streams ends, and a further attempt starts there. A write behind the read waits for that.
 
 use liana_model::Millis;
 use liana_model::feed::FeedId;
@@ -10,17 +9,19 @@ use liana_protocol::resp::{CommandWriter, MAX_BLOCK, Value};
 
 use super::Connection;
 use super::queue::State;
-use crate::upstream::{Answer, Lane, Upstream, Waiter};
+use crate::upstream::{Answer, Lane, Tried, Upstream, Waiter};
 
-/// A write waits no longer than this for the positions. The read before it then cannot be sent again.
+/// Positions that take longer than this are given up. The read then cannot be sent again.
 const WAIT_FOR_POSITIONS: Millis = 500;
+/// A read that fails this soon may keep its `$`, as if the network had delayed it.
+pub const KEEP_NOW_FOR: Millis = 100;
 
 pub struct BlockingRead {
     words: Vec<Vec<u8>>,
     /// Which word is the time to block, and that time.
     block_at: usize,
     block: Millis,
-    has_asked_for_positions: bool,
+    positions_asked_at: Option<Millis>,
 }
 
 impl BlockingRead {
@@ -35,7 +36,7 @@ impl BlockingRead {
             block => MAX_BLOCK.min(block),
         };
         let words = words.iter().map(|word| word.to_vec()).collect();
-        Some(BlockingRead { words, block_at, block, has_asked_for_positions: false })
+        Some(BlockingRead { words, block_at, block, positions_asked_at: None })
     }
 
     pub fn is_from_now(&self) -> bool {
@@ -57,41 +58,52 @@ impl Connection {
         if upstream.now >= self.intake.arrived_at + WAIT_FOR_POSITIONS {
             self.order.reads_from_now.clear();
         }
-        if self.order.reads_from_now.is_empty() {
-            return false;
-        }
-        // `$` also comes after the connection's earlier writes.
-        if self.own_writes.unanswered.is_empty()
-            && let Some(link) =
-                self.private_link.map(|link| &upstream.links[link]).filter(|link| !link.is_gated())
-        {
-            let link = upstream.shared_link(link.follower, self.account(), Lane::Positions);
-            for number in self.order.reads_from_now.clone() {
-                let waiter = Waiter { connection: self.id, number, part: None, round: 0 };
-                let read = self.blocking_read(number);
-                if std::mem::replace(&mut read.has_asked_for_positions, true) {
-                    continue;
-                }
-                let streams =
-                    read.words.iter().rev().take_while(|word| !word.eq_ignore_ascii_case(b"STREAMS")).count()
-                        / 2;
-                for at in (streams..read.words.len()).filter(|&at| read.words[at] == b"$") {
-                    let out = upstream.links[link].ask(Waiter { part: Some(at as u16), ..waiter });
-                    CommandWriter::new(out, 3).words(&["XINFO", "STREAM"]).word(&read.words[at - streams]);
-                }
+        self.ask_for_positions(upstream);
+        !self.order.reads_from_now.is_empty()
+    }
+
+    pub(super) fn ask_for_positions(&mut self, upstream: &mut Upstream) {
+        for number in self.order.reads_from_now.clone() {
+            if self.blocking_read(number).positions_asked_at.is_some() {
+                continue;
+            }
+            let Some(follower) = self.follower_for_positions(upstream) else { return };
+            let link = upstream.shared_link(follower, self.account(), Lane::Positions);
+            let waiter = Waiter { connection: self.id, number, part: None, round: 0 };
+            let read = self.blocking_read(number);
+            read.positions_asked_at = Some(upstream.now);
+            let streams =
+                read.words.iter().rev().take_while(|word| !word.eq_ignore_ascii_case(b"STREAMS")).count() / 2;
+            for at in (streams..read.words.len()).filter(|&at| read.words[at] == b"$") {
+                let out = upstream.links[link].ask(Waiter { part: Some(at as u16), ..waiter });
+                CommandWriter::new(out, 3).words(&["XINFO", "STREAM"]).word(&read.words[at - streams]);
             }
         }
-        true
+    }
+
+    /// The read's own follower may have hung already. But `$` comes after the connection's earlier writes, and only that
+    /// follower is sure to have the recent ones.
+    fn follower_for_positions(&self, upstream: &Upstream) -> Option<usize> {
+        let link = &upstream.links[self.private_link.filter(|_| self.own_writes.unanswered.is_empty())?];
+        if !self.own_writes.recent().is_empty() {
+            return (!link.is_gated()).then_some(link.follower);
+        }
+        upstream.followers.choose_for_ordered(
+            rand::random(),
+            None,
+            &Tried::from_slice(&[link.follower as u16]),
+        )
     }
 
     /// Takes an answer to `XINFO STREAM`, unless a write has been sent that it might include.
-    pub(super) fn take_position(&mut self, answer: &Answer) {
+    pub(super) fn take_position(&mut self, answer: &Answer, now: Millis) {
         let Waiter { number, part: Some(at), .. } = answer.waiter else { return };
         if !self.order.reads_from_now.contains(&number) {
             return;
         }
         let read = self.blocking_read(number);
         let end = end_of_stream(&answer.values[0])
+            .filter(|_| read.positions_asked_at.is_some_and(|at| now <= at + WAIT_FOR_POSITIONS))
             .inspect(|end| read.words[usize::from(at)] = end.to_string().into());
         if end.is_none() || !read.is_from_now() {
             self.order.reads_from_now.remove(&number);

@@ -18,6 +18,8 @@ pub const MAX_BYTES: usize = 32 << 20;
 const MAX_READ_AHEAD: usize = 1 << 20;
 /// A read of this much, which is a whole record of TLS, may have left more behind.
 const LONG_READ: usize = 16 << 10;
+/// Reads that have waited this long for a write may never be sent, so they no longer keep later commands in the socket.
+const STUCK_AFTER: Millis = 1500;
 /// The limit on a command, and on the replies, of a client that has not logged in.
 const MAX_STRANGER_BYTES: usize = 16 << 10;
 
@@ -147,7 +149,7 @@ impl Connection {
         read: &mut ReadRequest,
         upstream: &mut Upstream,
     ) -> Option<(Step, usize)> {
-        if !input.is_empty() && self.is_full() {
+        if !input.is_empty() && self.is_full(upstream.now) {
             self.intake.is_full = true;
             return None;
         }
@@ -186,14 +188,15 @@ impl Connection {
         Some(outcome)
     }
 
-    fn is_full(&self) -> bool {
+    fn is_full(&mut self, now: Millis) -> bool {
+        let will_soon_send = self.own_writes.blocked_reads.front().is_some_and(|&read| {
+            self.queue.get(read).is_some() && now < self.queue.arrived_at(read) + STUCK_AFTER
+        });
         let max_bytes = if self.account.is_some() { MAX_BYTES } else { MAX_STRANGER_BYTES };
         let holds_too_much =
             self.queue.len() >= MAX_COMMANDS || self.queue.bytes() + self.port.unsent() > max_bytes;
         (holds_too_much && self.intake.block_commands == 0)
-            || self
-                .window
-                .is_full(!self.pacing.backlog.is_empty() || !self.own_writes.blocked_reads.is_empty())
+            || self.window.is_full(!self.pacing.backlog.is_empty() || will_soon_send)
             || self.order.is_full()
     }
 

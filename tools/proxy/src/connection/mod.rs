@@ -154,7 +154,9 @@ impl Connection {
         let number = answer.waiter.number;
         match self.queue.get(number) {
             Some(State::Read(_)) => self.take_read_answer(answer, from, follower, upstream),
-            Some(State::Ordered(_)) if answer.waiter.part.is_some() => self.take_position(answer),
+            Some(State::Ordered(_)) if answer.waiter.part.is_some() => {
+                self.take_position(answer, upstream.now)
+            }
             Some(State::Ordered(_)) => self.take_ordered_answer(number, &answer.values[0], upstream),
             Some(State::Login(_)) => self.accept_login(number, upstream),
             _ => {}

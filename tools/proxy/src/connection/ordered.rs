@@ -19,7 +19,7 @@ use liana_model::{Id, Map, Millis};
 use liana_protocol::resp::{Code, CommandWriter, MAX_BLOCK, Outline, WriteRequest};
 use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
-use super::feed_reads::BlockingRead;
+use super::feed_reads::{BlockingRead, KEEP_NOW_FOR};
 use super::input::Step;
 use super::queue::{DEADLINE, Queue, State};
 use super::{Connection, encoded, unreachable_follower};
@@ -308,6 +308,9 @@ impl Connection {
         let metrics = &upstream.metrics;
         (if draft.kind == Kind::Write { &metrics.writes } else { &metrics.other_commands }).inc();
         self.send_ordered(number, follower, upstream);
+        if reads_from_now && self.order.reads_from_now.len() == 1 {
+            self.ask_for_positions(upstream);
+        }
         Step::Taken
     }
 
@@ -382,7 +385,12 @@ impl Connection {
                 age < if command.blocking_read.is_some() { LAST_RETRY_OF_BLOCKING_READ } else { LAST_RETRY };
             let could_apply_twice = command.may_have_taken_effect
                 && (command.kind == Kind::Unrepeatable || command.began.elapsed() > SEND_WITHIN);
+            // A read behind an unanswered write has not begun, as far as its client can tell.
+            let could_skip_changes = command.reads_from_now()
+                && age > KEEP_NOW_FOR
+                && self.own_writes.unanswered.range(..number).next().is_none();
             if is_early
+                && !could_skip_changes
                 && !could_apply_twice
                 && !self.order.is_overtaken(number, command)
                 && let Some(follower) =
@@ -410,6 +418,7 @@ impl Connection {
         self.order.latest_of.retain(|_, latest| self.queue.get(*latest).is_some());
         self.order.latest_of.shrink_to_fit();
         self.own_writes.keep_up(upstream.now);
+        self.ask_for_positions(upstream);
     }
 
     pub(super) fn expire_ordered(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {

@@ -10,6 +10,8 @@ use crate::connection::ConnectionId;
 /// That limit while the follower has memory to spare, and when it has many large clients.
 const HIGHEST_LIMIT: usize = 8 << 20;
 const LOWEST_LIMIT: usize = 128 << 10;
+/// Smaller writes are always admitted. A burst of them would otherwise open a link for each of thousands of clients.
+const LARGE_WRITE: usize = 64 << 10;
 /// What a command counts for, beside its text. This also keeps a link below the follower's limit on their number.
 const COMMAND_BYTES: usize = 512;
 
@@ -27,7 +29,7 @@ impl WriteLoad {
 
     /// A connection that `is_tied` to the link by earlier writes must wait for those before it can leave, so it may stay longer.
     pub fn admits(&self, weight: usize, is_tied: bool) -> bool {
-        self.total + weight <= if is_tied { HIGHEST_LIMIT } else { LOWEST_LIMIT }
+        weight < LARGE_WRITE || self.total + weight <= if is_tied { HIGHEST_LIMIT } else { LOWEST_LIMIT }
     }
 
     pub fn add(&mut self, waiter: Waiter, weight: usize) {
@@ -38,5 +40,17 @@ impl WriteLoad {
 
     pub fn remove(&mut self, waiter: Waiter) {
         self.total -= self.writes.remove(&(waiter.connection, waiter.number)).unwrap_or(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_write_leaves_a_full_link() {
+        let load = WriteLoad { total: HIGHEST_LIMIT, ..WriteLoad::default() };
+        assert!(load.admits(WriteLoad::weight(1, 1000), false));
+        assert!(!load.admits(WriteLoad::weight(1, 500_000), false));
     }
 }

@@ -18,6 +18,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - With one of three leaders down and another's clock 30 s ahead, a restart of the third voids its proof, and writes stop until the first returns. An independent test of restarts showed that twice. 0404238f resumed in 2.5 s.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
+- Through a proxy, [very many small writes to a lost shard](bugs/proxy-lost-shard-stalls-others.md) may still hold up other clients, and [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.
+- A Python or TypeScript client that keeps an old `ca.crl` through a rotation of the authority refuses the new certificates. An independent test showed that twice.
 - Large blocks of `KEEP` and `LINK.INCR` once got `UNKNOWN` with no fault.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
@@ -37,7 +39,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
 - The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
-- In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in eight runs at a11d24e7, of which four kept filling the disk and three kept pausing leaders. The script now prints the logs if it does.
+- In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in twelve runs at a11d24e7 and later, of which seven kept filling the disk and four kept pausing leaders. The script now prints the logs if it does.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 - With [one of a region's two followers killed](../docs/benchmarks.md#a-killed-follower), 92% to 94% of renders are on time, where older builds kept 99% or more at similar rates. The builds have not been compared on one machine.
 

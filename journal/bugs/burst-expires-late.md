@@ -26,7 +26,7 @@ To refuse puts whose deadline is crowded would rest on a guess at the machine's 
 An object with a TTL takes 8 bytes more, and a shard with deadlines logs a small command every second or two.
 
 **Objects from format 11** at first had only the faster deletes, even after the upgrade. Now a leader adds the deadline to such a row's state as it reads it. Each shard that has ever had a deadline also makes its caches
-drop it once, as many seconds after the finalising as its number, so that the refills are spread out. A replica that restarts before its turn skips that. Until then the auditor allows a cached state without its deadline, which the simulator first reported as a wrong entry. Rewriting the rows would have changed their versions.
+drop it once, as many seconds after the finalising as its number, so that the refills are spread out. A replica that restarts before its turn skips that. The simulator first reported a cached state without its deadline as a wrong entry. A follower is not told when a shard changed its format, so its auditor now allows that in any cluster whose config has changed. Rewriting the rows would have changed their versions.
 The tests are `objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not` and `objects_of_format_11_expire_late.py`.
 
 Before the finalising, nothing can be hidden: format 11's log lets a write find an overdue object, so a read that had hidden it would be undone.

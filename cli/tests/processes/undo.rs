@@ -245,6 +245,10 @@ fn an_id_stays_erased_for_its_earlier_ttl_only_if_its_object_is_gone() {
 
 #[test]
 fn no_ttl_is_put_back_whose_purge_would_delete_a_later_link() {
+    ["", " --type story"].into_iter().for_each(check_ttls_beside_later_links);
+}
+
+fn check_ttls_beside_later_links(flags: &str) {
     let env = TestEnv::new();
     let _server = env.serve("");
     let mut db = Client::connect(&env.address());
@@ -263,7 +267,7 @@ fn no_ttl_is_put_back_whose_purge_would_delete_a_later_link() {
     await_covered(&env, "place", to);
 
     env.run(&(undo(from, to, &env.address()) + " --type likes"));
-    let report = env.run(&(undo(from, to, &env.address()) + " --type story"));
+    let report = env.run(&(undo(from, to, &env.address()) + flags));
     assert!(report.contains(&format!("left alone: object {liked}")), "{report}");
     assert_eq!(ids.map(|id| db.data(format!("{id} FRESH")).unwrap()), ["kept", "draft", "draft", "draft"]);
 }

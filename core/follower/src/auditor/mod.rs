@@ -70,7 +70,8 @@ impl Auditor {
         let awaited = self.awaited.take_if(|awaited| *awaited == key);
         let Some(cached) = awaited.and_then(|key| view.cache.peek(shard, key)) else { return false };
         context.activity.audits += 1;
-        if !agree(key, cached, fill) {
+        // Finalising an upgrade changes the config.
+        if !agree(key, cached, fill, view.topology.epoch() > 0) {
             self.mismatches += 1;
             context.activity.mismatches += 1;
             // Every state starts with its version.
@@ -89,10 +90,11 @@ impl Auditor {
 }
 
 /// Two states of a list may hold different numbers of links, so only the links that both hold are compared.
-fn agree(key: Key, cached: &[u8], fill: &[u8]) -> bool {
+fn agree(key: Key, cached: &[u8], fill: &[u8], may_be_upgraded: bool) -> bool {
     if key.is_object() {
         // A state that was cached in format 11 lacks its deadline, until its shard's turn to be dropped.
-        return cached == fill || Object::decode(fill).is_some_and(|object| object.encode() == cached);
+        return cached == fill
+            || Object::decode(fill).is_some_and(|object| may_be_upgraded && object.encode() == cached);
     }
     let cached = List::decode(cached);
     let fill = List::decode(fill);

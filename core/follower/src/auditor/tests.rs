@@ -130,6 +130,7 @@ fn holding_less_of_a_list_than_the_leader_is_no_mismatch() {
 fn a_state_from_format_11_may_lack_its_deadline_and_nothing_else() {
     let story = |data| super::Object { version: 1, kind: b"story", data };
     let fill = story(b"a").encode_with_deadline(Some(9), liana_model::format::Format::STRICT);
-    assert!(super::agree(Key::object(1), &story(b"a").encode(), &fill));
-    assert!(!super::agree(Key::object(1), &story(b"b").encode(), &fill));
+    assert!(super::agree(Key::object(1), &story(b"a").encode(), &fill, true));
+    assert!(!super::agree(Key::object(1), &story(b"a").encode(), &fill, false));
+    assert!(!super::agree(Key::object(1), &story(b"b").encode(), &fill, true));
 }

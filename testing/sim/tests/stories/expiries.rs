@@ -48,6 +48,10 @@ fn a_burst_of_large_objects_is_deleted_in_time() -> Checked {
 /// Each shard's objects use up one read's budget. Slow reads stand for a worker with many more shards.
 #[test]
 fn an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines() -> Checked {
+    [0, 2099].into_iter().try_for_each(sample_is_absent_while_its_shard_waits)
+}
+
+fn sample_is_absent_while_its_shard_waits(sample: usize) -> Checked {
     let mut setup = Setup::standard(1, Survive::Nothing);
     setup.spec.shards = 24;
     let (shards, slow) = (setup.spec.shards, Latencies { read: SECOND, ..setup.latencies });
@@ -60,7 +64,7 @@ fn an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines
             let ttl = (moment - cluster.world.now()) / MS;
             save(&mut cluster, HOME.follower, block(ids.iter().map(|&id| story(id, ttl))))?;
         }
-        samples.push(ids[2099]);
+        samples.push(ids[sample]);
     }
     let read_samples = |cluster: &mut Cluster| -> Checked<Vec<String>> {
         samples.iter().map(|&id| cluster.read(HOME.follower, get(id)).map(data_or_error)).collect()
@@ -71,7 +75,7 @@ fn an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines
     cluster.run_for(6 * SECOND)?;
     // The first few shards have had their turn, and the slow reads now keep them from applying their logs.
     assert_eq!(read_samples(&mut cluster)?[12..], ["nil"; 12]);
-    // Each sample is the last of 700 with its deadline, so none has been deleted.
+    // A shard's last object follows 699 with its deadline, so it has not been deleted.
     assert!(cluster.model.expiring_objects() > 24 * 2100 - 700);
     Ok(())
 }

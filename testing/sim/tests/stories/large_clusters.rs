@@ -6,7 +6,7 @@ use liana_follower::StreamPolicy;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::Message;
-use liana_sim::world::{Latencies, Setup};
+use liana_sim::world::{Latencies, Setup, World};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::fixtures::*;
@@ -209,22 +209,38 @@ fn a_follower_serves_nothing_stale_when_no_shard_has_a_primary_after_a_short_par
 
 /// The local replicas catch up with the other region and say so, so no shard has to wait for its turn.
 #[test]
+#[ignore = "a known issue"]
 fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary() -> Checked {
+    read_promptly_beside_a_dead_region_after_restarts(World::kill).map(drop)
+}
+
+/// Leaders that have lost power cannot prove their disks, so no shard gets a majority again.
+#[test]
+fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_majority() -> Checked {
+    let mut large = read_promptly_beside_a_dead_region_after_restarts(World::cut_power)?;
+    large.cluster.clients.allow_failures();
+    assert_eq!(
+        large.cluster.write(large.follower, put(large.ids[0], "refused"))?.code(),
+        Some("UNAVAILABLE")
+    );
+    Ok(())
+}
+
+fn read_promptly_beside_a_dead_region_after_restarts(stop: fn(&mut World, NodeId)) -> Checked<Large> {
     let mut large = Large::start(150.0)?;
     let world = &mut large.cluster.world;
     world.region(0).into_iter().for_each(|node| world.kill(node));
     for node in world.region(1).into_iter().filter(|&node| node != large.writer) {
-        // A leader that had only been killed would prove its disk, and vote.
-        world.cut_power(node);
+        stop(world, node);
         world.start(node)?;
     }
     for _ in 0..10 {
         large.cluster.run_for(SECOND)?;
         let began = large.cluster.world.now();
         assert_eq!(large.read_all()?, ["before".into()].into());
-        assert!(large.cluster.world.now() - began < 100 * MS);
+        assert!(large.cluster.world.now() - began < 100 * MS, "the defect: a read was held");
     }
-    Ok(())
+    Ok(large)
 }
 
 /// The follower first waits for a current replica. A hold after that wait would outlast the reads that came at its start.

@@ -6,19 +6,19 @@
   The contract makes no exception for that. Liana's own loaders keep a window, and are not affected.
 - **Cause.** A session takes a bounded number of unanswered writes. The rest waits in both machines' socket buffers, where no deadline runs. Linux lets those grow to many megabytes, and 4 MB hold 200,000 small writes.
 - **Failed attempt.** With the follower's receive buffer limited to 512 KiB, an answer still took 6 s, because the client's send buffer remains.
-- **Fix.** Deadlines now run from [the earliest time at which a command can have been sent](../../core/protocol/src/send_times.rs). The follower measures what waits in its own socket. While that is full, it assumes 4 MiB more at the client.
+- **Fix.** Deadlines now run from [the earliest time at which a command can have been sent](../../core/protocol/src/send_times.rs). The follower measures what waits in its own socket. While that is full, and the client has 4 MiB more waiting or has not been read for a second, it assumes another 4 MiB at the client.
   A write that may have waited for 2.5 s is shed, and reads time out by the same dates. That replaces [the rule that shed everything for 0.8 s](deep-pipeline-of-writes-answered-late.md).
-  A connection with unanswered writes is now read only about 256 KiB ahead, and not 10 MiB, so that fewer of its writes wait at all.
-  The proxy dates and sheds its clients' writes in the same way. There, answers still took 5 to 9 s until it also measured a socket that it was busy reading, and limited the receive buffer, as the follower now does too.
-  That buffer holds a client to about 256 KiB in each round trip.
+  The proxy dates writes in the same way. Both limit a client's receive buffer, which holds it to about 256 KiB in each round trip.
 - **Another failed attempt.** Whenever a client was slow to read, its commands' time began again. A burst of refusals made it slow for a moment, and answers still took 6 s. Now only the length of that pause is left out.
 - **A third.** A socket that was full for a moment counted as holding its sender back for 0.1 s. So a client that sent a large write more often than that seemed ever further behind.
   Rereading the code found that. Through a proxy, 57 of 90 such writes of 100 KB were refused, and `bursts_that_are_read_at_once_hold_no_sender_back` failed. The socket must now be full for most of the time.
+- **A fourth.** Any full socket was taken to hide 4 MiB. An independent test of writes showed that a proxy then refused two thirds of a load with a window of 10,000. The test is `a_modest_backlog_is_dated_only_by_what_is_measured`.
 - **Tests.** The process test `an_import_without_a_window_gets_every_answer_within_five_seconds`, which failed without the fix, and the unit tests of `send_times`.
-- **Cost.** **A load that keeps no window, such as `redis-cli --pipe`, now gets `OVERLOADED` unless the sockets' buffers, of about 6 MB, are saved in 2.5 s.** On three busy cores, 80% of the script's two million writes were refused, on a standalone server too. The slowest answer took 3.0 to 4.5 s.
+- **Cost.** **A load that keeps no window, such as `redis-cli --pipe`, now gets `OVERLOADED` unless its backlog, of about 12 MB, is saved in 2.5 s.** On three busy cores, 80% of the script's two million writes were refused, on a standalone server too. The slowest answer took 3.0 to 4.5 s, and once 5.3 s on a very busy machine.
   A follower gets the same bytes at the same times from a client with a small send buffer, so it sheds that one too, although it could have served it in time.
 
-## Reads through a proxy
+## Through a proxy
 
-**That is still open.** We pipelined 400,000 `FRESH` reads, between regions 500 ms apart. At a follower, the slowest answer had taken 7.2 s, and with the dates it took 4.99 s. A read that has waited now times out up to 0.5 s sooner, and it took 4.7 s.
+**That is still open.** A proxy does not read megabytes ahead, so it cannot tell a flood of writes from a modest window, and answers the flood late. Nor does it date reads.
+We pipelined 400,000 `FRESH` reads, between regions 500 ms apart. At a follower, the slowest answer had taken 7.2 s, and with the dates it took 4.99 s. A read that has waited now times out up to 0.5 s sooner, and it took 4.7 s.
 Through a proxy it took 74 s. The proxy could shed reads as it does writes, but [a test demands](proxy-paced-reads-time-out.md) that it fails none of a pipeline that takes far over 5 s. We have tried no fix.

@@ -2,6 +2,8 @@
 //!
 //! Input that is left unread waits in the socket, and once that is full, in the client's own send buffer. The first can be
 //! measured. The second cannot be seen, but holds no more than `SEND_BUFFER_BYTES`.
+//! To assume that much would refuse a client with a modest window. So it is assumed only of one that has visibly sent as much
+//! ahead, or whose socket has stalled.
 
 use std::collections::VecDeque;
 
@@ -21,6 +23,8 @@ const SEND_BUFFER_BYTES: u64 = 4 << 20;
 const LEAST_FULL_BYTES: u64 = 32 << 10;
 /// The time in which a sender that was held back is heard again, once it is let go.
 const CATCH_UP_TIME: Millis = 100;
+/// A socket that has not been read for this long has stalled.
+const STALL: Millis = 1000;
 const MARK_EVERY: Millis = 20;
 /// Every deadline has passed by then, so older times need not be told apart.
 const HORIZON: Millis = 5000;
@@ -35,6 +39,8 @@ pub fn backlog_refusal() -> Error {
 pub struct SendTimes {
     /// How many bytes have been read from the socket.
     read: u64,
+    read_at: Millis,
+    queued: u64,
     /// All input beyond each of these offsets was sent after its time. Both rise.
     marks: VecDeque<(u64, Millis)>,
     has_unread: bool,
@@ -45,11 +51,18 @@ pub struct SendTimes {
 }
 
 impl SendTimes {
+    /// Notes how many bytes have been read ahead, and still wait.
+    #[inline]
+    pub fn note_queued(&mut self, bytes: usize) {
+        self.queued = bytes as u64;
+    }
+
     /// Must be called after each turn in which the socket was, or could have been, read.
     #[inline]
     pub fn note_unread(&mut self, unread: u64, now: Millis) {
         self.catch_up(now);
-        (self.has_unread, self.was_full) = (unread > 0, unread >= LEAST_FULL_BYTES);
+        let may_hide_more = self.queued >= SEND_BUFFER_BYTES || now >= self.read_at + STALL;
+        (self.has_unread, self.was_full) = (unread > 0, unread >= LEAST_FULL_BYTES && may_hide_more);
         let is_held_back = self.was_full || self.held_back_for > 0;
         match self.marks.back() {
             None if unread == 0 => return,
@@ -75,6 +88,7 @@ impl SendTimes {
     pub fn note_read(&mut self, bytes: usize, now: Millis) -> Millis {
         self.catch_up(now);
         self.read += bytes as u64;
+        self.read_at = now;
         while self.marks.get(1).is_some_and(|&(offset, _)| offset < self.read) {
             self.marks.pop_front();
         }
@@ -111,16 +125,26 @@ mod tests {
 
     #[test]
     fn input_is_as_old_as_the_buffers_that_it_can_have_waited_in() {
-        let age = |bytes, unread| age_after_reading(&mut SendTimes::default(), bytes, unread);
+        let age = |bytes, unread| age_after_reading(&mut flooded(), bytes, unread);
         assert_eq!(age(1000, 0), 0);
         assert_eq!(age(1000, 10_000), 550);
         assert_eq!(age(1 << 20, 1 << 20), 300);
         assert!(age(1000, 1 << 20) >= HORIZON);
     }
 
+    fn flooded() -> SendTimes {
+        SendTimes { queued: 8 << 20, ..SendTimes::default() }
+    }
+
+    #[test]
+    fn a_modest_backlog_is_dated_only_by_what_is_measured() {
+        let mut times = SendTimes { queued: 1 << 20, ..SendTimes::default() };
+        assert!(age_after_reading(&mut times, 20_000, 300_000) < 1000);
+    }
+
     #[test]
     fn bursts_that_are_read_at_once_hold_no_sender_back() {
-        let mut times = SendTimes::default();
+        let mut times = flooded();
         for now in (0..10_000).step_by(50) {
             for (now, unread) in [(now, 40_000), (now + 1, 0)] {
                 assert!(now - times.note_read(40_000, now) <= 1, "at {now}");
@@ -131,7 +155,7 @@ mod tests {
 
     #[test]
     fn input_is_new_again_once_its_sender_has_caught_up() {
-        let mut times = SendTimes::default();
+        let mut times = flooded();
         age_after_reading(&mut times, 1000, 1 << 20);
         assert!(times.marks.len() < 110);
         times.note_read(1 << 20, 60_050);

@@ -165,7 +165,7 @@ async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
         "SHARD.FENCE 0 1 0",
         "SHARD.HISTORY 0",
         "SHARD.LOAD 0 0 STATUS",
-        "SHARD.SETTLE 0",
+        "SHARD.SETTLE 0 FORMAT 99",
         "SHARD.CHANGES 0 0",
         "SHARD.OPENCUT 0 0",
         "SHARD.READCUT 0 0 0",

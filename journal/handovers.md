@@ -32,11 +32,11 @@ In the simulator, three regions' followers took turns to send 750 blocks of thre
 | Event | 350 ms, before | Now | 500 ms, before | With the first three rules | Now |
 |---|---|---|---|---|---|
 | A leader stops, with one copy in each region. | 10 | 0 | 49 | 33 | 1 |
-| The same, with two copies | 0 | 0 | 8 | 0 | not run again |
+| The same, with two copies | 0 | 0 | 8 | 0 | 0 |
 | Every home moves. | 0 | 0 | 21 | 1 | 0 |
 | A leader is removed. | 0 | 0 | 8 | 0 | 0 |
 
-Before, the stopping leader was left running. In the later runs it was killed as soon as it was ready, and could wait 3 s for its outcomes, where it now waits 2.2 s.
+Before, the stopping leader was left running. In the later runs it was killed as soon as it was ready.
 
 **A wrong guess.** The former primary at first forwarded deliveries to its successor, as any replica does. Their sender's later batches went directly, came first and were ignored, and the outbox then waited 1.2 s to send them again. It now refuses those deliveries.
 

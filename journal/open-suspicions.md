@@ -18,8 +18,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - With one of three leaders down and another's clock 30 s ahead, a restart of the third voids its proof, and writes stop until the first returns. An independent test of restarts showed that twice. 0404238f resumed in 2.5 s.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
-- Through a proxy, [very many small writes to a lost shard](bugs/proxy-lost-shard-stalls-others.md) may still hold up other clients, and [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.
-- A Python or TypeScript client that keeps an old `ca.crl` through a rotation of the authority refuses the new certificates. An independent test showed that twice.
+- Through a proxy, [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.
 - Large blocks of `KEEP` and `LINK.INCR` once got `UNKNOWN` with no fault.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.

@@ -15,7 +15,7 @@
 | Count a leader as down after one refused dial. | The stories passed, but the script still got 49 to 60 old values. A leader that wakes drops the dials that have waited. The refusals must now last for 1.5 s. |
 
 **Tests.** `a_follower_serves_no_stale_copy_once_starved_remote_leaders_are_heard_again` has its assertion back. `a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off` catches *slow-voter-taken-for-partition*.
-The script holds with pauses of 2.6, 4 and 8 s.
+The script holds with pauses of 2.6, 4 and 8 s. `slowly_opening_leaders_leave_stale_reads.py` holds too, but it also did before the fix.
 
 **Cost.** While a remote voter hangs and the shard has no current replica, reads get `OVERLOADED` from the third second on, even if the follower lacks nothing. It cannot tell. Behind a TCP proxy, so they do for a voter that alone is cut off.
 

@@ -2,8 +2,9 @@
 
 use liana_follower::StreamPolicy;
 use liana_model::Id;
+use liana_model::cluster::Survive;
 use liana_model::format::{Format, Formats};
-use liana_sim::world::Latencies;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::fixtures::*;
@@ -122,4 +123,33 @@ fn a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away() -
 #[ignore = "a known issue"]
 fn in_a_large_cluster_a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away() -> Checked {
     beside_an_unproven_replica(StreamPolicy::OnDemand { linger: 5000 }, false)
+}
+
+/// The far replica stalls, and the newer one gives no stream. Each gap in the traffic is too short for a fallback.
+#[test]
+fn short_gaps_beside_a_newer_replica_lift_no_hold() -> Checked {
+    let (mut cluster, id) = heal_without_a_majority(StreamPolicy::AllShards, &[HOME.follower, FAR.follower])?;
+    for _ in 0..5 {
+        cluster.world.delay_next_packet(HOME.leader, FAR.follower, 2100 * MS);
+        assert_eq!(keep_reading(&mut cluster, id, 4 * SECOND)?, ["OVERLOADED"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_voter_holds_no_reads_in_a_region_that_is_cut_off_with_it() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    let topology = cluster.world.topology().clone();
+    let voters = &topology.group(SHARD).voters;
+    let own = topology.group(SHARD).replicas().last().expect("the shard has replicas");
+    let (slow, own) = (voters[1], cluster.world.region(topology.region_of(own)));
+    cluster.world.isolate(&[cluster.world.region(topology.region_of(slow)), own.clone()].concat());
+    cluster.world.pause(slow);
+    for _ in 0..10 {
+        cluster.run_for(SECOND)?;
+        assert_eq!(data_or_error(cluster.read(own[1], get(id))?), "old");
+    }
+    Ok(())
 }

@@ -34,6 +34,10 @@ fn streaming_without_a_detour(setup: Setup) -> Checked<(Cluster, [Id; 3])> {
     Ok((cluster, ids))
 }
 
+fn streaming_remotely(has_detour: bool, setup: Setup) -> Checked<(Cluster, [Id; 3])> {
+    if has_detour { streaming_from_another_region(setup) } else { streaming_without_a_detour(setup) }
+}
+
 fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
     let command_id = cluster.send_read(client, get(id));
     cluster.reply(command_id).map(data_or_error)
@@ -51,7 +55,11 @@ fn evict_all(cluster: &mut Cluster, first: usize) -> Checked {
 
 #[test]
 fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_seen_newer() -> Checked {
-    let (mut cluster, [unchanged, unseen, written]) = streaming_without_a_detour(three_regions())?;
+    [true, false].into_iter().try_for_each(lose_the_wan_in_two_steps)
+}
+
+fn lose_the_wan_in_two_steps(has_detour: bool) -> Checked {
+    let (mut cluster, [unchanged, unseen, written]) = streaming_remotely(has_detour, three_regions())?;
     save(&mut cluster, HOME.follower, put(unseen, "during"))?;
     let writer = cluster.connect(FAR.follower);
     let write = cluster.model.registry.register(put(written, "during"), false).expect("the write is new");
@@ -60,8 +68,12 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
     cluster.world.isolate(&FAR.nodes());
 
     assert_eq!(read_on(&mut cluster, writer, unchanged)?, "before");
-    assert_eq!(read_on(&mut cluster, writer, unseen)?, "before");
+    assert_eq!(read_on(&mut cluster, writer, unseen)?, if has_detour { "during" } else { "before" });
     assert_eq!(read_on(&mut cluster, writer, written)?, "during");
+    // On a detour, none of those reads has waited for the fallback.
+    if has_detour {
+        cluster.run_for(5 * SECOND)?;
+    }
     assert_eq!(
         data_or_error(cluster.read(FAR.follower, get(written))?),
         "before",
@@ -77,8 +89,12 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
 
 #[test]
 fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
+    [true, false].into_iter().try_for_each(read_evicted_item)
+}
+
+fn read_evicted_item(has_detour: bool) -> Checked {
     let (mut cluster, [changed, unchanged, _]) =
-        streaming_without_a_detour(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        streaming_remotely(has_detour, Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let early = cluster.connect(FAR.follower);
     (0..2).try_for_each(|_| read_on(&mut cluster, early, changed).map(drop))?;
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
@@ -91,9 +107,13 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     evict_all(&mut cluster, 203)?;
     cluster.world.isolate(&FAR.nodes());
 
-    assert_eq!(read_on(&mut cluster, missed, changed)?, "UNAVAILABLE");
-    assert_eq!(read_on(&mut cluster, hit, changed)?, "UNAVAILABLE");
+    assert_eq!(read_on(&mut cluster, missed, changed)?, if has_detour { "during" } else { "UNAVAILABLE" });
+    assert_eq!(read_on(&mut cluster, hit, changed)?, if has_detour { "during" } else { "UNAVAILABLE" });
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
+    if has_detour {
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(read_on(&mut cluster, hit, changed)?, "during");
+    }
     assert_eq!(read_on(&mut cluster, early, changed)?, "before");
     assert_eq!(read_on(&mut cluster, new_reader, changed)?, "before");
     assert_eq!(read_on(&mut cluster, new_reader, changed)?, "before", "and it may ask again");
@@ -271,10 +291,14 @@ fn after_a_fallback_a_reader_gets_what_it_saw_at_once_and_an_absent_object_stays
 
 #[test]
 fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_newer() -> Checked {
+    [true, false].into_iter().try_for_each(fall_back_twice)
+}
+
+fn fall_back_twice(has_detour: bool) -> Checked {
     let mut setup = three_regions();
     setup.leader.cache_bytes = 1 << 10;
     let latencies = setup.latencies;
-    let (mut cluster, [kept, released, _]) = streaming_without_a_detour(setup)?;
+    let (mut cluster, [kept, released, _]) = streaming_remotely(has_detour, setup)?;
     let reader = cluster.connect(FAR.follower);
     for id in [kept, released] {
         save(&mut cluster, HOME.follower, put(id, "during"))?;
@@ -294,17 +318,17 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     cluster.world.reconnect(&[FAR.follower], &[NEAR.leader]);
     cluster.world.reconnect(&[NEAR.leader], &[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
-    // These leave no room to keep the last write.
-    let large = "x".repeat(1_000_000);
-    for id in cluster.ids_on(SHARD).skip(23).take(17) {
-        save(&mut cluster, FAR.follower, put(id, &large))?;
+    // In the second case, these leave no room to keep the last write.
+    let last = if has_detour { "later".into() } else { "x".repeat(1_000_000) };
+    for id in cluster.ids_on(SHARD).skip(23).take(if has_detour { 0 } else { 17 }) {
+        save(&mut cluster, FAR.follower, put(id, &last))?;
     }
     for id in cluster.ids_on(SHARD).skip(3).take(20) {
         save(&mut cluster, HOME.follower, put(id, "x".repeat(100)))?;
         cluster.read(NEAR.follower, get(id))?;
     }
     cluster.world.set_latencies(NEAR.leader, Latencies { read: 20 * SECOND, ..latencies });
-    let write = cluster.model.registry.register(put(released, large), false).expect("the write is new");
+    let write = cluster.model.registry.register(put(released, last), false).expect("the write is new");
     let command_id = cluster.send_write(reader, write, None);
     let is_fetch = |(.., message): &(NodeId, NodeId, Message)| matches!(message, Message::Fetch { key, .. } if key.id == released);
     cluster.world.take_captured();
@@ -317,13 +341,17 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     cluster.world.set_latencies(NEAR.leader, latencies);
     assert_eq!(cluster.reply(command_id)?.code(), None);
     fall_back(&mut cluster)?;
-    assert_eq!(read_on(&mut cluster, reader, released)?, "UNAVAILABLE");
+    assert_eq!(read_on(&mut cluster, reader, released)?, if has_detour { "later" } else { "UNAVAILABLE" });
     Ok(())
 }
 
 #[test]
 fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_again() -> Checked {
-    let (mut cluster, [id, ..]) = streaming_without_a_detour(three_regions())?;
+    [true, false].into_iter().try_for_each(read_with_token_across_a_fallback)
+}
+
+fn read_with_token_across_a_fallback(has_detour: bool) -> Checked {
+    let (mut cluster, [id, ..]) = streaming_remotely(has_detour, three_regions())?;
     let writer = cluster.connect(HOME.follower);
     let user = Some(0);
     let write = cluster.model.registry.register(put(id, "during"), false).expect("the write is new");
@@ -333,6 +361,10 @@ fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_agai
 
     cluster.world.isolate(&FAR.nodes());
     let read = Read { options: Options { session: user, ..Options::default() }, ..get(id) };
+    if has_detour {
+        assert_eq!(data_or_error(cluster.read(FAR.follower, read.clone())?), "during");
+        cluster.run_for(5 * SECOND)?;
+    }
     assert_eq!(data_or_error(cluster.read(FAR.follower, read)?), "UNAVAILABLE");
     Ok(())
 }
@@ -431,8 +463,12 @@ fn read_list(cluster: &mut Cluster, client: ClientId, key: Key, query: ReadQuery
 
 #[test]
 fn after_a_fallback_an_evicted_inverse_list_is_answered_as_the_writers_delete_left_it() -> Checked {
+    [true, false].into_iter().try_for_each(read_evicted_inverse_lists)
+}
+
+fn read_evicted_inverse_lists(has_detour: bool) -> Checked {
     let (mut cluster, [liker, unchanged, changed]) =
-        streaming_without_a_detour(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        streaming_remotely(has_detour, Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let writer = cluster.connect(FAR.follower);
     save(&mut cluster, HOME.follower, add_like(unchanged, changed))?;
     for liked in [unchanged, changed] {
@@ -445,7 +481,11 @@ fn after_a_fallback_an_evicted_inverse_list_is_answered_as_the_writers_delete_le
     let reply = read_list(&mut cluster, writer, liked_by(unchanged), ReadQuery::Count)?;
     assert_eq!(reply.parts().get(1), Some(&Reply::Integer(0)), "{reply:?}");
     let reply = read_list(&mut cluster, writer, liked_by(changed), ReadQuery::Count)?;
-    assert_eq!(reply.code(), Some("UNAVAILABLE"), "the replica lacks what the delete found there");
+    assert_eq!(
+        reply.code(),
+        (!has_detour).then_some("UNAVAILABLE"),
+        "the replica lacks what the delete found there"
+    );
     Ok(())
 }
 
@@ -550,11 +590,16 @@ fn after_a_fallback_the_evicted_lists_of_a_block_are_answered() -> Checked {
     Ok(())
 }
 
-/// Without tickets, the hit's reply waits for the miss of its `READ`, so the client has not seen it. With tickets it has.
 #[test]
 fn a_hit_counts_as_seen_once_its_reply_has_been_sent() -> Checked {
-    for (has_tickets, expected) in [(false, None), (true, Some("UNAVAILABLE"))] {
-        let (mut cluster, [id, missed, _]) = streaming_without_a_detour(three_regions())?;
+    [true, false].into_iter().try_for_each(read_deeper_than_a_hit)
+}
+
+/// Without tickets, the hit's reply waits for the miss of its `READ`, so the client has not seen it. With tickets it has.
+fn read_deeper_than_a_hit(has_detour: bool) -> Checked {
+    let refusal = (!has_detour).then_some("UNAVAILABLE");
+    for (has_tickets, expected) in [(false, None), (true, refusal)] {
+        let (mut cluster, [id, missed, _]) = streaming_remotely(has_detour, three_regions())?;
         for id2 in cluster.ids_on(SHARD).skip(3).take(100) {
             save(&mut cluster, HOME.follower, add_like(id, id2))?;
         }
@@ -572,7 +617,7 @@ fn a_hit_counts_as_seen_once_its_reply_has_been_sent() -> Checked {
         cluster.run_for(SECOND)?;
 
         assert_eq!(read_list(&mut cluster, reader, list, deep.clone())?.code(), expected);
-        assert_eq!(read_list(&mut cluster, reader, list, deep)?.code(), Some("UNAVAILABLE"));
+        assert_eq!(read_list(&mut cluster, reader, list, deep)?.code(), refusal);
     }
     Ok(())
 }

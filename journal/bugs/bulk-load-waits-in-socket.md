@@ -8,7 +8,7 @@
 - **Failed attempt.** With the follower's receive buffer limited to 512 KiB, an answer still took 6 s, because the client's send buffer remains.
 - **Fix.** Deadlines now run from [the earliest time at which a command can have been sent](../../core/protocol/src/send_times.rs). The follower measures what waits in its own socket. While that is full, and the client has 4 MiB more waiting or has not been read for a second, it assumes another 4 MiB at the client.
   A write that may have waited for 2.5 s is shed, and reads time out by the same dates. That replaces [the rule that shed everything for 0.8 s](deep-pipeline-of-writes-answered-late.md).
-  The proxy dates writes in the same way. Both limit a client's receive buffer, which holds it to about 256 KiB in each round trip.
+  The follower also limits a client's receive buffer, which holds it to about 256 KiB in each round trip.
 - **Another failed attempt.** Whenever a client was slow to read, its commands' time began again. A burst of refusals made it slow for a moment, and answers still took 6 s. Now only the length of that pause is left out.
 - **A third.** A socket that was full for a moment counted as holding its sender back for 0.1 s. So a client that sent a large write more often than that seemed ever further behind.
   Rereading the code found that. Through a proxy, 57 of 90 such writes of 100 KB were refused, and `bursts_that_are_read_at_once_hold_no_sender_back` failed. The socket must now be full for most of the time.
@@ -19,6 +19,7 @@
 
 ## Through a proxy
 
-**That is still open.** A proxy does not read megabytes ahead, so it cannot tell a flood of writes from a modest window, and answers the flood late. Nor does it date reads.
+**That is still open.** A proxy does not read megabytes ahead, so it cannot tell a flood of writes from a modest window, and answers the flood late.
+We let it date and shed writes as a follower does, and undid that. Independent tests showed it refusing ordinary clients: a window of 10,000, awaited batches of 500, and a write behind reads that waited for a dead shard.
 We pipelined 400,000 `FRESH` reads, between regions 500 ms apart. At a follower, the slowest answer had taken 7.2 s, and with the dates it took 4.99 s. A read that has waited now times out up to 0.5 s sooner, and it took 4.7 s.
-Through a proxy it took 74 s. The proxy could shed reads as it does writes, but [a test demands](proxy-paced-reads-time-out.md) that it fails none of a pipeline that takes far over 5 s. We have tried no fix.
+Through a proxy it took 74 s. The proxy could shed late reads, but [a test demands](proxy-paced-reads-time-out.md) that it fails none of a pipeline that takes far over 5 s.

@@ -78,11 +78,6 @@ impl SendTimes {
         }
     }
 
-    /// Whether the last turn left input in the socket, or at its sender.
-    pub fn is_behind(&self) -> bool {
-        !self.marks.is_empty()
-    }
-
     /// Counts bytes that have just been read, and returns the earliest time at which the last of them can have been sent.
     #[inline]
     pub fn note_read(&mut self, bytes: usize, now: Millis) -> Millis {

@@ -1,13 +1,12 @@
 //! Splits a connection's input into commands, and starts as many of them as it may.
 //!
-//! A connection pauses for two reasons. If it is *full*, it leaves further input in the socket, where only the deadlines of writes run. If a
+//! A connection pauses for two reasons. If it is *full*, it leaves further input in the socket, where no deadline runs. If a
 //! command *waits* for earlier ones, it goes on receiving, and notes when each command arrived.
 
 use std::collections::VecDeque;
 
 use liana_model::Millis;
 use liana_protocol::resp::{Code, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
-use liana_protocol::send_times::SendTimes;
 
 use super::Connection;
 use crate::upstream::{Fit, Upstream};
@@ -16,8 +15,6 @@ const MAX_COMMANDS: usize = 16_384;
 /// The commands and unsent replies at which a connection is full.
 pub const MAX_BYTES: usize = 32 << 20;
 const MAX_READ_AHEAD: usize = 1 << 20;
-/// A read of this much, which is a whole record of TLS, may have left more behind.
-const LONG_READ: usize = 16 << 10;
 /// Reads that have waited this long for a write may never be sent, so they no longer keep later commands in the socket.
 const STUCK_AFTER: Millis = 1500;
 /// The limit on a command, and on the replies, of a client that has not logged in.
@@ -47,10 +44,6 @@ pub struct Intake {
     arrivals: VecDeque<(usize, Millis)>,
     /// When the command that is being taken arrived.
     pub arrived_at: Millis,
-    /// The same two, for the earliest time at which the bytes can have been sent.
-    sendings: VecDeque<(usize, Millis)>,
-    pub sent_at: Millis,
-    send_times: SendTimes,
     /// How many of the next commands belong to a block of reads. Their replies leave together, so they never fill the queue.
     pub block_commands: usize,
 }
@@ -61,48 +54,31 @@ impl Intake {
     }
 
     fn note_received(&mut self, bytes: usize, now: Millis) {
-        if bytes > 0 {
-            let sent_at = self.send_times.note_read(bytes, now);
-            note_time(&mut self.sendings, self.received + bytes, sent_at);
-        }
         if bytes > 0 || self.is_full {
             self.received += bytes;
             if self.is_full {
                 self.arrivals.clear();
             }
-            note_time(&mut self.arrivals, self.received, now);
+            match self.arrivals.back_mut() {
+                Some((received, at)) if *at == now => *received = self.received,
+                _ => self.arrivals.push_back((self.received, now)),
+            }
         }
     }
 
     /// Finds when the command arrived that has this many bytes behind it.
     fn date(&mut self, bytes_behind: usize) {
-        let end = self.received.saturating_sub(bytes_behind);
-        self.arrived_at = time_of(&mut self.arrivals, end).unwrap_or(self.arrived_at);
-        self.sent_at = time_of(&mut self.sendings, end).unwrap_or(0).max(self.sent_at).min(self.arrived_at);
+        while let Some(&(received, at)) = self.arrivals.front() {
+            self.arrived_at = at;
+            if received + bytes_behind >= self.received {
+                return;
+            }
+            self.arrivals.pop_front();
+        }
     }
-}
-
-fn note_time(times: &mut VecDeque<(usize, Millis)>, received: usize, time: Millis) {
-    match times.back_mut() {
-        Some((end, at)) if *at == time => *end = received,
-        _ => times.push_back((received, time)),
-    }
-}
-
-/// The time of the input that ends at this count of bytes. Earlier times are forgotten.
-fn time_of(times: &mut VecDeque<(usize, Millis)>, end: usize) -> Option<Millis> {
-    times.drain(..times.partition_point(|&(received, _)| received < end));
-    times.front().map(|&(_, at)| at)
 }
 
 impl Connection {
-    /// Must follow each [`Connection::take_commands`]. The socket is asked for its `unread_bytes` only if they may have to wait.
-    pub fn note_unread(&mut self, received: usize, unread_bytes: impl FnOnce() -> u64, now: Millis) {
-        if received >= LONG_READ || !self.wants_input() || self.intake.send_times.is_behind() {
-            self.intake.send_times.note_unread(unread_bytes(), now);
-        }
-    }
-
     pub fn wants_input(&self) -> bool {
         let is_far_ahead = self.intake.is_waiting && self.port.input.len() >= MAX_READ_AHEAD;
         !self.port.has_input_ended && !self.intake.is_full && !is_far_ahead

@@ -196,8 +196,8 @@ impl Connection {
         }
         self.keep_up_order(upstream);
         self.send_backlog(upstream);
-        // No reply wakes a command that waits to learn a follower's `--max-request`. Unread input must be dated, too.
-        if self.intake.is_paused() {
+        // No reply wakes a command that waits to learn a follower's `--max-request`.
+        if self.intake.is_waiting {
             self.port.wake();
         }
         if upstream.now > self.private_link_needed_at + KEEP_PRIVATE_LINK_FOR {
@@ -206,10 +206,6 @@ impl Connection {
         self.port.shrink();
         self.queue.shrink();
         self.clogged_for = if self.port.unsent() > 0 { self.clogged_for + UPKEEP_EVERY } else { 0 };
-        // Time that the client loses by not reading is not counted against its writes.
-        if self.clogged_for > UPKEEP_EVERY && self.queue.is_empty() {
-            self.intake.sent_at += UPKEEP_EVERY;
-        }
         if self.is_stranger() && upstream.now > self.opened_at + LOG_IN_WITHIN {
             return Some("no_login");
         }

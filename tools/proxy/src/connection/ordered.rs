@@ -17,7 +17,6 @@ use liana_client::timeouts::SEND_WITHIN;
 use liana_model::access::Subject;
 use liana_model::{Id, Map, Millis};
 use liana_protocol::resp::{Code, CommandWriter, MAX_BLOCK, Outline, WriteRequest};
-use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
 use super::feed_reads::{BlockingRead, KEEP_NOW_FOR};
 use super::input::Step;
@@ -254,12 +253,6 @@ impl Connection {
     }
 
     pub(super) fn submit(&mut self, mut draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
-        let is_write = draft.kind == Kind::Write;
-        let dated_at = if is_write { self.intake.sent_at } else { self.intake.arrived_at };
-        if self.intake.arrived_at >= dated_at + MAX_BACKLOG_WAIT {
-            self.refuse(&backlog_refusal(), upstream);
-            return Step::Taken;
-        }
         if let Some(step) = self.delay_of(&mut draft, upstream) {
             return step;
         }
@@ -298,7 +291,7 @@ impl Connection {
             + command.subjects.capacity() * size_of::<Subject>()
             + command.blocking_read.as_ref().map_or(0, |_| draft.bytes);
         let reads_from_now = command.reads_from_now();
-        let number = self.queue.push(State::Ordered(command.into()), bytes, dated_at);
+        let number = self.queue.push(State::Ordered(command.into()), bytes, self.intake.arrived_at);
         if reads_from_now {
             self.order.reads_from_now.insert(number);
         }

@@ -18,9 +18,7 @@ use std::time::{Duration, Instant};
 use liana_client::Discovery;
 use liana_client::hedging::TICK;
 use liana_client::timeouts::{ANSWER_WITHIN, CONNECT_WITHIN};
-use liana_protocol::send_times::RECEIVE_BUFFER_BYTES;
 use liana_security::Credentials;
-use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -213,7 +211,6 @@ impl Worker {
     }
 
     async fn serve_client(&self, id: ConnectionId, mut socket: impl ClientSocket) -> io::Result<()> {
-        _ = SockRef::from(socket.stream()).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         let outcome = poll_fn(|context| self.poll_client(id, &mut socket, context)).await;
         self.relay().remove_connection(id);
         outcome?;
@@ -240,7 +237,6 @@ impl Worker {
                 && socket.receive(&mut connection.port, context, &mut self.scratch.borrow_mut())?;
             let received = connection.port.input.len() - before;
             connection.take_commands(received, &mut relay.read, &mut relay.upstream);
-            connection.note_unread(received, || socket.unread_bytes(), relay.upstream.now);
             let has_made_room = connection.port.send(socket, context)? && connection.note_sent();
             if connection.is_finished() {
                 break;

@@ -25,13 +25,6 @@ pub trait ClientSocket: AsyncRead + AsyncWrite + Unpin {
     /// Like [`Port::receive`].
     fn receive(&mut self, port: &mut Port, context: &mut Context, scratch: &mut [u8]) -> io::Result<bool>;
 
-    fn stream(&self) -> &TcpStream;
-
-    /// How many bytes wait in the kernel. The call fails only on a broken socket, which the next read reports.
-    fn unread_bytes(&self) -> u64 {
-        rustix::io::ioctl_fionread(self.stream()).unwrap_or(0)
-    }
-
     /// The memory that it takes.
     fn bytes(&self) -> usize;
 
@@ -54,10 +47,6 @@ impl ClientSocket for TcpStream {
         port.receive(self, context, scratch)
     }
 
-    fn stream(&self) -> &TcpStream {
-        self
-    }
-
     fn bytes(&self) -> usize {
         0
     }
@@ -76,10 +65,6 @@ impl ClientSocket for Box<TlsStream<Metered>> {
         Pin::new(&mut *self).consume(length);
         self.get_mut().0.reader_mut().set_limit(MAX_UNDECRYPTED);
         Ok(true)
-    }
-
-    fn stream(&self) -> &TcpStream {
-        self.get_ref().0.writer().as_ref()
     }
 
     fn bytes(&self) -> usize {

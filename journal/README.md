@@ -199,6 +199,9 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The auditor: comparing a cache with its source, without a race](auditor.md): how a follower finds a wrong entry in its own cache.
 - [One answer to what a backup can restore](what-a-place-covers.md)
 - [A restore and an undo go by indexes, versions and ages](restores-without-clocks.md)
+- [Two powers that a follower's key keeps](limits-of-a-followers-key.md)
+- [Handovers that refuse no write](handovers.md)
+- [Sending a connection's dependent writes at once](dependent-writes.md)
 
 ## Bugs
 
@@ -209,6 +212,63 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 
 Each entry says whether its bug is fixed.
 
+- [A server aborted under a limit on tasks](bugs/abort-under-task-limit.md)
+- [A backup was ready before it had read the files that it builds on](bugs/backup-ready-on-damaged-file.md)
+- [A burst on a slow disk expired late](bugs/burst-on-slow-disks-expires-late.md)
+- [A client that had only `ca.pem` accepted a revoked follower](bugs/clients-with-only-the-authority.md)
+- [`liana follow --compare` could wait for ever, or time out, with many differences](bugs/compare-deadlocks-behind-schema-change.md)
+- [A region that was cut off refused an object that its reader had seen absent](bugs/cut-region-refuses-deleted-object.md)
+- [A region that was cut off during a bulk load refused every read](bugs/cut-region-refuses-during-load.md)
+- [A region that was cut off refused a proxy's clients what others had seen](bugs/cut-region-refuses-proxys-clients.md)
+- [A drain gave its shards to a region whose disks were full](bugs/drain-chooses-full-region.md)
+- [Excused disks voted again in a shard that had once been recovered](bugs/excused-disks-vote-after-recovery.md)
+- [An export and a snapshot failed behind a slow reader](bugs/export-fails-behind-slow-reader.md)
+- [An export had a part of a bulk load](bugs/export-has-part-of-load.md)
+- [A new client's batch raised, and was emptied](bugs/first-batch-raises.md)
+- [A publication's column list left PostgreSQL refusing updates](bugs/follow-column-list-leaves-updates-refused.md)
+- [`liana follow` took Liana back with a restored PostgreSQL](bugs/follow-copies-restored-postgresql.md)
+- [A table that had left the mapping stayed published](bugs/follow-leaves-unmapped-table-published.md)
+- [A `liana follow` that returned after `--finish` overwrote the application's writes](bugs/follow-returns-after-finish.md)
+- [A follower's key could pose as a leader over HTTP](bugs/followers-key-poses-as-leader.md)
+- [A fork whose config had overtaken the cluster's served for ever](bugs/fork-overtakes-config.md)
+- [Each handover made objects expire later](bugs/handovers-delay-expiry.md)
+- [A leader that returned during a held change got no votes](bugs/held-change-withholds-votes.md)
+- [A running drain hung once another command had used `--no-wait`](bugs/hold-stalls-running-change.md)
+- [A leader whose disk hung was never repaired](bugs/hung-disk-is-never-repaired.md)
+- [`liana import` dropped the first row of a CSV file with text keys](bugs/import-drops-first-row-with-text-keys.md)
+- [A block on many large objects stalled its worker's other shards](bugs/large-block-stalls-worker.md)
+- [In a large cluster, a late election holds its shard's reads for a moment](bugs/late-election-holds-reads.md)
+- [A long pipeline of dependent writes was shed](bugs/long-pipeline-is-shed.md)
+- [Reads were up to 50 s stale on lossy links](bugs/lossy-links-leave-stale-reads.md)
+- [`--may-stop` refused every node once all disks were nearly full](bugs/may-stop-refuses-on-full-disks.md)
+- [An undo deleted the links that a wider one had brought back](bugs/narrower-undo-deletes-restored-links.md)
+- [A new controller started a dead leader's timer again](bugs/new-controller-restarts-timers.md)
+- [`NX` and `LINK.RETYPE` misjudge a link that has one side](bugs/nx-misjudges-one-sided-link.md)
+- [The previous release's backup saved nothing once format 12 was finalised](bugs/old-backup-saves-nothing-after-finalising.md)
+- [A leader of format 10's release could lose writes during an upgrade](bugs/old-release-loses-writes-in-upgrade.md)
+- [A follower that knew no present leader held up a cold start for ever](bugs/outdated-follower-holds-up-cold-start.md)
+- [Bursts of small writes took a proxy over its bound on memory](bugs/proxy-bursts-exceed-memory.md)
+- [A proxy made different clients' writes take turns](bugs/proxy-clients-take-turns.md)
+- [Through a proxy, the feed could lack a connection's own write](bugs/proxy-feed-lacks-own-write.md)
+- [Through a proxy, writes to a lost shard shed other clients' writes](bugs/proxy-lost-shard-stalls-others.md)
+- [The proxy's pacing failed a deep pipeline of wide reads](bugs/proxy-paced-reads-time-out.md)
+- [One write before a pipeline of wide reads made a proxy fail them](bugs/proxy-reads-behind-write-time-out.md)
+- [The Python client waited twice for a seed that hung](bugs/python-asks-hung-seed-twice.md)
+- [After an interrupt, the Python client's polls ignored their timeouts](bugs/python-poll-ignores-timeout.md)
+- [An interrupted `poll` made the Python client skip changes](bugs/python-poll-skips-changes.md)
+- [A hung follower stalled the Python call on which a rediscovery fell](bugs/python-rediscovery-stalls-call.md)
+- [On Python 3.12, a write from an `atexit` handler failed](bugs/python-write-at-exit.md)
+- [A recovered catalog used the epochs of lost configs again](bugs/recovered-catalog-reuses-epochs.md)
+- [A recovery forgot the config that only the followers had kept](bugs/recovery-loses-followers-config.md)
+- [A restore counted a stop of the cluster against TTLs](bugs/restore-counts-downtime.md)
+- [A restore after an empty recovery restored nothing](bugs/restore-takes-emptied-cluster.md)
+- [A restored TTL of format 11 grew by the backup's pause](bugs/restored-ttl-grows-by-pause.md)
+- [The Rust client could credit a new connection's answer to the old one](bugs/rust-answer-gets-old-connections-number.md)
+- [With revocation lists, the Rust client left unsent writes to the kernel](bugs/rust-client-with-revocations-lingers.md)
+- [A second run of an undo deleted a live link](bugs/second-undo-deletes-live-link.md)
+- [Idle sockets kept clients out of a proxy](bugs/strangers-fill-proxy.md)
+- [An undo gave a new object the links of an expired one](bugs/undo-gives-links-to-successor.md)
+- [An undo put back a TTL, whose expiry deleted a later link](bugs/undo-puts-back-ttl-over-later-link.md)
 - [An increment is refused if another write to its link follows it](bugs/increment-overtaken.md)
 - [A follower answered a restarted voter's question that was meant for another](bugs/follower-answers-for-another.md)
 - [During an upgrade, an abandoned bulk load leaves shards closed](bugs/abandoned-load-leaves-old-leader-closed.md)

@@ -1,8 +1,12 @@
-"""Region c misses a write. Both other leaders then die, the partition heals, and they are started again on disks that take 400 ms.
-They are silent while they open their stores, but c is not cut off, so its follower must not serve its stale copy.
+"""Region c misses a write. Both other leaders then die, the partition heals, and they are started again on
+disks that take 400 ms. They are silent while they open their stores, but c is not cut off, so its follower
+must not serve its stale copy.
 """
 
-from cluster import *
+import time
+
+from cluster import healthy, ids_by_shard, must, ports, saved, start
+from harness import C, enc, verdict
 
 start("--disk-faults")
 port = ports("c-follower-1")[0]

@@ -1,7 +1,9 @@
-"""A recovery has left links on one side only. `LINK.ADD ... NX` is decided by the side that orders a link, so it can call a link new
-that a `FRESH` read of its list has just shown, and replace it."""
+"""A recovery has left links on one side only. `LINK.ADD ... NX` is decided by the side that orders a link,
+so it can call a link new that a `FRESH` read of its list has just shown, and replace it.
+"""
 
-from one_sided import *
+from harness import verdict
+from one_sided import lose_a_disk
 
 c, served = lose_a_disk()
 assert all(c("LINK.GET", user, "likes", post, "FRESH")[2] for user, post in served), (

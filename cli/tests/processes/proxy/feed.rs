@@ -120,3 +120,16 @@ fn a_read_from_now_skips_no_change_that_is_made_while_its_follower_hangs() {
     cluster.fault("resume a-follower-2");
     assert!(lines.contains(&"meanwhile".into()), "{lines:?}");
 }
+
+#[test]
+fn a_blocking_read_behind_a_slow_write_waits_only_for_the_rest_of_its_time() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let quiet = (locate(&mut cluster.client("a"), 1).0 + 1) % 64;
+    cluster.fault("pause a-leader-1");
+    let replies = proxy.send(&format!("OBJ.PUT 1 post x\nXREAD BLOCK 0 STREAMS changes:{quiet} 0\nQUIT\n"));
+    sleep(Duration::from_secs(1));
+    cluster.fault("resume a-leader-1");
+    let lines = lines_until_closed(replies);
+    assert_eq!(lines[lines.len() - 2], "*-1", "{lines:?}");
+}

@@ -43,7 +43,7 @@ impl BlockingRead {
         self.words.iter().any(|word| word == b"$")
     }
 
-    /// The command for a further attempt, which begins this long after the read arrived.
+    /// The command for an attempt that begins this long after the read arrived.
     pub fn resumed(&mut self, age: Millis) -> Vec<u8> {
         self.words[self.block_at] = self.block.saturating_sub(age).max(1).to_string().into();
         let mut text = Vec::new();

@@ -264,8 +264,10 @@ impl Connection {
         }
         let is_private =
             draft.needs_private_link || (self.private_link.is_some() && !self.is_on_shared_link());
+        let waited = upstream.now - self.intake.arrived_at;
+        let shortened = draft.blocking_read.as_mut().filter(|_| waited > 0).map(|read| read.resumed(waited));
         let command = Ordered {
-            text: draft.encode(is_block, is_private),
+            text: shortened.unwrap_or_else(|| draft.encode(is_block, is_private)),
             queued: if is_block { 1 + draft.commands.len() } else { 0 },
             subjects: draft.subjects,
             id: draft.id.unwrap_or_else(rand::random),

@@ -9,9 +9,14 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A remote leader that hangs until its kernel's queue of connections is full would [count as down](bugs/starved-leaders-look-like-partition.md), and a follower would then serve its stale copy. That was not staged.
 - `liana reconfigure` counts vacant seats, and followers that have never started, when it checks that a region keeps a follower.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
+- The proxy's `Link::catch_up` takes `UPTO` to bind a shard's whole feed. After a fallback it binds only one item, so a connection's feed may then lack its own write.
+- A leader that hangs until its accept queue is full counts as down, so [stale reads](bugs/starved-leaders-look-like-partition.md) could return.
+- The Rust client's connection numbers have 16 bits, and failed probes use them up.
 
 ## Refusals and delays
 
+- With `survive = "node"`, nine leaders and 60 ms between regions, about 15 graceful stops ended 4 to 25 blocks and links in `UNKNOWN`. An independent test of the write path saw that in three runs, and once at a11d24e7. It made no run without the stops.
+- Four stories failed on a draft that only sent more messages, and were not traced: `no_primary_moves_between_bursts…`, `a_primary_returns_home_in_one_election…`, `a_write_that_used_up_its_time…` and `a_recovery_keeps_an_acknowledged_write…`.
 - After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
 - The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.

@@ -16,7 +16,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Refusals and delays
 
 - With `survive = "node"`, nine leaders and 60 ms between regions, about 15 graceful stops ended 4 to 25 blocks and links in `UNKNOWN`. An independent test of the write path saw that in three runs, and once at a11d24e7. It made no run without the stops.
-- Four stories failed on a draft that only sent more messages, and were not traced: `no_primary_moves_between_bursts…`, `a_primary_returns_home_in_one_election…`, `a_write_that_used_up_its_time…` and `a_recovery_keeps_an_acknowledged_write…`.
 - After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
 - The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.

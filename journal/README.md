@@ -212,6 +212,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 
 Each entry says whether its bug is fixed.
 
+- [A copy that was killed while it waited for a transaction kept its slot](bugs/killed-copy-keeps-waiting-slot.md)
 - [A server aborted under a limit on tasks](bugs/abort-under-task-limit.md)
 - [A backup was ready before it had read the files that it builds on](bugs/backup-ready-on-damaged-file.md)
 - [A burst on a slow disk expired late](bugs/burst-on-slow-disks-expires-late.md)

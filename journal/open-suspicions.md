@@ -4,6 +4,10 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
+- If a mapped table's columns change during a copy that `liana follow` began by itself, the command copies the new shape over every object, where it should stop. `Checkpoint::Copying` has no record of the columns. An independent test of the tools showed that, and the next three, on real processes.
+- Adding a table to the mapping of `liana follow` silently takes other subscribers' tables out of the publication.
+- A restored TTL is too long if the backup and then the server were stopped, and the moment lies between the two stops. In format 11 it is too short if the shard had no primary during a pause of the backup, so the restore can lack an object that was still served.
+- `--may-stop` counts an idle voter whose disk hangs.
 - An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
 - A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
 - A remote leader that hangs until its kernel's queue of connections is full would [count as down](bugs/starved-leaders-look-like-partition.md), and a follower would then serve its stale copy. That was not staged.
@@ -15,6 +19,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- A region that is cut off during a bulk load refuses a range of over 1 MiB, and `liana export` fails if its reader pauses for 85 s. An independent test of the tools showed both.
 - With `survive = "node"`, nine leaders and 60 ms between regions, about 15 graceful stops ended 4 to 25 blocks and links in `UNKNOWN`. An independent test of the write path saw that in three runs, and once at a11d24e7. It made no run without the stops.
 - After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
 - The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.

@@ -121,7 +121,7 @@ fn a_copy_that_is_killed_while_it_stands_in_for_a_standby_leaves_no_slot() {
     let has_row = |rest: &str| !migration.sql(&format!("SELECT 1 FROM {rest}")).is_empty();
     eventually("a transaction is open", || has_row("pg_stat_activity WHERE wait_event = 'PgSleep'"));
     let copy = env.spawn(&migration.command("--copy-again"));
-    eventually("the copy waits", || copy.output().contains("Creating the replication slot"));
+    eventually("the copy waits", || has_row("pg_replication_slots WHERE slot_name LIKE 'liana_copy%'"));
     drop(copy);
     eventually("no slot is left", || !has_row("pg_replication_slots"));
 }

@@ -92,6 +92,9 @@ impl Postgres {
     ///
     /// The slot ends with the connection, so a copy that fails in any way leaves nothing that holds back the log.
     pub fn create_slot_and_begin_snapshot(&mut self, temporary: &str) -> Result<Lsn> {
+        // While it waits, PostgreSQL would not notice that this process has died, and would keep the slot. Servers before
+        // version 14, and those on Windows, refuse the setting.
+        _ = self.execute("SET client_connection_check_interval = '5s'");
         self.begin_snapshot()?;
         let sql = format!("CREATE_REPLICATION_SLOT {temporary} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT");
         let [_, start] = self.query_one(&sql)?;

@@ -196,8 +196,8 @@ impl Connection {
         }
         self.keep_up_order(upstream);
         self.send_backlog(upstream);
-        // No reply wakes a command that waits to learn a follower's `--max-request`.
-        if self.intake.is_waiting {
+        // No reply wakes a command that waits to learn a follower's `--max-request`, or that waits behind a stuck write.
+        if self.intake.is_paused() {
             self.port.wake();
         }
         if upstream.now > self.private_link_needed_at + KEEP_PRIVATE_LINK_FOR {

@@ -20,7 +20,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Refusals and delays
 
 - A region that is cut off during a bulk load refuses a range of over 1 MiB, and `liana export` fails if its reader pauses for 85 s. An independent test of the tools showed both.
-- With `survive = "node"`, nine leaders and 60 ms between regions, about 15 graceful stops ended 4 to 25 blocks and links in `UNKNOWN`. An independent test of the write path saw that in three runs, and once at a11d24e7. It made no run without the stops.
 - After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
 - The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.

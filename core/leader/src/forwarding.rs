@@ -29,6 +29,7 @@ use liana_store::{Replica, ReplyAddress, Store};
 
 use crate::block_progress::BlockProgress;
 use crate::overlay::Overlay;
+use crate::timeouts::SHUTDOWN_PART_WAIT;
 
 /// A shard refuses a write if its outbox already has more inverse writes than this for the same destination.
 const MAX_OUTBOX_BACKLOG: u64 = 50_000;
@@ -94,8 +95,10 @@ pub struct Router {
     /// The followers' requests that a replica here has answered before the primary, each with about the time of that answer.
     pub answered_early: Map<(NodeId, u64), Millis>,
     pub ticked_at: Millis,
-    /// The node is about to stop, so it forwards no more writes. Their followers will retry through another leader.
+    /// The node is about to stop, so it forwards no more writes or deliveries. Their origins will retry through another leader.
     pub draining: bool,
+    /// About when this node last passed another leader's delivery on. The receipts of its parts come back the same way.
+    passed_delivery_at: Option<Millis>,
 }
 
 impl Router {
@@ -116,6 +119,7 @@ impl Router {
             answered_early: Map::default(),
             ticked_at: 0,
             draining: false,
+            passed_delivery_at: None,
         }
     }
 
@@ -167,14 +171,19 @@ impl Router {
         }
 
         let was_forwarded = reply_to.via != proposal.origin;
+        let is_others_delivery =
+            matches!(proposal.command, Command::Delivery { .. }) && proposal.origin != self.me;
         if was_forwarded
-            || self.is_overtaken_delivery(&proposal)
-            || (self.draining && proposal.command.as_write().is_some())
+            || (is_others_delivery && self.would_be_overtaken(&proposal))
+            || (self.draining && (is_others_delivery || proposal.command.as_write().is_some()))
         {
             return Err(Refusal::NoPrimary);
         }
         if self.connections.is_congested(primary.node) {
             return Err(Refusal::Overloaded);
+        }
+        if is_others_delivery {
+            self.passed_delivery_at = Some(self.ticked_at);
         }
         *self.forwarded_to.entry(primary.node).or_default() += u64::from(reply_to.via != self.me);
         self.connections.send(primary.node, &Message::Propose(proposal));
@@ -183,13 +192,11 @@ impl Router {
 
     /// During a handover, a member sends its later batches straight to the successor. If this one were forwarded, those would
     /// come before it and be ignored. A refusal makes the member send them all again.
-    fn is_overtaken_delivery(&self, proposal: &Proposal) -> bool {
+    fn would_be_overtaken(&self, proposal: &Proposal) -> bool {
         let knows_successor = |replica: &Replica| {
             replica.primary_or_successor() != replica.primary() && replica.members().has(proposal.origin)
         };
-        matches!(proposal.command, Command::Delivery { .. })
-            && proposal.origin != self.me
-            && self.store.replica(proposal.shard).is_some_and(knows_successor)
+        self.store.replica(proposal.shard).is_some_and(knows_successor)
     }
 
     /// Sends a command to another shard, for one of this worker's outboxes.
@@ -286,6 +293,13 @@ impl Router {
     pub(crate) fn note_relayed(&mut self, to: NodeId) {
         self.unanswered += 1;
         *self.forwarded_to.entry(to).or_default() += 1;
+        self.passed_delivery_at = Some(self.ticked_at);
+    }
+
+    /// Whether the receipt of a part may yet come through this node. It follows its delivery's outcome, and only if that delivery
+    /// was the one to apply the part, so it cannot be counted.
+    pub fn may_carry_receipts(&self, now: Now) -> bool {
+        self.passed_delivery_at.is_some_and(|at| now.since(at) < SHUTDOWN_PART_WAIT)
     }
 
     /// An outcome may take another route than its delivery did, and is then owed by nobody.

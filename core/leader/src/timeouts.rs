@@ -99,7 +99,7 @@ pub const UNHEARD_AFTER: Millis = 700;
 /// primaries to be elected and the writes that waited for them to be forwarded, so that no write waits twice.
 pub const SHUTDOWN_HANDOVER_GRACE: Millis = 500;
 
-/// A stopping courier stays for this long after it has taken a block's part. The receipt may need two round trips between regions.
+/// A stopping node stays for this long after it has carried a block's part for another. The receipt may need two round trips between regions.
 pub const SHUTDOWN_PART_WAIT: Millis = 1500;
 
 /// The longest time for which a stopping node waits for the outcomes that it owes, and for its followers to leave their streams.

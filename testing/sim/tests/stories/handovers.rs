@@ -1,5 +1,7 @@
 //! A move pauses a shard's writes so briefly that even blocks with links keep their time.
 
+mod rolling_restarts;
+
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, TERMS_PER_ERA};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, NodeId};

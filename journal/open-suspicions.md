@@ -4,8 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- If a mapped table's columns change during a copy that `liana follow` began by itself, the command copies the new shape over every object, where it should stop. `Checkpoint::Copying` has no record of the columns. An independent test of the tools showed that, and the next three, on real processes.
-- Adding a table to the mapping of `liana follow` silently takes other subscribers' tables out of the publication.
 - A restored TTL is too long if the backup and then the server were stopped, and the moment lies between the two stops. In format 11 it is too short if the shard had no primary during a pause of the backup, so the restore can lack an object that was still served.
 - `--may-stop` counts an idle voter whose disk hangs.
 - An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.

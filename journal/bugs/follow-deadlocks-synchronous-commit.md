@@ -15,9 +15,25 @@ once its `xmax` names a transaction that has not aborted. The stream then ends b
 
 **The cost.** One more session in PostgreSQL. A drop of the index that is later rolled back can restart the stream.
 
-**With no other standby**, a commit that called for a new copy still hung: the next attempt waited for its lock, and a copy's slot waits for open transactions. If the commit that the stream has refused waits for a second,
-the command now records that it needs a new copy. Until that ends, a temporary twin of the old slot [confirms all that it is sent](../../tools/postgres/src/source/old_slot.rs). A command that starts while such a commit waits says so, and needs `--copy-again`.
-The tests are `a_commit_that_calls_for_a_new_copy_is_confirmed` and the two after it.
+## With no other standby
 
-To confirm only during the copy failed, since the attempt never got so far. An independent test of the next version found two bugs. It copied for any waiting commit, even that of a named standby, and so overwrote Liana with a restored PostgreSQL.
-And it kept the old slot itself, which a killed copy left behind.
+A commit still hung if it called for a new copy, or had locked a mapped table while the command was restarting: the next attempt waited for its lock, or could not see its change.
+An independent test of the tools showed that for `REINDEX CONCURRENTLY` too.
+
+If PostgreSQL can take the command for a standby, an attempt now waits for a lock for a second at most. After that, or after a commit that the stream has refused, it tries an empty commit.
+If that hangs too, a temporary twin of the slot [confirms all that it is sent](../../tools/postgres/src/source/stand_in.rs), until the stream begins or the copy ends.
+The slot itself stays where it is, and the usual checks decide between streaming, copying and stopping.
+
+The tests are `a_commit_that_calls_for_a_new_copy_is_confirmed` and the four after it. The cost is that those commits return before Liana has them.
+
+| Attempt | Why it failed |
+|---|---|
+| Confirm only during the copy | The attempt never got so far. |
+| Copy again for any waiting commit | An independent test showed that this overwrote Liana with a restored PostgreSQL. |
+| Let the old slot itself stand in | A killed copy left it behind. |
+| Look in `pg_locks` for a waiting commit with an exclusive lock | `REINDEX CONCURRENTLY` holds none, and most users cannot see what another's session waits for. |
+
+## What is left
+
+A first copy has no slot to make a twin of, and neither has one that starts over after a kill. PostgreSQL creates a logical slot only once the open transactions have ended, and a commit that waits for a standby is one.
+A physical stream needs no slot, but a line of its own in `pg_hba.conf`. We have not built that.

@@ -7,44 +7,63 @@ use indicatif::HumanCount;
 use liana_data::KeyRegistry;
 
 use crate::changes::StreamPosition;
-use crate::follow::Migration;
 use crate::lag::REPORT_INTERVAL;
-use crate::origin::Origin;
-use crate::projection::Projection;
+use crate::mapping::Mapping;
+use crate::monitor::check_schema;
+use crate::projection::{Projection, Schema};
 use crate::retry::Temporary;
 use crate::source::{Postgres, StandIn};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Step, Target, Writer};
 
+#[derive(Clone)]
 pub struct Reason {
     /// An earlier run has written to Liana, and so Liana may hold items whose rows have since been deleted.
     pub is_repeat: bool,
     /// See [`Checkpoint::Copying`].
     pub server_started: Option<String>,
-    /// Those of the last whole copy, if an operator has asked for this one.
-    pub former_origins: Vec<Origin>,
+    pub former: Option<Progress>,
 }
 
-/// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues.
+impl Reason {
+    /// Fails if nobody has asked for the copy, and the tables have changed in a way that stops a stream.
+    fn check(&self, postgres: &mut Postgres, name: &str, schema: &Schema) -> Result<()> {
+        let former = self.former.as_ref().filter(|_| self.server_started.is_some());
+        former.map_or(Ok(()), |former| check_schema(postgres, name, schema, former).map(drop))
+    }
+}
+
+/// Publishes the tables, and records that only a whole copy counts from now on.
+pub async fn begin_copy(
+    postgres: &mut Postgres,
+    target: &Target<'_>,
+    checkpoints: &mut CheckpointStore,
+    name: &str,
+    reason: &Reason,
+) -> Result<()> {
+    reason.check(postgres, name, target.schema)?;
+    postgres.check_free_slots(name)?;
+    for projection in &target.schema.projections {
+        postgres.check_readable(projection)?;
+    }
+    let Reason { server_started, former, .. } = reason.clone();
+    postgres.publish(name, target.schema, former.as_ref().map_or(&[], |former| &former.origins))?;
+    target.define_link_types().await?;
+    checkpoints.save(&Checkpoint::Copying { server_started, former }).await
+}
+
+/// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues. It follows [`begin_copy`].
 ///
 /// A snapshot ends with its connection, so an interrupted copy starts over.
 pub async fn copy(
     postgres: &mut Postgres,
     target: &Target<'_>,
     checkpoints: &mut CheckpointStore,
-    Migration { server, mapping, .. }: &Migration,
-    Reason { is_repeat, server_started, former_origins }: Reason,
+    mapping: &Mapping,
+    reason @ &Reason { is_repeat, .. }: &Reason,
     stand_in: &mut Option<StandIn>,
 ) -> Result<Progress> {
     let name = &mapping.name;
-    postgres.check_free_slots(name)?;
-    for projection in &target.schema.projections {
-        postgres.check_readable(projection)?;
-    }
-    postgres.publish(name, target.schema)?;
-    postgres.unpublish_unmapped_tables(name, target.schema, &former_origins)?;
-    target.define_link_types().await?;
-    checkpoints.save(&Checkpoint::Copying { server_started }).await?;
-    *stand_in = postgres.retire_slot(server, name)?.or(stand_in.take());
+    postgres.drop_slot(name)?;
     checkpoints.raise_fence(&target.cluster).await?;
     if is_repeat {
         println!("Starting the copy again");
@@ -61,6 +80,7 @@ pub async fn copy(
             && postgres.is_published(name, target.schema)?,
         Temporary("the tables or their publication changed just as the copy began".to_owned())
     );
+    reason.check(postgres, name, target.schema)?;
 
     let writer_for = |step| Writer::new(target, format!("{copy_id:x}"), checkpoints.fence(step));
     if is_repeat {

@@ -10,21 +10,20 @@ use pg_walstream::format_lsn;
 
 use crate::changes::Lsn;
 use crate::continuity::LOG_DIFFERS;
-use crate::copy::{Reason, copy};
+use crate::copy::{Reason, begin_copy, copy};
 use crate::lag::LagMeter;
 use crate::mapping::Mapping;
 use crate::monitor::{Monitor, check_schema};
 use crate::origin::Validity;
 use crate::projection::Schema;
 use crate::replicate::{Replicator, UNIQUENESS_CHANGED};
-use crate::retry::{Temporary, is_temporary};
+use crate::retry::{is_lock_timeout, is_temporary};
 use crate::source::{Postgres, Server, Slot, StandIn};
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure that lasts this long before anything has worked is probably a mistake, such as a wrong address.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
-const AWAITS_STANDBY: &str = "a commit keeps a mapped table locked while it waits for a synchronous standby";
 const GUARD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The two sides, and the mapping between them.
@@ -41,8 +40,15 @@ pub struct Migration {
 struct Attempts {
     must_copy_again: bool,
     has_connected: bool,
-    has_refused_commit: bool,
+    /// The last attempt met a lock or a commit that may be waiting for this command, as a synchronous standby.
+    may_be_awaited: bool,
+    /// Has taken the slot's place, until the copy ends.
     stand_in: Option<StandIn>,
+}
+
+enum Start {
+    Stream(Lsn, Progress),
+    Copy(Reason),
 }
 
 impl Migration {
@@ -65,50 +71,42 @@ impl Migration {
         let mut attempts = Attempts { must_copy_again, ..Attempts::default() };
         loop {
             let Err(error) = self.attempt(&mut attempts).await;
-            if !is_temporary(&error) || (!attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT) {
+            let has_given_up = !attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT;
+            if !is_lock_timeout(&error) && (!is_temporary(&error) || has_given_up) {
                 return Err(error);
             }
-            attempts.has_refused_commit = error.to_string().starts_with(UNIQUENESS_CHANGED);
+            attempts.may_be_awaited =
+                is_lock_timeout(&error) || error.to_string().starts_with(UNIQUENESS_CHANGED);
             eprintln!("Trying again after this failure: {error:#}");
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
-    /// A commit that only this command can confirm may have locked a table that it must first read. If a new copy is due anyway,
-    /// it gives up its position now, after which it may confirm anything.
-    async fn end_deadlock(&self, sql: &mut Postgres, attempts: &mut Attempts) -> Result<()> {
+    /// A commit keeps its locks, and stays invisible, until it is confirmed. If only this command can do that, it could never
+    /// check the tables. So a stand-in confirms such commits, and the slot keeps their changes for the stream.
+    async fn end_deadlock(
+        &self,
+        sql: &mut Postgres,
+        checkpoint: Option<&Checkpoint>,
+        attempts: &Attempts,
+    ) -> Result<Option<StandIn>> {
         let name = &self.mapping.name;
-        let first = sql.unconfirmed_commits(name, attempts.has_refused_commit)?;
-        if first.is_empty() {
-            return Ok(());
-        }
-        tokio::time::sleep(RETRY_INTERVAL).await;
-        if !sql.unconfirmed_commits(name, attempts.has_refused_commit)?.iter().any(|it| first.contains(it)) {
-            return Ok(());
-        }
-        sql.lock(name)?;
-        let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
+        let slot = sql.read_slot(name)?;
         match checkpoint {
+            _ if attempts.must_copy_again => {}
+            Some(Checkpoint::Following(progress)) => _ = check_slot(sql, name, slot, progress)?,
             Some(Checkpoint::Copying { .. }) => {}
-            Some(Checkpoint::Following(_)) if attempts.must_copy_again => {
-                checkpoints.save(&Checkpoint::Copying { server_started: None }).await?
-            }
-            Some(Checkpoint::Following(progress)) if attempts.has_refused_commit => {
-                let slot = sql.read_slot(name)?;
-                check_slot(sql, name, slot, &progress)?;
-                checkpoints.save(&Checkpoint::Copying { server_started: Some(sql.start_time()?) }).await?
-            }
-            _ => {
-                attempts.has_connected = true;
-                bail!(Temporary(format!(
-                    "{AWAITS_STANDBY}. If there is no other, change synchronous_standby_names, or run again with --copy-again"
-                )))
-            }
+            Some(Checkpoint::Finished) | None => return Ok(None),
         }
-        attempts.stand_in = sql.retire_slot(&self.server, name)?.or(attempts.stand_in.take());
-        bail!(Temporary(format!(
-            "{AWAITS_STANDBY}, so this command confirms it, and copies the tables again"
-        )))
+        if !sql.may_be_standby()? || !sql.do_commits_hang()? {
+            return Ok(None);
+        }
+        let Some(mut stand_in) = sql.start_stand_in(&self.server, name)? else { return Ok(None) };
+        println!(
+            "PostgreSQL's commits wait for a synchronous standby, so they are confirmed while the tables are checked"
+        );
+        stand_in.catch_up(sql).await?;
+        Ok(Some(stand_in))
     }
 
     /// Returns where the stream goes on, unless the tables must be copied. Fails if that needs an operator's word.
@@ -119,48 +117,43 @@ impl Migration {
         checkpoint: Option<Checkpoint>,
         slot: Option<Slot>,
         attempts: &Attempts,
-    ) -> Result<(Option<(Lsn, Progress)>, Reason)> {
+    ) -> Result<Start> {
         let name = &self.mapping.name;
         let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
-        let (mut server_started, mut former_origins) = (None, Vec::new());
-        let resumed = match checkpoint {
-            Some(Checkpoint::Following(progress)) if !attempts.must_copy_again => {
+        let (is_unasked, former) = match checkpoint {
+            Some(Checkpoint::Following(progress)) if attempts.must_copy_again => (false, Some(progress)),
+            Some(Checkpoint::Following(progress)) => {
                 let slot = check_slot(sql, name, slot, &progress)?;
-                let validity = check_schema(sql, name, schema, &progress)?;
-                server_started = Some(sql.start_time()?);
-                (validity == Validity::Valid).then_some((slot.confirmed, progress))
+                if check_schema(sql, name, schema, &progress)? == Validity::Valid {
+                    return Ok(Start::Stream(slot.confirmed, progress));
+                }
+                (true, Some(progress))
             }
-            Some(Checkpoint::Copying { server_started: Some(time) }) if !attempts.must_copy_again => {
+            Some(Checkpoint::Copying { server_started: Some(time), former }) if !attempts.must_copy_again => {
                 ensure!(
                     time == sql.start_time()?,
                     "PostgreSQL has restarted or been replaced during a new copy, so it may have gone back to an earlier \
                      state. To make Liana equal to it, run again with --copy-again"
                 );
-                server_started = Some(time);
-                None
+                (true, former)
             }
-            Some(Checkpoint::Following(progress)) => {
-                former_origins = progress.origins;
-                None
-            }
+            Some(Checkpoint::Copying { former, .. }) => (false, former),
             None if slot.is_some() && !attempts.must_copy_again => bail!(
                 "PostgreSQL has a replication slot '{name}', but this cluster has no checkpoint for it. If the slot \
                  feeds another cluster, give the mapping another name. Otherwise run again with --copy-again"
             ),
-            _ => None,
+            Some(Checkpoint::Finished) | None => (false, None),
         };
-        Ok((resumed, Reason { is_repeat, server_started, former_origins }))
+        let server_started = is_unasked.then(|| sql.start_time()).transpose()?;
+        Ok(Start::Copy(Reason { is_repeat, server_started, former }))
     }
 
     async fn attempt(&self, attempts: &mut Attempts) -> Result<Infallible> {
         let name = &self.mapping.name;
         let mut sql = Postgres::connect(&self.server)?;
         sql.check_wal_level()?;
-        self.end_deadlock(&mut sql, attempts).await?;
-        let schema = sql.read_schema(&self.mapping)?;
         let mut replication = Postgres::connect_for_replication(&self.server)?;
         replication.lock(name)?;
-        let target = Target::new(&self.client, &schema, self.max_in_flight).await?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         let slot = replication.read_slot(name)?;
         ensure!(
@@ -169,20 +162,45 @@ impl Migration {
             "the migration '{name}' has been finished. To overwrite the later writes to Liana with PostgreSQL's rows, \
              run again with --copy-again"
         );
+        let mut stand_in = None;
+        if attempts.may_be_awaited {
+            stand_in = self.end_deadlock(&mut sql, checkpoint.as_ref(), attempts).await?;
+        }
+        let may_deadlock = stand_in.is_none() && slot.is_some() && sql.may_be_standby()?;
+        sql.limit_lock_waits(may_deadlock)?;
+        replication.limit_lock_waits(may_deadlock)?;
+        let schema = sql.read_schema(&self.mapping)?;
+        let target = Target::new(&self.client, &schema, self.max_in_flight).await?;
         attempts.has_connected = true;
 
-        let (resumed, reason) = self.find_start(&mut sql, &schema, checkpoint, slot, attempts)?;
-        let (start, progress) = match resumed {
-            Some(resumed) => resumed,
-            None => {
-                let progress =
-                    copy(&mut replication, &target, &mut checkpoints, self, reason, &mut attempts.stand_in)
-                        .await?;
+        let (start, progress) = match self.find_start(&mut sql, &schema, checkpoint, slot, attempts)? {
+            Start::Stream(start, progress) => {
+                drop(stand_in);
+                (start, progress)
+            }
+            Start::Copy(reason) => {
+                begin_copy(&mut replication, &target, &mut checkpoints, name, &reason).await?;
+                if stand_in.is_none() {
+                    stand_in = replication.start_stand_in(&self.server, name)?;
+                }
+                attempts.stand_in = stand_in.or(attempts.stand_in.take());
+                replication.limit_lock_waits(false)?;
+                let progress = copy(
+                    &mut replication,
+                    &target,
+                    &mut checkpoints,
+                    &self.mapping,
+                    &reason,
+                    &mut attempts.stand_in,
+                )
+                .await?;
                 (progress.saved.lsn, progress)
             }
         };
         attempts.must_copy_again = false;
 
+        sql.limit_lock_waits(false)?;
+        replication.limit_lock_waits(false)?;
         replication.enable_failover(name)?;
         let catalog = Postgres::connect(&self.server)?;
         let stream = replication.start_stream(name, name, start)?;

@@ -16,3 +16,7 @@ pub fn is_temporary(error: &anyhow::Error) -> bool {
     }
     error.is::<Temporary>()
 }
+
+pub fn is_lock_timeout(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ReplicationError::Protocol(why)) if why.starts_with("[55P03]"))
+}

@@ -97,8 +97,20 @@ impl Migration {
             checkpoints.save(&Checkpoint::Finished).await?;
             checkpoints.raise_fence(&Cluster::new(self.client.clone()).await?).await?;
         }
-        postgres.drop_publication(name)?;
-        println!("Removed the replication slot and the publication '{name}'");
+        let copied = match checkpoint {
+            Some(Checkpoint::Following(last) | Checkpoint::Copying { former: Some(last), .. }) => {
+                last.origins
+            }
+            _ => Vec::new(),
+        };
+        if postgres.drop_publication(name, &self.mapping.rules, &copied)? {
+            println!("Removed the replication slot and the publication '{name}'");
+        } else {
+            println!(
+                "Removed the replication slot '{name}'. The publication stays, since it has other tables. If no subscriber \
+                 needs it, run: DROP PUBLICATION \"{name}\""
+            );
+        }
         Ok(())
     }
 

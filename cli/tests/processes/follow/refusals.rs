@@ -194,3 +194,55 @@ fn a_table_whose_column_list_lacks_part_of_its_replica_identity_is_unpublished()
     assert_stops_with(follow, "users was taken out of the publication");
     migration.sql("UPDATE users SET karma = 1");
 }
+
+#[test]
+fn columns_that_change_during_a_copy_that_nobody_has_asked_for_stop_it() {
+    for change in ["ADD password_hash text", "DROP bio, ADD bio text"] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let migration = Migration::new(&env);
+        migration.sql("INSERT INTO users VALUES (1, 2, 'mine')");
+        drop(migration.follow(""));
+        migration.sql("ALTER TABLE users ALTER karma TYPE bigint");
+        let url = migration.postgres.url.clone();
+        let sleeper = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        std::thread::spawn(move || Postgres::try_sql(&url, "SELECT txid_current(), pg_sleep(600)"));
+        eventually("a transaction is open", || !migration.sql(&format!("SELECT 1 {sleeper}")).is_empty());
+        let follow = env.spawn(&migration.command(""));
+        eventually("the copy waits", || follow.output().contains("Creating the replication slot"));
+
+        migration.sql(&format!("ALTER TABLE users {change}"));
+        migration.sql(&format!("SELECT pg_cancel_backend(pid) {sleeper}"));
+        assert_stops_with(follow, "the table users has changed");
+        migration.assert_fails_with("", "the table users has changed");
+        let data = Client::connect(&env.address()).data(format!("{} FRESH", USERS + 1));
+        assert_eq!(data.as_deref(), Some(r#"{"karma":2,"bio":"mine"}"#));
+        migration.follow("--copy-again");
+    }
+}
+
+#[test]
+fn another_subscribers_table_stays_in_the_publication() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let published =
+        || migration.sql("SELECT string_agg(tablename, ' ' ORDER BY tablename) FROM pg_publication_tables");
+    migration.set_mapping("[[objects]]\ntable = 'users'\ntype = 'user'\nid_space = 1");
+    drop(migration.follow(""));
+    migration.sql("CREATE TABLE others (id int PRIMARY KEY); ALTER PUBLICATION liana ADD TABLE others");
+    migration.set_mapping(MAPPING);
+
+    migration.sql("ALTER PUBLICATION liana SET (publish = 'insert')");
+    migration.assert_fails_with("--copy-again", "another subscriber may need");
+    assert_eq!(published(), "others users");
+    migration.sql("ALTER PUBLICATION liana SET (publish = 'insert, update, delete, truncate')");
+    drop(migration.follow("--copy-again"));
+    assert_eq!(published(), "likes others posts users");
+
+    eventually("it has ended", || {
+        migration.sql("SELECT 1 FROM pg_locks WHERE locktype = 'advisory'").is_empty()
+    });
+    assert!(migration.run("--finish").contains("The publication stays"));
+    assert_eq!(published(), "likes others posts users");
+}

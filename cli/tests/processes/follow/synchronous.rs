@@ -1,6 +1,6 @@
 //! PostgreSQL may take the stream for a synchronous standby. A commit then keeps its locks until the stream confirms it.
 
-use super::{Migration, USERS};
+use super::{Migration, USERS, assert_stops_with};
 use crate::harness::{Client, Process, TestEnv, eventually};
 
 fn follow_as_only_standby(migration: &Migration) -> Process {
@@ -88,24 +88,54 @@ fn a_commit_that_calls_for_a_new_copy_is_confirmed() {
     migration.assert_same_data();
 }
 
-#[test]
-fn a_command_that_starts_beside_a_waiting_commit_copies_only_if_it_is_asked_to() {
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let migration = Migration::new(&env);
-    drop(follow_as_only_standby(&migration));
+/// Starts the command once the transaction waits for it, and returns when that has committed.
+fn start_beside(migration: &Migration, transaction: &str, flags: &str) -> Process {
+    drop(follow_as_only_standby(migration));
     let follow = std::cell::OnceCell::new();
-    commit_until(&migration, &["ALTER TABLE likes ADD unmapped int"], |has_committed| {
+    commit_until(migration, &[transaction], |has_committed| {
         if !migration.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'").is_empty() {
-            follow.get_or_init(|| {
-                let unasked = env.spawn(&migration.command(""));
-                eventually("it waits", || unasked.output().contains("or run again with --copy-again"));
-                drop(unasked);
-                migration.follow("--copy-again")
-            });
+            follow.get_or_init(|| migration.env.spawn(&migration.command(flags)));
         }
         has_committed
     });
+    follow.into_inner().expect("the commit has waited")
+}
+
+#[test]
+fn a_command_that_starts_beside_a_waiting_commit_confirms_it_and_copies_only_if_it_is_asked_to() {
+    for flags in ["", "--copy-again"] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let migration = Migration::new(&env);
+        let follow =
+            start_beside(&migration, "ALTER TABLE likes ADD unmapped int; UPDATE likes SET stars = 3", flags);
+        eventually("the stream begins", || follow.output().contains("Following PostgreSQL"));
+        migration.run("--wait");
+        migration.assert_same_data();
+        assert_eq!(follow.output().contains("Copied"), !flags.is_empty(), "{}", follow.output());
+    }
+}
+
+#[test]
+fn a_waiting_commit_that_changes_a_mapped_column_is_confirmed_and_stops_it() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let follow = start_beside(&migration, "ALTER TABLE users ADD password_hash text", "");
+    assert_stops_with(follow, "the table users has changed");
+}
+
+#[test]
+fn an_index_that_is_replaced_without_an_exclusive_lock_hangs_no_commit() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let _follow = follow_as_only_standby(&migration);
+    // This has the lock of `REINDEX CONCURRENTLY`, and replaces the index's row as that does, but can share a transaction.
+    let transaction = "ALTER TABLE likes CLUSTER ON likes_pkey; UPDATE likes SET stars = 3";
+    commit_until(&migration, &[transaction], |has_committed| has_committed);
+    migration.run("--wait");
+    migration.assert_same_data();
 }
 
 #[test]
@@ -128,16 +158,22 @@ fn a_copy_that_is_killed_while_it_stands_in_for_a_standby_leaves_no_slot() {
 
 #[test]
 #[ignore = "a known issue"]
-fn a_command_that_starts_beside_a_waiting_commit_confirms_it() {
+fn a_copy_that_starts_over_confirms_a_waiting_commit() {
     let env = TestEnv::new();
     let _server = env.serve("");
     let migration = Migration::new(&env);
     drop(follow_as_only_standby(&migration));
+    // A killed copy leaves no slot either.
+    eventually("the slot is dropped", || {
+        crate::harness::Postgres::try_sql(&migration.postgres.url, "SELECT pg_drop_replication_slot('liana')")
+    });
     let follow = std::cell::OnceCell::new();
-    commit_until(&migration, &["ALTER TABLE likes ADD unmapped int"], |has_committed| {
-        if !migration.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'").is_empty() {
-            let output = follow.get_or_init(|| env.spawn(&migration.command(""))).output();
-            assert!(!output.contains("waits for a synchronous standby"), "the defect");
+    commit_until(&migration, &["UPDATE likes SET stars = 3"], |has_committed| {
+        let waits =
+            migration.sql("SELECT wait_event FROM pg_stat_activity WHERE now() - query_start > '3 s'");
+        if waits.contains("SyncRep") {
+            follow.get_or_init(|| env.spawn(&migration.command("--copy-again")));
+            assert!(!waits.contains("transactionid"), "the defect");
         }
         has_committed
     });

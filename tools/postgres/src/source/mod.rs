@@ -3,12 +3,13 @@
 
 mod catalog;
 mod deadline;
-mod old_slot;
 mod origin;
+mod publication;
 mod refused_writes;
 mod rows;
 mod server;
 mod slot;
+mod stand_in;
 mod stream;
 mod uniqueness;
 
@@ -18,9 +19,9 @@ use anyhow::{Context, Result, bail, ensure};
 use pg_walstream::{PgReplicationConnection, PgResult, quote_literal};
 
 use crate::retry::{Temporary, is_temporary};
-pub use old_slot::StandIn;
 pub use server::Server;
 pub use slot::Slot;
+pub use stand_in::StandIn;
 pub use stream::{ChangeStream, Event};
 
 /// What a session needs, whatever the defaults of the server, the database and the user are.

@@ -6,9 +6,9 @@
 //! The refusals go on after `liana follow` has stopped, so stopping is not enough.
 
 use anyhow::{Context, Result, bail};
-use pg_walstream::quote_literal;
 
 use super::Postgres;
+use super::publication::table_oids;
 use crate::mapping::Mapping;
 use crate::projection::Oid;
 
@@ -25,9 +25,7 @@ impl Postgres {
 
     /// Whether one of the mapped tables is published, and refuses writes.
     pub fn refuses_writes(&mut self, mapping: &Mapping) -> Result<bool> {
-        let oids =
-            mapping.rules.iter().map(|rule| Ok(format!("to_regclass({})", quote_literal(&rule.table)?)));
-        let is_mapped = format!("c.oid IN ({})", oids.collect::<Result<Vec<_>>>()?.join(", "));
+        let is_mapped = format!("c.oid IN ({})", table_oids(mapping.rules.iter())?);
         Ok(!self
             .unpublishable(&mapping.name, &format!("{is_mapped} AND {}", is_published(&mapping.name)))?
             .is_empty())

@@ -1,15 +1,11 @@
-//! The replication slot and the publication, which share the mapping's name. That name needs no escaping.
+//! The replication slot, which has the mapping's name. That name needs no escaping.
 
-use std::collections::BTreeSet;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use pg_walstream::parse_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Postgres;
 use crate::changes::Lsn;
-use crate::origin::Origin;
-use crate::projection::Schema;
 use crate::retry::Temporary;
 
 /// What PostgreSQL knows of a replication slot.
@@ -123,79 +119,6 @@ impl Postgres {
             self.execute(&format!("SELECT pg_drop_replication_slot('{name}')"))?;
         }
         Ok(())
-    }
-
-    /// Whether the publication has every change to every mapped table. It does not count a table that is published only
-    /// through its schema, since that table could leave the schema and return without a trace. Nor does it count a
-    /// partition under `publish_via_partition_root`, whose changes go to any ancestor that is published for a while.
-    pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
-        // Only PostgreSQL 15 and later have row filters and column lists, so the query cannot name those columns.
-        let sql = format!(
-            "SELECT published::oid, coalesce(to_jsonb(t) -> 'attnames', 'null')
-             FROM pg_publication_tables t JOIN pg_publication p USING (pubname),
-                 to_regclass(format('%I.%I', schemaname, tablename)) published
-             WHERE pubname = '{name}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
-             AND (puballtables OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = published))
-             AND NOT (pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = published))
-             AND to_jsonb(t) ->> 'rowfilter' IS NULL"
-        );
-        let published = self.query(&sql)?;
-        for projection in &schema.projections {
-            let table = projection.table_oid.to_string();
-            let Some([_, names]) = published.iter().find(|[oid, _]| *oid == table) else { return Ok(false) };
-            let names: Option<Vec<String>> = serde_json::from_str(names)?;
-            if names
-                .is_some_and(|names| projection.columns.iter().any(|column| !names.contains(&column.name)))
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Creates the publication, unless a suitable one exists. Only the tables' owner can create one, so an
-    /// administrator may have done so beforehand.
-    pub fn publish(&mut self, name: &str, schema: &Schema) -> Result<()> {
-        if self.is_published(name, schema)? {
-            return Ok(());
-        }
-        let tables: BTreeSet<_> =
-            schema.projections.iter().map(|projection| format!("ONLY {}", projection.sql_table)).collect();
-        let sql = format!(
-            "DROP PUBLICATION IF EXISTS \"{name}\"; CREATE PUBLICATION \"{name}\" FOR TABLE {}",
-            Vec::from_iter(tables).join(", ")
-        );
-        self.execute(&sql).map(drop).with_context(|| format!("ask the tables' owner to run `{sql}`"))
-    }
-
-    /// Takes out the tables of the last copy that are no longer mapped. Nothing watches them, and PostgreSQL would refuse their
-    /// updates if they lost their replica identities. Any other table may be another subscriber's.
-    pub fn unpublish_unmapped_tables(
-        &mut self,
-        name: &str,
-        schema: &Schema,
-        copied: &[Origin],
-    ) -> Result<()> {
-        let mapped =
-            Vec::from_iter(schema.projections.iter().map(|projection| projection.table_oid.to_string()));
-        let sql = format!(
-            "SELECT prrelid::regclass, r.oid FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
-             WHERE pubname = '{name}' AND pg_has_role(pubowner, 'USAGE') AND prrelid NOT IN ({})",
-            mapped.join(", ")
-        );
-        for [table, row] in self.query(&sql)? {
-            if copied.iter().any(|origin| origin.publication.ends_with(&format!(" {row}"))) {
-                self.execute(&format!("ALTER PUBLICATION \"{name}\" DROP TABLE ONLY {table}"))?;
-                println!("Took {table} out of the publication, since it has left the mapping");
-            }
-        }
-        Ok(())
-    }
-
-    pub fn drop_publication(&mut self, name: &str) -> Result<()> {
-        let sql = format!("DROP PUBLICATION IF EXISTS \"{name}\"");
-        let hint = || format!("only the publication is left; ask its owner to run `{sql}`");
-        self.execute(&sql).map(drop).with_context(hint)
     }
 
     pub fn start_time(&mut self) -> Result<String> {

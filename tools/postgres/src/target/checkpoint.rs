@@ -24,6 +24,9 @@ pub enum Checkpoint {
         /// gone back to an earlier state since.
         #[serde(default)]
         server_started: Option<String>,
+        /// Describes the last whole copy. One that no operator has asked for must have the same columns.
+        #[serde(default)]
+        former: Option<Progress>,
     },
     Following(Progress),
     /// The application may since have written to Liana. Without this, a command that returns would take itself for the first.

@@ -13,7 +13,7 @@ pub struct Floors(Vec<Floor>);
 struct Floor {
     version: u64,
     /// The one connection that has shown the slot's items, until there is a second.
-    only: Option<u16>,
+    only: Option<u64>,
 }
 
 impl Default for Floors {
@@ -23,7 +23,7 @@ impl Default for Floors {
 }
 
 impl Floors {
-    pub fn note(&mut self, item: u64, version: u64, connection: u16) {
+    pub fn note(&mut self, item: u64, version: u64, connection: u64) {
         let floor = &mut self.0[(item % SLOTS) as usize];
         floor.only = Some(connection).filter(|_| floor.version == 0 || floor.only == Some(connection));
         floor.version = floor.version.max(version);
@@ -36,7 +36,7 @@ impl Floors {
     }
 
     /// `reached` is the answer's version, or its `UPTO` if that is higher. A refusal raises the demand.
-    pub fn admit(&mut self, item: u64, reached: u64, connection: u16) -> bool {
+    pub fn admit(&mut self, item: u64, reached: u64, connection: u64) -> bool {
         let floor = &mut self.0[(item % SLOTS) as usize];
         let is_safe = reached >= floor.version || floor.only == Some(connection);
         if !is_safe {

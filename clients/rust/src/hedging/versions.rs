@@ -53,12 +53,14 @@ pub struct Versions {
     pub(crate) floors: Floors,
 }
 
-/// A set-associative table, which takes 512 KiB.
+/// A set-associative table, which takes 640 KiB.
 struct Table {
     buckets: Box<[Bucket; BUCKETS]>,
     /// For each entry, the newest state that other followers had given before the follower that it now names. Few
     /// answers need it, so it is kept out of the buckets.
     inherited: Vec<[u64; WAYS]>,
+    /// The follower that first gave each entry's state.
+    followers: Vec<[u64; WAYS]>,
     /// Each entry's item, which is needed only when the entry is evicted.
     items: Vec<[u64; WAYS]>,
 }
@@ -69,8 +71,7 @@ struct Bucket([Entry; WAYS]);
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
-    /// The item's hash, with the follower that first gave this state in the low 16 bits.
-    item_and_follower: u64,
+    hash: u64,
     /// Four times the version, plus [`ABSENT_AFTER`] or [`ABSENT_AT`] for an absent object.
     state: u64,
 }
@@ -79,27 +80,27 @@ struct Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Older {
     /// The number of the follower that gave the newer answer.
-    pub follower: u16,
+    pub follower: u64,
 }
 
 /// A snapshot of the table's entry for one item.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Known {
     state: u64,
-    follower: u16,
+    follower: u64,
 }
 
 impl Versions {
     /// Records an answer, or fails if it may be older than an earlier answer. `item` identifies an object or a list.
     #[inline]
-    pub fn admit(&mut self, item: u64, shown: impl Into<Shown>, follower: u16) -> Result<(), Older> {
+    pub fn admit(&mut self, item: u64, shown: impl Into<Shown>, follower: u64) -> Result<(), Older> {
         let known = self.known(item);
         let state = known.after(shown.into());
         let changes_existence = known.state > 0 && is_absent(state) != is_absent(known.state);
         let is_undated = state % 4 == ABSENT_AFTER || known.state % 4 == ABSENT_AFTER;
         let least = if is_absent(state) && is_absent(known.state) {
             0
-        } else if known.follower == follower && state < known.state {
+        } else if state < known.state && known.follower == follower {
             self.inherited(item)
         } else {
             known.state
@@ -120,7 +121,7 @@ impl Versions {
         &mut self,
         item: u64,
         shown: impl Into<Shown>,
-        follower: u16,
+        follower: u64,
         before: Known,
     ) -> Result<(), Older> {
         let (known, shown) = (self.known(item), shown.into());
@@ -187,6 +188,7 @@ impl Default for Table {
         Table {
             buckets: buckets.unwrap_or_else(|_| unreachable!("the length is right")),
             inherited: vec![[0; WAYS]; BUCKETS],
+            followers: vec![[0; WAYS]; BUCKETS],
             items: vec![[0; WAYS]; BUCKETS],
         }
     }
@@ -197,13 +199,17 @@ impl Table {
     #[inline]
     fn find(&self, item: u64) -> Option<(usize, usize)> {
         let (bucket, hash) = locate(item);
-        Some((bucket, self.buckets[bucket].0.iter().position(|entry| entry.is_of(hash))?))
+        Some((bucket, self.buckets[bucket].0.iter().position(|entry| entry.hash == hash)?))
     }
 
     #[inline]
     fn known(&self, item: u64) -> Known {
-        let entry = self.find(item).map_or(Entry::default(), |(bucket, way)| self.buckets[bucket].0[way]);
-        entry.known()
+        self.find(item).map_or(Known::default(), |(bucket, way)| self.known_at(bucket, way))
+    }
+
+    #[inline]
+    fn known_at(&self, bucket: usize, way: usize) -> Known {
+        Known { state: self.buckets[bucket].0[way].state, follower: self.followers[bucket][way] }
     }
 
     fn forget(&mut self, item: u64) {
@@ -220,28 +226,19 @@ impl Table {
         inherited: u64,
     ) -> Option<(u64, Known)> {
         let (bucket, hash) = locate(item);
-        let entries = self.buckets[bucket].0.iter_mut().enumerate();
+        let entries = self.buckets[bucket].0.into_iter().enumerate();
         let (way, entry) =
-            entries.min_by_key(|(_, entry)| (!entry.is_of(hash), entry.state)).expect("a bucket has entries");
-        let evicts = !entry.is_of(hash) && entry.state > 0;
+            entries.min_by_key(|(_, entry)| (entry.hash != hash, entry.state)).expect("a bucket has entries");
+        let evicts = entry.hash != hash && entry.state > 0;
         if evicts && entry.state >= state {
             return Some((item, new));
         }
+        let evicted = evicts.then(|| (self.items[bucket][way], self.known_at(bucket, way)));
+        self.buckets[bucket].0[way] = Entry { hash, state };
         self.inherited[bucket][way] = inherited;
-        let old =
-            std::mem::replace(entry, Entry { item_and_follower: hash << 16 | u64::from(follower), state });
-        let old_item = std::mem::replace(&mut self.items[bucket][way], item);
-        evicts.then_some((old_item, old.known()))
-    }
-}
-
-impl Entry {
-    fn known(self) -> Known {
-        Known { state: self.state, follower: self.item_and_follower as u16 }
-    }
-
-    fn is_of(&self, hash: u64) -> bool {
-        self.item_and_follower >> 16 == hash
+        self.followers[bucket][way] = follower;
+        self.items[bucket][way] = item;
+        evicted
     }
 }
 

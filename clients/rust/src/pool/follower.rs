@@ -1,6 +1,6 @@
 //! The two connections to one follower, and the follower's health.
 
-use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ type LazyConnection = Arc<(OnceCell<Result<Connection>>, Lease)>;
 
 pub struct Follower {
     pub name: String,
-    numbers: [AtomicU16; 2],
+    numbers: [AtomicU64; 2],
     pub dialer: Dialer,
     pub activity: Activity,
     connections: [Mutex<LazyConnection>; 2],
@@ -53,11 +53,11 @@ impl Follower {
 
     /// Identifies one of the follower's connections, whatever the follower's index in the region. The number changes when
     /// the connection breaks. Versions may go back from one connection to another, even to the same follower.
-    pub fn number(&self, connection_kind: ConnectionKind) -> u16 {
+    pub fn number(&self, connection_kind: ConnectionKind) -> u64 {
         self.numbers[connection_kind as usize].load(Relaxed)
     }
 
-    pub fn has_number(&self, number: u16) -> bool {
+    pub fn has_number(&self, number: u64) -> bool {
         self.numbers.iter().any(|own| own.load(Relaxed) == number)
     }
 
@@ -167,8 +167,8 @@ impl Follower {
     }
 }
 
-pub fn new_number() -> u16 {
-    static COUNT: AtomicU16 = AtomicU16::new(0);
+pub fn new_number() -> u64 {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
     COUNT.fetch_add(1, Relaxed)
 }
 

@@ -16,7 +16,7 @@ use crate::error::Result;
 pub struct Answer {
     pub reply: Value,
     /// The [`number`](super::follower::Follower::number) of the follower's connection that gave it.
-    pub follower: u16,
+    pub follower: u64,
 }
 
 #[derive(Clone, Copy)]

@@ -82,7 +82,7 @@ pub struct Pool {
     batches: Arc<()>,
     reads: Mutex<Reads>,
     /// The number of the follower that answered the last [`call`](Pool::call).
-    last_called: Mutex<Option<u16>>,
+    last_called: Mutex<Option<u64>>,
     read_began: Arc<Notify>,
 }
 
@@ -190,7 +190,7 @@ impl Pool {
     }
 
     /// The index of the follower with that number, if it is still in the region.
-    pub fn index_of(&self, number: u16) -> Option<usize> {
+    pub fn index_of(&self, number: u64) -> Option<usize> {
         self.region().followers.iter().position(|follower| follower.has_number(number))
     }
 

@@ -244,7 +244,7 @@ impl Reader<'_> {
         self,
         part: &[Routed<'_>],
         replies: &[Value],
-        follower: u16,
+        follower: u64,
         before_fresh: Option<Vec<Known>>,
     ) -> std::result::Result<(), Older> {
         let versions = &mut self.pool.reads().versions;
@@ -279,7 +279,7 @@ impl Reader<'_> {
         part: &[Routed<'_>],
         first: usize,
         load: Option<u64>,
-    ) -> Result<(Vec<Value>, u16)> {
+    ) -> Result<(Vec<Value>, u64)> {
         let mut command = redis::cmd("READ");
         part.iter().for_each(|routed| routed.query.append_to(&mut command));
         if let Some(session) = self.session

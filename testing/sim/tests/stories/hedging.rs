@@ -122,15 +122,16 @@ impl HedgingClient {
         let Some(shown) = shown(reply) else { return };
         let version = if let Shown::Version(version) = shown { Some(version) } else { None };
         let outcome = match call.read.options.fresh {
-            true => self.versions.admit_fresh(id, shown, command.0 as u16, call.before_fresh),
-            false => self.versions.admit(id, shown, command.0 as u16),
+            true => self.versions.admit_fresh(id, shown, command.0 as u64, call.before_fresh),
+            false => self.versions.admit(id, shown, command.0 as u64),
         };
         let Err(older) = outcome else { return self.check_returned(id, version, call.min_version, cluster) };
         self.discards += 1;
         call.discards += 1;
         call.read.options.fresh = call.discards > RETRIES_BEFORE_FRESH;
         call.before_fresh = self.versions.known(id);
-        call.commands = vec![self.send(self.healthy_from(older.follower.into()), call.read.clone(), cluster)];
+        call.commands =
+            vec![self.send(self.healthy_from(older.follower as usize), call.read.clone(), cluster)];
         self.calls.push(call);
     }
 
@@ -232,7 +233,7 @@ fn a_client_that_has_only_seen_an_object_absent_discards_it_from_a_follower_that
             cluster.send_read(client, get(1))
         })?;
         let shown = shown(&reply).expect("both followers answer");
-        assert_eq!(versions.admit(1, shown, follower).is_ok(), is_admitted, "{shown:?}");
+        assert_eq!(versions.admit(1, shown, follower.into()).is_ok(), is_admitted, "{shown:?}");
     }
     Ok(())
 }

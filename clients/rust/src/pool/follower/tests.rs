@@ -47,3 +47,16 @@ async fn an_answer_from_a_new_connection_does_not_get_the_number_of_the_old_one(
     };
     assert_ne!(read.await.unwrap().unwrap().follower, old);
 }
+
+/// Each failed probe replaces the connection, so a follower that stays down goes through many numbers.
+#[test]
+fn no_later_connection_passes_for_the_one_that_gave_a_newer_answer() {
+    let dialer = Dialer::for_seeds(&Config::new("127.0.0.1:1")).unwrap().remove(0);
+    let (follower, kind) = (Follower::new("f".into(), dialer), ConnectionKind::Reads);
+    let mut versions = crate::hedging::Versions::default();
+    versions.admit(1, Some(9), follower.number(kind)).unwrap();
+    for probe in 0..200_000 {
+        follower.replace(kind, &mut follower.lazy_connection(kind));
+        assert!(versions.admit(1, Some(8), follower.number(kind)).is_err(), "after {probe} probes");
+    }
+}

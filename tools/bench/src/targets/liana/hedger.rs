@@ -40,7 +40,7 @@ impl Hedger {
         round: &Round,
         part: Part,
         answers: &Answers,
-        follower: u16,
+        follower: u64,
         routes: &Routes,
     ) -> Result<(), Older> {
         for (at, (index, answer)) in part.indexes.iter().zip(&answers.items).enumerate() {

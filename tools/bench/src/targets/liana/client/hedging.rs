@@ -88,12 +88,12 @@ impl ReadState {
         }
         if let (Some(hedger), Some(routes), Ok(reply)) = (&mut self.hedger, &self.routes, &reply)
             && let Err(older) =
-                hedger.admit(self.rounds.round(part), part, reply.answers, follower as u16, routes)
+                hedger.admit(self.rounds.round(part), part, reply.answers, follower as u64, routes)
         {
             let indexes = self.rounds.indexes_of_command(part);
             let is_fresh = hedger.note_discard(self.rounds.round(part), indexes);
             let again = Part { is_fresh, ..self.rounds.assign(part.request_id, indexes) };
-            return self.to_repeat.push((again, older.follower.into()));
+            return self.to_repeat.push((again, older.follower as usize));
         }
         self.rounds.add(part, reply, replies);
     }

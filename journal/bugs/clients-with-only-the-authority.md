@@ -19,11 +19,11 @@
 
 **Review.** Python and TypeScript first gave the carried lists to OpenSSL. An independent test showed that they then refused every follower if their clock was behind the list's, if one authority had no list, or if Python could write no temporary file.
 An older list from the same second could also win (`test_the_newer_of_two_revocation_lists_counts`). They now look for the certificate's serial number in those lines. `liana status --keys` also counted each revocation twice.
-A `ca.crl` still goes to OpenSSL, so it must be replaced whenever `ca.pem` is.
+Those cases' tests are `test_a_carried_list_refuses_no_follower_that_it_does_not_name`, its counterpart in `security.test.ts`, and `a_revocation_counts_once_although_two_files_list_it`. `ca.crl` [had the same fault](old-revocation-list-refuses-new-authority.md).
 An earlier release's `liana keys` does not update the lists in `ca.pem`, so use this release's once the file has them.
 
 **What stays as it is.**
 
 - No client can learn of a revocation from the follower that it doubts, so it needs the new file.
 - Expiry ends no open connection. All nodes' certificates expire together, so one forgotten renewal would stop every shard, and the guide promises the opposite. A revocation ends such a connection, since `still_trusts` checks the certificate as of its last valid second.
-- `make test` skips the check of advisories where it cannot fetch them, and a release does not. We had no access to that database, so the check has still not run.
+- `make test` skips the check of advisories where it cannot fetch them, and a release does not. We had no access to that database, nor to npm's, so neither check has run.

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -112,6 +113,45 @@ def test_a_bundle_of_two_authorities_works_through_a_rotation(connect, cluster, 
             connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id), fresh=True).data
             == step.encode()
         )
+
+
+def test_an_old_revocation_list_lets_a_new_authority_pass(connect, cluster, closed, id, tmp_path):
+    authority, passwords = closed
+    shutil.copy(Path(authority).with_suffix(".crl"), tmp_path)
+    for step in ["add", "switch", "retire"]:
+        rotate_authority(cluster, step)
+        options = {"ssl_ca_certs": shutil.copy(authority, tmp_path), "password": passwords["read"]}
+        assert connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id)) is None
+
+
+@pytest.mark.parametrize("hindrance", ["slow clock", "authority without a list", "no temporary files"])
+def test_a_carried_list_refuses_no_follower_that_it_does_not_name(connect, cluster, id, tmp_path, monkeypatch, hindrance):
+    original, _, passwords = cluster
+    keys = shutil.copytree(original / "cluster.keys", tmp_path / "cluster.keys")
+    for command in ["revoke a-leader-1", "ca add"]:
+        subprocess.run([LIANA, "keys", *command.split()], cwd=tmp_path, check=True)
+    text = (keys / "ca.pem").read_text()
+    of_follower = max(re.findall(r"Revocation list: \w+", text), key=len)
+    if hindrance == "slow clock":
+        # Each time in the list gets the year 2049.
+        text = text.replace(of_follower, re.sub(r"170d3\d3\d", "170d3439", of_follower))
+    elif hindrance == "authority without a list":
+        text = text.replace(of_follower, "")
+    else:
+        monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
+    assert "Revocation list" in text
+    (tmp_path / "ca.pem").write_text(text)
+    client = connect(f"127.0.0.1:{PORT}", password=passwords["read"], ssl_ca_certs=str(tmp_path / "ca.pem"))
+    assert client.session().get(query.obj(id)) is None
+
+
+@pytest.mark.parametrize(("file", "length"), [("ca.crl", 0), ("ca.crl", 100), ("ca.pem", None)])
+def test_a_file_without_a_whole_list_is_an_error(connect, closed, id, tmp_path, file, length):
+    authority, passwords = closed
+    (tmp_path / "ca.crl").write_bytes(Path(authority).with_name(file).read_bytes()[:length])
+    options = {"ssl_ca_certs": shutil.copy(authority, tmp_path), "password": passwords["read"], "retry_for": 0}
+    with pytest.raises(liana.Unavailable, match=r"PEM|crl"):
+        connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id))
 
 
 def test_a_revoked_follower_gets_no_password(connect, cluster, closed, id, tmp_path):

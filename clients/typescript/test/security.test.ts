@@ -81,6 +81,19 @@ test("a bundle of two authorities works through a rotation", async () => {
   }
 });
 
+test("an old revocation list lets a new authority pass, and a broken one is an error", async () => {
+  const old = readFileSync(`${cwd}/cluster.keys/ca.crl`);
+  const read = (crl: Buffer, retryForMs: number) => {
+    const ca = readFileSync(`${cwd}/cluster.keys/ca.pem`);
+    return session({ tls: { ca, crl }, password: passwordOf("read"), retryForMs }).get(query.obj(2));
+  };
+  for (const step of ["add", "switch", "retire"]) {
+    rotateAuthority(step);
+    ok(await read(old, 10_000));
+  }
+  for (const length of [0, 100]) await rejects(read(old.subarray(0, length), 0), { message: /CRL/ });
+});
+
 test("a revoked follower gets no password, also while there are two authorities", async () => {
   const read = (retryForMs: number) => {
     const [ca, crl] = ["pem", "crl"].map((type) => readFileSync(`${cwd}/cluster.keys/ca.${type}`));
@@ -104,4 +117,14 @@ test("a client that has only the authority's file refuses a revoked follower, an
   execFileSync(LIANA_BIN, ["keys", "node", "a-follower-1"], { cwd });
   nodes.forEach((node) => node.kill("SIGHUP"));
   await read(60_000);
+});
+
+test("a carried list needs neither a right clock nor a list for every authority", async () => {
+  const text = readFileSync(`${cwd}/cluster.keys/ca.pem`, "utf8");
+  const lists = text.match(/Revocation list: \w+/g) ?? [];
+  equal(lists.length, 2);
+  const from2049 = text.replaceAll(/170d3\d3\d/g, "170d3439");
+  for (const ca of [from2049, ...lists.map((list) => text.replace(list, ""))]) {
+    ok(await session({ tls: { ca }, password: passwordOf("read") }).get(query.obj(2)));
+  }
 });

@@ -260,3 +260,12 @@ fn a_removed_user_cannot_finish_an_http_write_that_it_has_begun() {
     let object: redis::Value = cluster.client(&cluster.passwords[0]).call("OBJ.GET 2 FRESH");
     assert_eq!(object, redis::Value::Nil);
 }
+
+#[test]
+fn a_revocation_counts_once_although_two_files_list_it() {
+    let env = TestEnv::new();
+    super::init(&env, "cluster.toml");
+    env.run("keys revoke a-follower-1");
+    let keys = Identity::load(&KeyFolder(env.path("cluster.keys")), "a-leader-1").unwrap();
+    assert_eq!(keys.report.revoked, 1);
+}

@@ -59,11 +59,12 @@ class Runner:
 
     async def _connect(self, protocol: "_Protocol", host: str, port: int) -> None:
         loop = asyncio.get_running_loop()
-        options: dict[str, Any] = {"ssl": self._settings.tls_context}
+        options: dict[str, Any] = {}
         # One of a name's addresses may drop packets. uvloop lacks this option.
         if isinstance(loop, asyncio.BaseEventLoop):
             options["happy_eyeballs_delay"] = 0.25
         try:
+            options["ssl"] = self._settings.tls_context
             async with asyncio.timeout(self._settings.socket_connect_timeout):
                 transport, _ = await loop.create_connection(lambda: protocol, host, port, **options)
             if not transport.is_closing():

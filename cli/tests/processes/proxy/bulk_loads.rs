@@ -96,3 +96,17 @@ async fn a_batch_of_the_rust_client_shows_all_of_a_load_whether_or_not_its_seed_
     load_without_second_follower(&env, &cluster, (cut_off, reached));
     expect(1).await
 }
+
+#[test]
+fn a_connection_that_has_pinned_a_load_gets_the_same_answers_as_at_a_follower() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    for mut client in [cluster.client("a"), proxy.client()] {
+        client.call::<()>("CLIENT LOAD 7");
+        assert_eq!(client.error_code("OBJ.GET 1"), "UNAVAILABLE");
+        assert_eq!(proxy.client().data(1), None);
+        client.call::<()>("OBJ.GET 1 LOAD 0");
+        client.call::<()>("CLIENT LOAD 0");
+        assert_eq!(client.data(1), None);
+    }
+}

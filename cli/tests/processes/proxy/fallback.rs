@@ -58,3 +58,30 @@ fn a_writer_is_answered_its_own_write_and_the_other_items_of_that_slot() {
     });
     assert_eq!([1, neighbour].map(|id| writer.data(id).unwrap()), ["during", "before"]);
 }
+
+#[test]
+fn a_feed_that_lacks_a_connections_own_write_is_refused_to_that_connection_alone() {
+    let env = TestEnv::new();
+    let cluster = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut writers = [proxy.client(), cluster.client("a")];
+    let mut shared = cluster.client("a");
+    shared.write_with_retries("OBJ.PUT 1 post before");
+    let (shard, _, _): (u64, String, redis::Value) = shared.call("LOCATE 1");
+    let (_, _, token) = shared.write("OBJ.PUT 1 post before");
+    cluster.fault("cut b a-leader-1");
+    cluster.fault("cut c a-leader-1");
+    writers.iter_mut().for_each(|writer| _ = writer.write_with_retries("OBJ.PUT 1 post during"));
+    shared.write_with_retries(&format!("OBJ.PUT 1 post during SESSION {token}"));
+    cluster.fault("isolate a");
+    eventually("the follower falls back", || {
+        let answer = cluster.client("a").try_call("OBJ.GET 1");
+        answer.is_ok_and(|(_, _, data): (u64, String, String)| data == "before")
+    });
+    let feed = |client: &mut Client| {
+        format!("{:?}", client.try_call::<redis::Value>(&format!("XRANGE changes:{shard} - +")))
+    };
+    let answers = writers.each_mut().map(feed);
+    assert!(answers.iter().all(|answer| answer.contains("UNAVAILABLE")), "{answers:?}");
+    assert!([&mut shared, &mut proxy.client()].map(feed).iter().all(|answer| answer.contains("before")));
+}

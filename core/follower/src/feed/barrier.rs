@@ -1,4 +1,4 @@
-//! Confirms that a consumer's position belongs to a history that was lost.
+//! Confirms that a consumer's position belongs to a history that was lost, or that a replica has a connection's writes.
 //!
 //! A replica of a recovered shard reports a position as lost if it lies above the replica's watermark. But the replica
 //! may only lack the newest entries. The follower therefore commits a barrier, as for a `FRESH` read, and asks again. A

@@ -117,6 +117,10 @@ impl PendingCommand {
         let Some(mut page) = page else { return };
         let command = self.job.request.command;
         let stream = &mut self.streams[index];
+        if stream.may_lack(self.job.own_versions[index], &page) {
+            let request = stream.barrier.send_if_due(stream.shard, context);
+            return requests.extend(request.map(|request| (request, (self.number, index))));
+        }
         let blocks = matches!(command, FeedCommand::Read { block: 1.. });
         if blocks && stream.start_before(&page, earlier, self.started_at, context) {
             return self.send_due_requests(requests, context);

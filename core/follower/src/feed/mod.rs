@@ -1,8 +1,8 @@
 //! Serves the [change feed](liana_model::feed): `XREAD`, `XRANGE` and `XINFO`. Nothing of it is cached.
 //!
 //! One command may name every shard, so one partition takes the whole command, and asks the source of each shard for a
-//! page. The source has applied every write that this follower has acknowledged, so a client finds its own writes in
-//! the feed.
+//! page. A connection finds its own writes in the feed, since a source that lacks one, as after a fallback, counts as not
+//! reached.
 //!
 //! ```text
 //!   client            follower                          the shard's source

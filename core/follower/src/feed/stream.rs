@@ -101,10 +101,14 @@ impl Stream {
         self.stamp.zip(stamps.position).is_some_and(|(given, actual)| given != actual)
     }
 
+    /// Whether the page's replica may lack a write that this version covers. The shard may never reach the version itself.
+    pub fn may_lack(&self, version: Version, page: &FeedPage) -> bool {
+        version > page.watermark && !self.barrier.is_reached_by(page.watermark)
+    }
+
     /// Whether the page's replica may simply be yet to reach the stream's position.
     pub fn may_be_ahead_of(&self, page: &FeedPage) -> bool {
-        matches!(self.start, FeedStart::After(position) if position.version > page.watermark)
-            && !self.barrier.is_reached_by(page.watermark)
+        matches!(self.start, FeedStart::After(position) if self.may_lack(position.version, page))
     }
 
     /// Decides what `$` means, if the first page may end with changes that were made since the command began. Returns

@@ -31,6 +31,7 @@ impl Session {
             | Control::Unordered
             | Control::OrderGroup(_)
             | Control::PinLoad(_)
+            | Control::Wrote(..)
             | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Caching => _ = reply.error(&Code::Err.because(NO_CLIENT_CACHING)),
@@ -63,7 +64,7 @@ impl Session {
         }
     }
 
-    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `LOAD` and `QUIT`. A combination that is not allowed changes nothing.
+    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `LOAD`, `WROTE` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
@@ -72,6 +73,7 @@ impl Session {
             Control::Tickets => tickets = true,
             Control::Absences => self.dates_absences = true,
             Control::PinLoad(load) => self.bulk_loads.pinned = Some(load),
+            Control::Wrote(shard, version) => self.raise_feed_floor(shard, version),
             Control::Unordered => self.orders_writes = false,
             Control::OrderGroup(group) => self.order_group = group,
             Control::Quit | Control::Caching => self.ended = true,

@@ -4,6 +4,7 @@
 //! connection may have only a few of these commands started, and the more it has, the smaller their pages are. A deep
 //! pipeline then has about as many bytes in flight as one consumer has.
 
+use liana_model::{ShardId, Version};
 use liana_protocol::resp::{Code, Error, FeedCommand, FeedRequest, FeedStart};
 
 use super::reads::too_busy;
@@ -30,6 +31,12 @@ impl FeedJob {
 }
 
 impl Session {
+    /// Makes later reads of the shard's feed wait for a replica that has this version.
+    pub(super) fn raise_feed_floor(&mut self, shard: ShardId, version: Version) {
+        let floor = self.feed_floors.entry(shard).or_default();
+        *floor = version.max(*floor);
+    }
+
     /// Returns false if the session must pause. The command waits for the connection's own writes, which it must show.
     pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
         if self.blocked_feed_bytes > thread.pipeline_limits.query_bytes {
@@ -43,7 +50,15 @@ impl Session {
         }
         let reply_id = self.output.reserve();
         let (client, protocol) = (self.client, self.protocol);
-        let job = FeedJob { client, protocol, reply_id, request, reply_bytes: 0, arrived_at: self.sent_at };
+        let job = FeedJob {
+            client,
+            protocol,
+            reply_id,
+            request,
+            own_versions: Vec::new(),
+            reply_bytes: 0,
+            arrived_at: self.sent_at,
+        };
         self.blocked_feed_bytes += job.bytes();
         if job.blocks_at_end() {
             self.reads_blocking_at_end.push_back(reply_id);
@@ -73,7 +88,9 @@ impl Session {
                 continue;
             }
             self.feed_reads.insert(job.reply_id);
-            let job = FeedJob { reply_bytes: REPLY_BYTES / self.feed_reads.len(), ..job };
+            let floor = |(shard, _): &(ShardId, _)| self.feed_floors.get(shard).copied().unwrap_or(0);
+            let own_versions = job.request.streams.iter().map(floor).collect();
+            let job = FeedJob { own_versions, reply_bytes: REPLY_BYTES / self.feed_reads.len(), ..job };
             thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
         }
     }

@@ -4,7 +4,7 @@ use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::token::Token;
 use liana_model::token_keys::TokenKeys;
-use liana_model::{Id, ShardId};
+use liana_model::{Id, ShardId, Version};
 
 use super::access::{Access, Login};
 use super::admin::{self, ScanRequest};
@@ -59,6 +59,8 @@ pub enum Control<'w> {
     OrderGroup(u64),
     /// `CLIENT LOAD`: from now on, this is the `LOAD` option of each read that has none.
     PinLoad(u64),
+    /// `CLIENT WROTE`: from now on, this shard's feed must have the writes up to this version, as if they were the connection's.
+    Wrote(ShardId, Version),
     /// The other subcommands of `CLIENT`.
     Client(ClientRequest<'w>),
     /// `SLOWLOG`: the follower's recent slow commands.
@@ -166,7 +168,7 @@ impl<'w> Request<'w> {
                 | Cluster(_) | Locate(_) | Info,
             ) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
-            Request::Control(Multi | Exec | Discard | MergeTokens(_) | Caching) => Access::Read,
+            Request::Control(Multi | Exec | Discard | MergeTokens(_) | Caching | Wrote(..)) => Access::Read,
             Request::Control(Client(request)) if !matches!(request, ClientRequest::List(_)) => Access::Read,
             Request::Write(write) if !write.operation.access().needs_admin() => Access::Write,
             _ => Access::Admin,
@@ -251,6 +253,11 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         b"UNORDERED" => Ok(Control::Unordered),
         b"ORDER" => arguments.number("the number of the group").map(Control::OrderGroup),
         b"LOAD" => arguments.number("the number of the load").map(Control::PinLoad),
+        b"WROTE" => {
+            let shard =
+                arguments.number("the shard")?.try_into().map_err(|_| invalid("there is no such shard"))?;
+            Ok(Control::Wrote(shard, arguments.number("the version")?))
+        }
         b"TRACKING" => tracking(std::mem::take(&mut arguments.words)),
         b"CACHING" => arguments.word("YES or NO").map(|_| Control::Caching),
         _ => diagnostics::client(word, arguments).map(Control::Client),

@@ -32,12 +32,13 @@ impl Connection {
             Control::NoOp | Control::Tickets | Control::Unordered | Control::OrderGroup(_) => {
                 self.reply(upstream, ok)
             }
-            Control::Absences => {
-                self.dates_absences = true;
+            Control::Absences
+            | Control::PinLoad(_)
+            | Control::Wrote(..)
+            | Control::Client(ClientRequest::Set(..) | ClientRequest::Lease) => {
+                self.apply_setting(&control, upstream);
                 self.reply(upstream, ok);
             }
-            Control::PinLoad(_) => self
-                .refuse(&Code::Err.because("through a proxy, give LOAD as an option of each read"), upstream),
             Control::Quit => {
                 self.reply(upstream, ok);
                 return Step::Ends;
@@ -52,12 +53,6 @@ impl Connection {
             }
             Control::Exec => self.refuse(&Code::Err.because("EXEC without MULTI"), upstream),
             Control::Discard => self.refuse(&Code::Err.because("DISCARD without MULTI"), upstream),
-            Control::Client(ClientRequest::Set(attribute, value)) => {
-                if attribute == ClientAttribute::Name {
-                    self.name = value.into();
-                }
-                self.reply(upstream, ok);
-            }
             Control::Client(ClientRequest::GetName) => {
                 let name = self.name.clone();
                 self.reply(upstream, |reply| {
@@ -67,10 +62,6 @@ impl Connection {
             Control::Client(ClientRequest::Id) => {
                 let id = self.client_id;
                 self.reply(upstream, |reply| _ = reply.integer(id));
-            }
-            Control::Client(ClientRequest::Lease) => {
-                self.lease_ends_at = self.intake.arrived_at + CONNECTION_LEASE;
-                self.reply(upstream, ok);
             }
             Control::Client(ClientRequest::List(_))
             | Control::SlowLog(_)
@@ -85,5 +76,23 @@ impl Connection {
             | Control::ClusterConfig => return self.forward(words, upstream),
         }
         Step::Taken
+    }
+
+    fn apply_setting(&mut self, setting: &Control, upstream: &mut Upstream) {
+        match *setting {
+            Control::Absences => self.dates_absences = true,
+            Control::PinLoad(load) => self.pinned_load = Some(load),
+            Control::Wrote(shard, version) => {
+                self.own_writes.cover(shard, version);
+                if let Some(link) = self.private_link {
+                    upstream.links[link].has_own_writes = false;
+                }
+            }
+            Control::Client(ClientRequest::Set(ClientAttribute::Name, name)) => self.name = name.into(),
+            Control::Client(ClientRequest::Lease) => {
+                self.lease_ends_at = self.intake.arrived_at + CONNECTION_LEASE
+            }
+            _ => {}
+        }
     }
 }

@@ -72,6 +72,8 @@ pub struct Connection {
     dates_absences: bool,
     /// The number of the latest [bulk load](bulk_loads) that any answer has come from.
     shown_load: u64,
+    /// The number in the last `CLIENT LOAD`.
+    pinned_load: Option<u64>,
     /// The replies to `CLIENT ID` and `CLIENT GETNAME`.
     client_id: u64,
     name: Vec<u8>,
@@ -104,6 +106,7 @@ impl Connection {
             protocol: Protocol::Resp2,
             dates_absences: false,
             shown_load: 0,
+            pinned_load: None,
             client_id: CLIENTS.fetch_add(1, Relaxed),
             name: Vec::new(),
             lease_ends_at: Millis::MAX,

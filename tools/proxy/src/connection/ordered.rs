@@ -321,6 +321,7 @@ impl Connection {
         command.tried.push(link.follower as u16);
         // Later writes go on the private link itself, for as long as it lasts.
         if command.reads_feed && !std::mem::replace(&mut link.has_own_writes, true) {
+            link.demand_in_feed(self.own_writes.of_each_shard(upstream.followers.directory.shards));
             link.catch_up(&self.own_writes.recent());
         }
         link.send_with_lease(

@@ -45,6 +45,19 @@ impl OwnWrites {
         self.recent.values().map(|write| (write.id, write.version)).collect()
     }
 
+    /// For each shard, the version that covers all of the connection's writes there.
+    pub fn of_each_shard(&self, shards: ShardId) -> Map<ShardId, Version> {
+        let mut versions = self.by_shard.clone();
+        for (&slot, &version) in &self.by_slot {
+            raise(&mut versions, shard_of_slot(slot, shards), version);
+        }
+        versions
+    }
+
+    pub fn cover(&mut self, shard: ShardId, version: Version) {
+        raise(&mut self.by_shard, shard, version);
+    }
+
     pub fn keep_up(&mut self, now: Millis) {
         self.recent.retain(|_, write| now < write.answered_at + VISIBLE_WITHIN);
         self.recent.shrink_to(2 * self.recent.len());
@@ -94,7 +107,7 @@ impl OwnWrites {
             slots.sort_unstable_by_key(|&(_, version)| version);
             self.by_slot = slots.split_off(slots.len() - MAX_SLOTS / 2).into_iter().collect();
             for (slot, version) in slots {
-                raise(&mut self.by_shard, shard_of_slot(slot, shards), version);
+                self.cover(shard_of_slot(slot, shards), version);
             }
         }
     }

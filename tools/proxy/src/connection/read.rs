@@ -45,7 +45,7 @@ pub struct Read {
     /// The [bulk load](super::bulk_loads) that all parts demand, and how often that has changed.
     pub bulk_load: u64,
     pub round: u8,
-    /// The client's own `LOAD` option, which takes the place of the proxy's.
+    /// The client's own `LOAD` option or `CLIENT LOAD`, which takes the place of the proxy's.
     pub own_load: Option<u64>,
 }
 

@@ -75,7 +75,8 @@ impl Connection {
     ) -> Step {
         upstream.metrics.reads.inc();
         upstream.hedges.note_reads(request.items.len());
-        let read = Read::new(words, request, is_private);
+        let mut read = Read::new(words, request, is_private);
+        read.own_load = read.own_load.or(self.pinned_load);
         self.window.parts += read.parts.len();
         let (bytes, is_blocked) =
             (read.bytes(), read.sees_own_writes && !self.own_writes.unanswered.is_empty());
@@ -100,7 +101,7 @@ impl Connection {
 
     pub(super) fn send_parts(&mut self, number: u64, upstream: &mut Upstream) {
         let read = read_of(&mut self.queue, number);
-        read.bulk_load = upstream.bulk_load.max(self.shown_load);
+        read.bulk_load = read.own_load.unwrap_or(upstream.bulk_load.max(self.shown_load));
         read.parts.iter_mut().for_each(|part| self.pacing.release(part));
         self.pacing.backlog.push_back(number);
         self.send_backlog(upstream);
@@ -175,7 +176,7 @@ impl Connection {
         if !fails_whole_read && answer.values.len() != part.items() {
             return self.fail_part(number, at, &unreachable_follower("it left out an item"), upstream);
         }
-        let (demanded, chooses_load) = (read.own_load.unwrap_or(read.bulk_load), read.own_load.is_none());
+        let (demanded, chooses_load) = (read.bulk_load, read.own_load.is_none());
         if answer.values.iter().any(|value| value[0] == b'-') {
             let other = bulk_loads::named_by(answer);
             if (other < Some(demanded) && self.awaits_better_answer(answer, follower, upstream))

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
 use liana_client::{Stopwatch, check_region, info_field};
-use liana_model::{Id, MAX_NUMBER, Millis, Version};
+use liana_model::{Id, MAX_NUMBER, Millis, ShardId, Version};
 use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreadable};
 use slotmap::Key;
 use smallvec::SmallVec;
@@ -74,10 +74,8 @@ enum Expected {
     CaughtUp,
     /// A ping, behind which later commands are held.
     Gate,
-    /// The reply to `CLIENT LOAD`. A follower that lacks the command knows no bulk loads either.
-    Pinned,
-    /// The reply to `CLIENT ORDER`. A follower that lacks the command orders all of the link's writes.
-    Grouped,
+    /// The reply to `CLIENT LOAD`, `ORDER` or `WROTE`. A follower of an earlier release may lack the command, and serves without it.
+    Setting,
     /// The reply to `MULTI`, or to a command of its block.
     Queued,
     Answer(Waiter),
@@ -196,6 +194,14 @@ impl Link {
         self.send(&[b"INFO"], Expected::Probe);
     }
 
+    /// Makes the follower refuse a shard's feed for as long as it lacks these versions.
+    pub fn demand_in_feed(&mut self, versions: impl IntoIterator<Item = (ShardId, Version)>) {
+        for (shard, version) in versions {
+            let [shard, version] = [shard.into(), version].map(|number| number.to_string());
+            self.send(&[b"CLIENT", b"WROTE", shard.as_bytes(), version.as_bytes()], Expected::Setting);
+        }
+    }
+
     /// Holds later commands until the follower has reached these versions of the ids' shards, or has found that it cannot.
     pub fn catch_up(&mut self, versions: &[(Id, Version)]) {
         if versions.is_empty() {
@@ -215,7 +221,7 @@ impl Link {
     pub(super) fn pin_load(&mut self, load: u64) -> bool {
         let is_new = self.pinned_load.replace(load) != Some(load);
         if is_new {
-            self.send(&[b"CLIENT", b"LOAD", load.to_string().as_bytes()], Expected::Pinned);
+            self.send(&[b"CLIENT", b"LOAD", load.to_string().as_bytes()], Expected::Setting);
         }
         is_new
     }
@@ -239,7 +245,7 @@ impl Link {
         // Otherwise the follower would make different clients' writes to one item wait for each other.
         if self.lane.is_shared() && self.last_writer.replace(waiter.connection) != Some(waiter.connection) {
             let group = waiter.connection.data().as_ffi() & MAX_NUMBER;
-            self.send(&[b"CLIENT", b"ORDER", group.to_string().as_bytes()], Expected::Grouped);
+            self.send(&[b"CLIENT", b"ORDER", group.to_string().as_bytes()], Expected::Setting);
         }
         self.expected.extend(std::iter::repeat_n(Expected::Queued, queued));
         self.ask(waiter).extend_from_slice(command);
@@ -347,7 +353,7 @@ impl Link {
         match (expected, code_of(reply)) {
             (Expected::Queued, Some(_)) => _ = self.block_error.get_or_insert_with(|| reply.into()),
             (_, Some("WRONGPASS" | "NOAUTH")) => return Err(Failure::Refused(reply.into())),
-            (Expected::Pinned | Expected::Grouped, Some("ERR")) | (Expected::CaughtUp, _) => {}
+            (Expected::Setting, Some("ERR")) | (Expected::CaughtUp, _) => {}
             (_, Some(_)) => return Err(Failure::Broken(format!("it answered {}", text()[1..].trim_end()))),
             (Expected::Info, _) => {
                 check_region(&text(), region).map_err(|error| Failure::Broken(error.to_string()))?;

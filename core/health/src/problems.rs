@@ -11,7 +11,7 @@ use crate::shards::{ShardState, ShardStatus};
 use crate::waits::Stage;
 
 /// With no fault, writes are seen everywhere within a second. After two seconds, followers look for another source.
-const TOO_FAR_BEHIND: Millis = 2000;
+pub const TOO_FAR_BEHIND: Millis = 2000;
 /// A line names at most this many of the nodes or shards that share its problem.
 const EXAMPLES: usize = 3;
 
@@ -38,6 +38,7 @@ fn worst_but_clock(report: &Report) -> Option<String> {
         (report.is_stuck(), "stuck"),
         (report.keys.as_ref().is_some_and(|keys| keys.days_left().is_none()), "its certificate has expired"),
         (any(Condition::ReadOnly), "cannot write to disk"),
+        (report.disk_hangs(), "its disk hangs"),
         (report.disk_is_nearly_full, "its disk is nearly full"),
         (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),

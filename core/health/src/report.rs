@@ -15,6 +15,8 @@ use crate::traffic::Traffic;
 
 /// A node whose event loop has not run for this long is stuck.
 const STUCK_AFTER: Millis = 3000;
+/// No command may take this long.
+const DISK_HANGS_AFTER: Millis = 5000;
 
 /// A node that the cluster config lists, and that should therefore answer with a report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,9 @@ pub struct Report {
     pub elections: ElectionReport,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
+    /// A leader's longest wait for a sync or a read in the last few seconds. The release of format 11 does not give it.
+    #[serde(default)]
+    pub disk_wait_ms: Millis,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
     /// Whether a leader may be giving up rows that it cannot read, which the rest of the report does not show yet.
@@ -273,6 +278,11 @@ impl Report {
     /// serves.
     pub fn is_serving(&self) -> bool {
         !self.is_stuck() && self.follower.as_ref().is_none_or(|follower| follower.unreadable < self.shards)
+    }
+
+    /// Whether the node's disk is too slow for any write. Its idle replicas may still be current.
+    pub(crate) fn disk_hangs(&self) -> bool {
+        self.disk_wait_ms >= DISK_HANGS_AFTER
     }
 
     /// Whether the node's event loop has stopped, in which case the rest of the report is out of date.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use liana_model::ShardId;
 use liana_model::cluster::Role;
 
-use crate::problems::{line, name_shards};
+use crate::problems::{TOO_FAR_BEHIND, line, name_shards};
 use crate::report::{Condition, Member, Report};
 use crate::shards::{self, ShardState, ShardStatus};
 
@@ -63,7 +63,7 @@ pub fn reasons_not_to_stop(answers: &[(Member, Result<Report, String>)], stoppin
     let stays = |member: &Member| !processes.contains(&&member.http);
     let serving = || reports.iter().filter(|(_, report)| report.is_serving());
     let mut current = BTreeMap::<ShardId, Vec<(&Member, &Report)>>::new();
-    for &(member, report) in serving().filter(|(_, report)| !report.may_lack_rows) {
+    for &(member, report) in serving().filter(|(_, report)| !report.may_lack_rows && !report.disk_hangs()) {
         for replica in report.replicas.iter().filter(|it| it.condition == Condition::Current && it.may_answer)
         {
             current.entry(replica.shard).or_default().push((member, report));
@@ -105,14 +105,18 @@ fn risk(
             &Vec::from_iter(current.iter().copied().filter(|(member, report)| counts(member, report))),
         )
     };
-    // A shard takes only deletes unless the voters with room are a majority. If it does so already, a stop makes that no worse.
-    let has_room_now = majority_of(&|_, report| !report.disk_is_nearly_full);
+    // If the voters that are fit are no majority even now, a stop makes that no worse, and may be its remedy.
+    let loses_majority_of = |is_fit: fn(&Report) -> bool| {
+        majority_of(&|_, report| is_fit(report)) && !majority_of(&|member, report| stays(member) && is_fit(report))
+    };
     if voter_sets.is_empty() {
         Some("the primary's release does not report its voters; wait until `liana status` passes instead")
     } else if !majority_of(&|member, _| stays(member)) {
         Some("no majority of current voters would be left")
-    } else if has_room_now && !majority_of(&|member, report| stays(member) && !report.disk_is_nearly_full) {
+    } else if loses_majority_of(|report| !report.disk_is_nearly_full) {
         Some("no majority of voters with room on their disks would be left")
+    } else if loses_majority_of(|report| report.disk_wait_ms < TOO_FAR_BEHIND) {
+        Some("no majority of voters whose disks keep up would be left")
     } else {
         None
     }

@@ -328,6 +328,13 @@ fn a_node_may_stop_only_if_a_majority_of_current_voters_that_reach_each_other_is
             reason
         );
     }
+    assert_eq!(reasons(&["south-leader"], |it| report(&mut it[2]).disk_wait_ms = 9000), "");
+    assert!(reasons(&["west-leader"], |it| report(&mut it[2]).disk_wait_ms = 2000).contains("disks keep up"));
+    fn slow_down(cluster: &mut [Answer], waits: [u64; 3]) {
+        cluster.iter_mut().zip(waits).for_each(|(it, wait)| report(it).disk_wait_ms = wait);
+    }
+    assert_eq!(reasons(&["west-leader"], |it| slow_down(it, [3000, 3000, 3000])), "");
+    assert_eq!(reasons(&["west-leader"], |it| slow_down(it, [3000, 3000, 5000])), no_majority);
     assert_eq!(reasons(&["follower"], |_| ()), "no follower that serves would be left");
 }
 

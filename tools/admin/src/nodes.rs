@@ -91,6 +91,13 @@ impl Nodes {
         reports.into_iter().filter_map(|(_, report)| report.ok()).collect()
     }
 
+    /// The followers of this region that answer, and serve.
+    pub(crate) async fn serving_followers(&self, region: &str) -> Vec<String> {
+        let followers = self.members.iter().filter(|it| it.role == Role::Follower && it.region == region);
+        let reports = survey::reports(followers.cloned().collect(), &self.node_client).await;
+        reports.into_iter().flat_map(|(_, report)| report).filter(Report::is_serving).map(|it| it.node).collect()
+    }
+
     /// The followers that have a later cluster config than every leader that answers.
     pub(crate) async fn followers_ahead(&self) -> Vec<String> {
         // The leaders are asked last, so that a config which is still spreading does not count.

@@ -21,6 +21,7 @@
 mod damage;
 mod damage_count;
 mod disk_space;
+mod disk_wait;
 mod format;
 mod full_disks;
 pub(crate) mod heartbeats;
@@ -67,6 +68,7 @@ use liana_state::read::{Reader, states_from_memory};
 pub use self::damage_count::DamageCount;
 use self::full_disks::DiskSpace;
 use self::proposal_memory::ProposalBudget;
+use self::disk_wait::DiskWait;
 use self::read_probe::ReadWait;
 pub use self::read_probe::{NodeReadWaits, ReadProbe};
 use crate::assignment::ShardSet;
@@ -131,7 +133,7 @@ pub struct Store {
     synced: u64,
     sync_wait: Wait,
     read_wait: ReadWait,
-    disk_hangs: bool,
+    disk_wait: DiskWait,
     /// What `sync` was on the last heartbeat tick.
     sync_at_last_heartbeat: u64,
     ticks: u64,
@@ -198,7 +200,7 @@ impl Store {
             synced: 0,
             sync_wait: Wait::default(),
             read_wait: ReadWait::default(),
-            disk_hangs: false,
+            disk_wait: DiskWait::default(),
             sync_at_last_heartbeat: 0,
             ticks: 0,
             checks_for_damage: true,
@@ -292,11 +294,6 @@ impl Store {
     fn write_and_sync(&mut self) -> Result<()> {
         self.sync += 1;
         self.batch.write()
-    }
-
-    /// Whether a sync or a read has been waiting for longer than any command may.
-    pub fn disk_hangs(&self) -> bool {
-        self.disk_hangs
     }
 
     /// Whether the store was opened for writing, which it is unless the disk has failed.

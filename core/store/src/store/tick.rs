@@ -10,8 +10,6 @@ use super::Store;
 use crate::replica::{Context, Replica};
 
 const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
-/// A disk that has kept a sync or a read waiting for this long can serve no command in time.
-const DISK_HANGS_AFTER_TICKS: u64 = 50;
 
 impl Store {
     /// Must be called every [`TICK`], and missed ticks must not be made up. Returns whether this is a *heartbeat tick*,
@@ -39,7 +37,7 @@ impl Store {
         let oldest_connection = self.connected_since.values().min().copied();
         let sync_wait = self.sync_wait.tick(self.synced, self.sync);
         let read_wait = self.count_read_wait(is_heartbeat);
-        self.disk_hangs = sync_wait.max(read_wait) >= DISK_HANGS_AFTER_TICKS;
+        self.disk_wait.tick(sync_wait.max(read_wait));
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
             replica.consensus_mut().count_disk_waits(sync_wait, read_wait);

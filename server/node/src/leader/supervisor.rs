@@ -205,9 +205,11 @@ impl<'a> Supervisor<'a> {
         let mut elections = ElectionReport::default();
         let mut newest = 0;
         let mut controller = None;
+        let mut disk_wait_ms = 0;
         for leader in &self.node.leaders {
             let leader = leader.lock();
             has_history |= leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
+            disk_wait_ms = disk_wait_ms.max(leader.store().longest_disk_wait());
             replicas.extend(leader.report(clock::now()));
             leader.report_elections(&mut elections, clock::now());
             controller = controller.or_else(|| leader.report_controller());
@@ -231,6 +233,7 @@ impl<'a> Supervisor<'a> {
             cache_bytes,
             has_history,
             damage,
+            disk_wait_ms,
             disk_is_nearly_full: context.metrics.disk.nearly_full.get() == 1,
             ..Report::default()
         };

@@ -17,6 +17,7 @@
 mod excuse;
 mod names;
 mod new_region;
+mod own_region;
 mod records;
 mod request;
 pub(crate) mod session;
@@ -25,10 +26,11 @@ mod summary;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use liana_client::Client;
 use liana_model::cluster::{Edit, Role, Topology};
 
+use self::own_region::OwnRegion;
 use self::request::Request;
 use self::session::Session;
 use crate::ConnectArgs;
@@ -70,7 +72,7 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     }
     let current = session.fetch_latest().await?;
 
-    let region = connected_region(client).await?;
+    let region = OwnRegion::survey(client, args, &current).await?;
     let change = |config: &Topology| changed(args, config, &region);
     let edited = change(&current)?;
     if !args.request.moves_shards() {
@@ -127,8 +129,8 @@ async fn finish(args: &Args, session: &mut Session<'_>, current: &Topology) -> R
     Ok(())
 }
 
-/// The config that the request makes of this one, or `None` if nothing would change. `region` is the command's own.
-fn changed(args: &Args, config: &Topology, region: &str) -> Result<Option<Topology>> {
+/// The config that the request makes of this one, or `None` if nothing would change.
+fn changed(args: &Args, config: &Topology, region: &OwnRegion) -> Result<Option<Topology>> {
     let mut edits = args.request.edits(config)?;
     let moves_shards = args.request.moves_shards() && !is_immediate(&edits, config);
     if moves_shards {
@@ -136,11 +138,7 @@ fn changed(args: &Args, config: &Topology, region: &str) -> Result<Option<Topolo
     }
     let edited = config.edited(&edits).context("refused")?;
     let desired = edited.as_ref().unwrap_or(config);
-    ensure!(
-        keeps_a_follower(desired, region),
-        "refused: this would remove the last follower of the region that this command is connected to; \
-         --connect to a follower in another region"
-    );
+    region.check_keeps_a_follower(desired)?;
     standalone::check_reachable(desired)?;
     if args.no_wait && moves_shards && desired.is_changing() {
         edits.push(Edit::Hold);
@@ -175,15 +173,4 @@ async fn print_cluster_file(session: &mut Session<'_>) -> Result<()> {
     };
     print!("{}", toml::to_string(config.spec())?);
     Ok(())
-}
-
-async fn connected_region(client: &Client) -> Result<String> {
-    let info: redis::InfoDict = client.call(&redis::cmd("INFO")).await?;
-    info.get("region").context("the server does not report its region")
-}
-
-fn keeps_a_follower(config: &Topology, region: &str) -> bool {
-    let mut nodes = (0..).zip(config.nodes());
-    let is_staying = |id| config.changes().is_staying(id);
-    nodes.any(|(id, node)| node.role == Role::Follower && node.region == region && is_staying(id))
 }

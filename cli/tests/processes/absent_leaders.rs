@@ -205,8 +205,10 @@ fn no_voter_may_stop_beside_an_idle_one_whose_disk_hangs() {
     let dev = DevCluster::start(&env, &THREE, 10, &format!("{SMALL} --shards 3 --disk-faults"));
     assert_admin(&env, "reconfigure home a 2", true, "Done");
     eventually("a voter may stop", || admin(&env, "status --may-stop b-leader-1").0);
-    dev.fault("slow-disk c-leader-1 --ms 600000");
-    eventually("the status names the disk", || admin(&env, "status").1.contains("c-leader-1: its disk hangs"));
+    dev.fault("slow-disk c-leader-1 --ms 65000");
+    eventually("the status names the disk", || {
+        admin(&env, "status").1.contains("c-leader-1: its disk hangs")
+    });
     assert_admin(&env, "status --may-stop b-leader-1", false, "no majority of current voters would be left");
     eventually("that leader may stop", || admin(&env, "status --may-stop c-leader-1").0);
     dev.fault("kill c-leader-1");

@@ -122,6 +122,31 @@ fn the_log_is_synced_again_while_the_synced_position_is_and_no_write_is_acknowle
     Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 item last");
 }
 
+/// Otherwise a write would wait for three slow syncs. A power cut can then leave the log behind the position.
+#[test]
+fn a_slow_disk_saves_the_synced_position_during_the_logs_sync_and_restores_the_log_from_it() {
+    let env = TestEnv::with_fault_injection();
+    let (data, mut writes) = (env.path("data"), RecordedWrites::default());
+    fs::create_dir(&data).unwrap();
+    record_syncs(&data);
+    let mut server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    writes.write_objects(&mut db, 10);
+    break_disk(&data, "slow");
+    writes.write_objects(&mut db, 4);
+    server.stop(Signal::KILL);
+    repair_disk(&data, "slow");
+
+    let syncs = fs::read_to_string(env.path("data.synced")).unwrap();
+    let mut syncs = Vec::from_iter(syncs.lines());
+    syncs.remove(syncs.iter().rposition(|line| line.ends_with(".log")).unwrap());
+    fs::write(env.path("data.synced"), syncs.join("\n")).unwrap();
+    lose_unsynced(&data);
+    let _server = env.serve("");
+    writes.verify(&mut Client::connect(&env.address())).unwrap();
+    assert!(quarantine_folders(&data).is_empty());
+}
+
 /// One power cut may damage the end of the log on every voter, so none may count on the others to notice.
 #[test]
 fn a_majority_of_voters_syncs_its_synced_position_before_each_acknowledgment() {

@@ -62,14 +62,18 @@ fn a_seat_is_a_member_only_while_its_follower_runs_and_is_taken_again_after_a_si
 #[test]
 fn neither_a_vacant_seat_nor_a_follower_that_never_started_stands_in_for_the_last_one() {
     let env = TestEnv::new();
-    let [first, leader, seat, new, new_http] = [0, 5, 10, 15, 16].map(|at| format!("127.0.0.1:{}", env.port + at));
+    let [first, leader, seat, new, new_http] =
+        [0, 5, 10, 15, 16].map(|at| format!("127.0.0.1:{}", env.port + at));
     let machines = format!("--follower eu={first} --leader eu={leader} --seat eu={seat}");
     env.run(&format!("init --insecure --survive nothing --shards 4 {machines}"));
-    let start = |file, name| env.spawn(&format!("serve --cluster {file} --node {name} --data {name} --threads 1"));
+    let start =
+        |file, name| env.spawn(&format!("serve --cluster {file} --node {name} --data {name} --threads 1"));
     let _running = ["eu-leader-1", "eu-follower-1"].map(|name| start("cluster.toml", name));
     env.run("bootstrap --cluster cluster.toml");
     Client::connect(&first).write_with_retries("OBJ.PUT 1 note first ONCE first");
-    env.run(&format!("reconfigure add new --role follower --region eu --address {new} --http {new_http} --connect {first}"));
+    env.run(&format!(
+        "reconfigure add new --role follower --region eu --address {new} --http {new_http} --connect {first}"
+    ));
 
     let remove = format!("reconfigure remove eu-follower-1 --dry-run --connect {first}");
     assert!(env.run_failing(&remove).contains("the last follower of the region"));

@@ -107,7 +107,8 @@ fn risk(
     };
     // If the voters that are fit are no majority even now, a stop makes that no worse, and may be its remedy.
     let loses_majority_of = |is_fit: fn(&Report) -> bool| {
-        majority_of(&|_, report| is_fit(report)) && !majority_of(&|member, report| stays(member) && is_fit(report))
+        majority_of(&|_, report| is_fit(report))
+            && !majority_of(&|member, report| stays(member) && is_fit(report))
     };
     if voter_sets.is_empty() {
         Some("the primary's release does not report its voters; wait until `liana status` passes instead")

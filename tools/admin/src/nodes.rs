@@ -95,7 +95,12 @@ impl Nodes {
     pub(crate) async fn serving_followers(&self, region: &str) -> Vec<String> {
         let followers = self.members.iter().filter(|it| it.role == Role::Follower && it.region == region);
         let reports = survey::reports(followers.cloned().collect(), &self.node_client).await;
-        reports.into_iter().flat_map(|(_, report)| report).filter(Report::is_serving).map(|it| it.node).collect()
+        reports
+            .into_iter()
+            .flat_map(|(_, report)| report)
+            .filter(Report::is_serving)
+            .map(|it| it.node)
+            .collect()
     }
 
     /// The followers that have a later cluster config than every leader that answers.

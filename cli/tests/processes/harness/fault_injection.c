@@ -3,6 +3,7 @@
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
 //   DIR.held    a sync of the synced position adds a byte to it, and stops until it is removed
+//   DIR.slow    each sync takes 0.6 s longer
 //   DIR.synced  each sync adds a line to it: how much of the file was written when the sync began, and its path
 //   DIR.clock   the wall clock is off by the seconds that it holds; the monotonic clock is left alone
 //   DIR.slept   the machine has been suspended for the seconds that it holds, which only CLOCK_BOOTTIME counts
@@ -70,6 +71,7 @@ static int sync_with(int (*real)(int), int file) {
     hold_if_asked(file);
     struct stat before;
     off_t position = lseek(file, 0, SEEK_CUR);
+    if (fails(file, "slow", 0)) usleep(600000);
     if (fails(file, "nosync", EIO) || fstat(file, &before) || real(file)) return -1;
     int record = open_control_file("synced", O_WRONLY | O_APPEND);
     if (record < 0) return 0;

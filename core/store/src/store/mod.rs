@@ -66,9 +66,9 @@ use liana_state::large_entries::{LargeEntryQueue, LargeEntryTurn};
 use liana_state::read::{Reader, states_from_memory};
 
 pub use self::damage_count::DamageCount;
+use self::disk_wait::DiskWait;
 use self::full_disks::DiskSpace;
 use self::proposal_memory::ProposalBudget;
-use self::disk_wait::DiskWait;
 use self::read_probe::ReadWait;
 pub use self::read_probe::{NodeReadWaits, ReadProbe};
 use crate::assignment::ShardSet;

@@ -25,6 +25,7 @@ mod data_folder;
 mod erased_through;
 mod evidence_file;
 mod identity;
+mod log_tail;
 mod member_mark;
 mod proof_file;
 mod reader_count;

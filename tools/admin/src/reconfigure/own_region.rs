@@ -15,7 +15,8 @@ impl OwnRegion {
     /// Asks the region's other followers only if the request removes the one that answers the client.
     pub async fn survey(client: &Client, args: &Args, config: &Topology) -> Result<OwnRegion> {
         let info: redis::InfoDict = client.call(&redis::cmd("INFO")).await?;
-        let field = |name| info.get::<String>(name).with_context(|| format!("the server does not report its {name}"));
+        let field =
+            |name| info.get::<String>(name).with_context(|| format!("the server does not report its {name}"));
         let mut region = OwnRegion { running: vec![field("node")?] };
         let edited = config.edited(&args.request.edits(config)?).ok().flatten();
         if !region.keeps_a_follower(edited.as_ref().unwrap_or(config)) {
@@ -34,6 +35,9 @@ impl OwnRegion {
     }
 
     fn keeps_a_follower(&self, config: &Topology) -> bool {
-        self.running.iter().filter_map(|name| config.find_node(name)).any(|id| config.changes().is_staying(id))
+        self.running
+            .iter()
+            .filter_map(|name| config.find_node(name))
+            .any(|id| config.changes().is_staying(id))
     }
 }

@@ -53,6 +53,7 @@ use self::database::tuning::StoreMemory;
 use self::database::unreadable::UnreadableRanges;
 use self::database::view::StoreView;
 use self::errors::io_failure;
+use self::format::wal;
 use self::probe_file::ProbeFile;
 use self::recovery::open;
 use super::synced_position::SyncedPositionWriter;
@@ -198,9 +199,18 @@ impl RocksEngine {
         })
     }
 
-    /// Makes the synced position durable too, so that no power cut can hide damage to the writes before the last sync.
-    pub fn save_synced_position(&self) -> Result<()> {
-        self.synced_position.iter().try_for_each(SyncedPositionWriter::save).map_err(io_failure)
+    /// The sequence number of the latest write. The next [`Self::sync`] covers it.
+    pub fn last_sequence(&self) -> u64 {
+        self.view().instance.db.latest_sequence_number()
+    }
+
+    /// Makes the synced position durable too, so that no power cut can hide damage to the synced writes up to `through`.
+    /// If their sync has not ended yet, this tries to do the work in advance, so that the call after the sync returns at once.
+    pub fn save_synced_position(&self, through: u64) -> Result<()> {
+        let Some(position) = &self.synced_position else { return Ok(()) };
+        // The copy only saves time, and its file may just have been flushed and deleted.
+        let copy_tail = |synced| wal::copy_tail(self.view().instance.path(), synced, through).ok().flatten();
+        position.save(through, copy_tail).map_err(io_failure)
     }
 
     /// If this is false, all that earlier repairs have given up is listed as unreadable.

@@ -97,7 +97,7 @@ impl RocksEngine {
         let written = SyncedPosition::Through(old.db.latest_sequence_number());
         let cannot_repair =
             |reason| DiskError::Failed(format!("the store cannot be repaired while it runs: {reason}"));
-        let contents = match inspect(&self.data.join(STORE), written)? {
+        let contents = match inspect(&self.data.join(STORE), written, &[])? {
             Inspection::Usable(contents) => contents,
             Inspection::Unusable(finding) => return Err(cannot_repair(finding)),
             Inspection::New => unreachable!("the store has been synced"),
@@ -123,7 +123,7 @@ impl RocksEngine {
     /// until the store is opened again.
     fn mark_table_unreadable(&self, view: &StoreView, message: &str) -> Result<()> {
         let mut unreadable = view.unreadable.clone();
-        let table = match inspect(&self.data.join(STORE), SyncedPosition::Through(0))? {
+        let table = match inspect(&self.data.join(STORE), SyncedPosition::Through(0), &[])? {
             Inspection::Usable(contents) => {
                 tables_named(message).find_map(|number| contents.manifest.tables.get(&number).cloned())
             }

@@ -41,16 +41,35 @@ pub struct RecordReader {
     block: Vec<u8>,
     block_start: u64,
     offset_in_block: usize,
+    /// Whether a failed read is [retried](bad_sectors), and may end the intact part. Otherwise it is an error.
+    expects_bad_sectors: bool,
 }
 
 impl RecordReader {
     pub fn open(path: &Path) -> io::Result<RecordReader> {
+        RecordReader::open_block(path, 0, true)
+    }
+
+    /// Reads a file that is in use, from the first record that begins in the block of `offset` or after it.
+    pub fn open_near(path: &Path, offset: u64) -> io::Result<RecordReader> {
+        let mut reader = RecordReader::open_block(path, offset - offset % BLOCK_BYTES as u64, false)?;
+        while let Some((MIDDLE, _)) = parse_fragment(&reader.block) {
+            reader.read_block()?;
+        }
+        if let Some((LAST, payload)) = parse_fragment(&reader.block) {
+            reader.offset_in_block = HEADER_BYTES + payload.len();
+        }
+        Ok(reader)
+    }
+
+    fn open_block(path: &Path, block_start: u64, expects_bad_sectors: bool) -> io::Result<RecordReader> {
         let mut reader = RecordReader {
             path: path.into(),
             file: File::open(path)?,
             block: Vec::new(),
-            block_start: 0,
+            block_start,
             offset_in_block: 0,
+            expects_bad_sectors,
         };
         reader.read_block()?;
         Ok(reader)
@@ -116,10 +135,13 @@ impl RecordReader {
         self.block_start += self.block.len() as u64;
         self.offset_in_block = 0;
         self.block.clear();
-        let read_rest = || {
+        let mut read_rest = || {
             self.file.seek(SeekFrom::Start(self.block_start + self.block.len() as u64))?;
             (&self.file).take((BLOCK_BYTES - self.block.len()) as u64).read_to_end(&mut self.block)
         };
+        if !self.expects_bad_sectors {
+            return read_rest().map(drop);
+        }
         bad_sectors::retry_rows(&self.path, read_rest).map(drop)
     }
 }

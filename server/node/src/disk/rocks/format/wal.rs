@@ -14,9 +14,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use super::files::wal_name;
+use super::files::{StoreFiles, wal_name};
 use super::manifest::Manifest;
 use super::records::{BLOCK_BYTES, Record, RecordReader};
+use crate::disk::log_tail::LogTail;
+
+/// How far from the end of the log the last synced batch is sought, first and at most. The end may be over 256 KiB of padding.
+const TAIL_BYTES: [u64; 2] = [512 << 10, 4 << 20];
 
 /// The unbroken start of the write-ahead log.
 #[derive(Default)]
@@ -29,6 +33,9 @@ pub struct WalChain {
     /// needed. The only exception is padding in the last file that ends on a block boundary, which RocksDB skips. It
     /// would take any other padding for damage.
     pub is_whole: bool,
+    /// The batches at the chain's end that the files lack, and a [`LogTail`] has.
+    pub restored: Vec<Vec<u8>>,
+    last_batch: Vec<u8>,
 }
 
 impl WalChain {
@@ -39,7 +46,7 @@ impl WalChain {
         for (&number, &file_length) in wals.range(manifest.partly_flushed_logs().start..) {
             let mut reader = RecordReader::open(&store.join(wal_name(number)))?;
             let mut length = 0;
-            while reader.read()?.is_some_and(|record| chain.extend(&record, manifest)) {
+            while reader.read()?.is_some_and(|record| chain.extend(record, manifest)) {
                 length = reader.position();
             }
             chain.files.push((number, length));
@@ -54,6 +61,23 @@ impl WalChain {
             }
         }
         Ok(WalChain { is_whole: !needs_trimming && chain.missing_end(manifest).is_none(), ..chain })
+    }
+
+    /// Adds the batches that follow the chain's last one in this copy. Sequence numbers could not show that the copy belongs
+    /// here, because a rollback uses them again.
+    pub fn restore(&mut self, tail: &LogTail, manifest: &Manifest) {
+        // Only damage ends a log before a table, whose writes must not be made twice.
+        if !self.reaches_tables(manifest) {
+            return;
+        }
+        let Some(last) = tail.batches.iter().position(|batch| *batch == self.last_batch) else { return };
+        for batch in &tail.batches[last + 1..] {
+            if !self.extend(Record::Data(batch.clone()), manifest) {
+                return;
+            }
+            self.restored.push(batch.clone());
+            self.is_whole = false;
+        }
     }
 
     /// Returns the number of the newest log that the MANIFEST knows of, if the chain does not reach that log. RocksDB
@@ -79,25 +103,53 @@ impl WalChain {
     }
 
     /// Adds a record to the chain. Returns false, and changes nothing, if the record does not continue the chain.
-    fn extend(&mut self, record: &Record, manifest: &Manifest) -> bool {
+    fn extend(&mut self, record: Record, manifest: &Manifest) -> bool {
         match record {
             Record::Predecessor { number, length } => match self.files.last() {
-                Some(previous) => *previous == (*number, *length),
-                None => *number < manifest.partly_flushed_logs().start,
+                Some(previous) => *previous == (number, length),
+                None => number < manifest.partly_flushed_logs().start,
             },
             Record::Data(batch) => {
-                let Some((first, count)) = parse_batch_header(batch) else { return false };
+                let Some((first, count)) = parse_batch_header(&batch) else { return false };
                 let follows = match self.last_sequence {
                     Some(last) => first == manifest.skip_ingested(last) + 1,
                     None => first <= manifest.last_sequence + 1,
                 };
                 if follows {
                     self.last_sequence = Some((first + count).saturating_sub(1));
+                    self.last_batch = batch;
                 }
                 follows
             }
         }
     }
+}
+
+/// Copies an open log, from the batch that ends with the write `synced` to the one that ends with `through`. Returns `None`
+/// unless all of those lie near the end of the newest file, with no ingested table between them.
+pub fn copy_tail(store: &Path, synced: u64, through: u64) -> io::Result<Option<LogTail>> {
+    let Some((number, length)) = StoreFiles::list(store)?.wals.pop_last() else { return Ok(None) };
+    for bytes in TAIL_BYTES {
+        let mut reader =
+            RecordReader::open_near(&store.join(wal_name(number)), length.saturating_sub(bytes))?;
+        let (mut batches, mut next) = (Vec::new(), synced + 1);
+        while let Some(record) = reader.read()? {
+            let Record::Data(batch) = record else { continue };
+            let Some((first, count)) = parse_batch_header(&batch) else { break };
+            if batches.is_empty() && (count == 0 || first + count != next) {
+                continue;
+            }
+            if !batches.is_empty() && first != next {
+                return Ok(None);
+            }
+            batches.push(batch);
+            next = first + count;
+            if next > through {
+                return Ok(Some(LogTail { through: next - 1, batches }));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the sequence number of a batch's first write, and the number of its writes.

@@ -17,6 +17,7 @@ use std::path::Path;
 use liana_store::engine::{Result, StoreDamage};
 
 use crate::disk::bad_sectors;
+use crate::disk::log_tail::LogTail;
 use crate::disk::rocks::errors::io_failure;
 use crate::disk::rocks::format::files::{self, CURRENT, StoreFiles, if_present, manifest_name};
 use crate::disk::rocks::format::manifest::Manifest;
@@ -55,8 +56,8 @@ pub struct StoreContents {
     pub is_intact: bool,
 }
 
-/// Inspects the folder `store`, which should have every write up to `synced`.
-pub fn inspect(store: &Path, synced: SyncedPosition) -> Result<Inspection> {
+/// Inspects the folder `store`, which should have every write up to `synced`, once the `tails` have continued its log.
+pub fn inspect(store: &Path, synced: SyncedPosition, tails: &[LogTail]) -> Result<Inspection> {
     let files = StoreFiles::list(store).map_err(io_failure)?;
     if files.names().is_empty() {
         return Ok(match synced {
@@ -68,7 +69,8 @@ pub fn inspect(store: &Path, synced: SyncedPosition) -> Result<Inspection> {
     let Some((manifest_number, manifest)) = choose_manifest(store, &files, current)? else {
         return Ok(Inspection::Unusable("the store is damaged: it has no readable MANIFEST".into()));
     };
-    let wal = WalChain::follow(store, &files.wals, &manifest).map_err(io_failure)?;
+    let mut wal = WalChain::follow(store, &files.wals, &manifest).map_err(io_failure)?;
+    tails.iter().for_each(|tail| wal.restore(tail, &manifest));
     let last_sequence = manifest.last_sequence.max(wal.last_sequence.unwrap_or(0));
     let loss = find_loss(&manifest, &wal, last_sequence, synced);
     let bad_tables = manifest.tables.iter().filter(|(n, table)| files.tables.get(n) != Some(&table.size));

@@ -24,8 +24,8 @@ pub fn open_for_writes(data: &Path, memory: &StoreMemory) -> Result<(StoreView, 
     finish_interrupted_swap(data).map_err(io_failure)?;
     ScratchFolder::delete_all(data).map_err(io_failure)?;
     let store = data.join(STORE);
-    let synced = SyncedPosition::read(data).map_err(io_failure)?;
-    let mut inspection = inspect(&store, synced)?;
+    let (synced, tails) = SyncedPosition::read_with_tails(data).map_err(io_failure)?;
+    let mut inspection = inspect(&store, synced, &tails)?;
     let mut rocksdb_error = None;
     if matches!(&inspection, Inspection::Usable(contents) if contents.is_intact) {
         match StoreView::open(&store, memory, OpenMode::Write) {
@@ -33,7 +33,7 @@ pub fn open_for_writes(data: &Path, memory: &StoreMemory) -> Result<(StoreView, 
             opened => return Ok((opened?, false)),
         }
         // RocksDB may have replayed the write-ahead log before it met the damage.
-        inspection = inspect(&store, synced)?;
+        inspection = inspect(&store, synced, &tails)?;
     }
     let reason = match inspection {
         Inspection::New => return Ok((create(data, memory)?, false)),
@@ -61,8 +61,8 @@ pub fn open_for_writes(data: &Path, memory: &StoreMemory) -> Result<(StoreView, 
 pub fn open_read_only(data: &Path, memory: &StoreMemory) -> Result<StoreView> {
     let store = data.join(STORE);
     let needs_repair = || DiskError::Damaged("the store cannot be opened until the disk takes writes".into());
-    let Inspection::Usable(contents) = inspect(&store, SyncedPosition::read(data).map_err(io_failure)?)?
-    else {
+    let (synced, tails) = SyncedPosition::read_with_tails(data).map_err(io_failure)?;
+    let Inspection::Usable(contents) = inspect(&store, synced, &tails)? else {
         return Err(needs_repair());
     };
     let StoreContents { loss, bad_tables, wal, last_sequence, manifest_number, .. } = *contents;

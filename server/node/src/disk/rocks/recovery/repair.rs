@@ -5,7 +5,7 @@
 //! 2. In a [staging folder](super::staging), hard-link every other table, and put a
 //!    [patched](crate::disk::rocks::format::table) copy of each suspect. Leave out a table that cannot be patched.
 //! 3. Add the intact start of the MANIFEST, with edits that delete the tables that were left out, and the intact
-//!    start of the write-ahead log.
+//!    start of the write-ahead log, with any batches that [its copy](crate::disk::log_tail) restores.
 //! 4. Open the staging folder. If RocksDB finds another damaged table, add it to the suspects and return to step 2.
 //! 5. Record the lost key ranges, and any loss of synced batches, in the [damage rows](damage_rows).
 //! 6. Keep the damaged originals, and swap the folders.
@@ -31,6 +31,7 @@ use crate::disk::rocks::errors::{io_failure, read_error_as_failure, tables_named
 use crate::disk::rocks::format::files::{
     self, CURRENT, StoreFiles, if_present, manifest_name, table_name, wal_name,
 };
+use crate::disk::rocks::format::records;
 use crate::disk::rocks::format::table::{TableFile, TableReader};
 use crate::disk::rocks::keys::hex;
 use crate::disk::scratch::ScratchFolder;
@@ -193,6 +194,11 @@ impl<'a> Repair<'a> {
         if let Some(number) = wal.missing_end(manifest) {
             folder.write(&wal_name(number), &[])?;
         }
+        if let Some(&(last, _)) = wal.files.last().filter(|_| !wal.restored.is_empty()) {
+            let mut log = Vec::new();
+            wal.restored.iter().for_each(|batch| records::append(&mut log, batch));
+            folder.write(&wal_name(wal.missing_end(manifest).unwrap_or(last) + 1), &log)?;
+        }
         Ok(())
     }
 
@@ -247,7 +253,10 @@ impl<'a> Repair<'a> {
                 "tables of the store failed a check, and were rewritten with no loss: {suspects:?}"
             );
         } else {
-            tracing::info!("the store has everything that was synced; any torn end of its logs was dropped");
+            tracing::info!(
+                restored_batches = self.contents.wal.restored.len(),
+                "the store has everything that was synced; any torn end of its logs was dropped"
+            );
         }
         let was_damaged = !findings.is_empty() || !suspects.is_empty();
         Ok(Repaired { instance, unreadable, old_folder, was_damaged })

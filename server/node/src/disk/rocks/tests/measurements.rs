@@ -50,7 +50,7 @@ fn cost_of_recording_the_synced_position() {
         write_random_rows(&rocks);
     }
     let bytes: u64 = disk.files(".log").iter().map(|wal| file_length(wal)).sum();
-    let took = timed(|| drop(recovery::inspect::inspect(&disk.path(STORE), SyncedPosition::Through(0))));
+    let took = timed(|| drop(recovery::inspect::inspect(&disk.path(STORE), SyncedPosition::Through(0), &[])));
     println!("inspecting {} MiB of write-ahead log: {took:?}", bytes >> 20);
 }
 

@@ -5,6 +5,7 @@
 
 mod full_compaction;
 mod ingestion;
+mod log_tail;
 mod measurements;
 mod opening;
 mod random;

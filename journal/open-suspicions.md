@@ -5,11 +5,9 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Losses and wrong answers
 
 - A restored TTL is too long if the backup and then the server were stopped, and the moment lies between the two stops. In format 11 it is too short if the shard had no primary during a pause of the backup, so the restore can lack an object that was still served.
-- `--may-stop` counts an idle voter whose disk hangs.
 - An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
 - A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
 - A remote leader that hangs until its kernel's queue of connections is full would [count as down](bugs/starved-leaders-look-like-partition.md), and a follower would then serve its stale copy. That was not staged.
-- `liana reconfigure` counts vacant seats, and followers that have never started, when it checks that a region keeps a follower.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
 - The proxy's `Link::catch_up` takes `UPTO` to bind a shard's whole feed. After a fallback it binds only one item, so a connection's feed may then lack its own write.
 - A leader that hangs until its accept queue is full counts as down, so [stale reads](bugs/starved-leaders-look-like-partition.md) could return.

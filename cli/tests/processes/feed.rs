@@ -188,3 +188,15 @@ fn a_new_cluster_at_the_same_address_refuses_the_old_clusters_positions() {
         assert_eq!(entries_of_stream(&db.call(&format!("XREAD STREAMS {stream} {position}"))).len(), 1);
     }
 }
+
+/// The undefined type holds the connection up for as long as a read may take.
+#[test]
+fn a_read_of_the_feed_that_is_late_when_it_is_taken_is_refused() {
+    let env = TestEnv::new();
+    let cluster = DevCluster::start(&env, &["a"], 0, "--survive nothing --followers 1 --shards 1");
+    cluster.fault("pause a-leader-1");
+    let mut socket = std::net::TcpStream::connect(env.address()).unwrap();
+    std::io::Write::write_all(&mut socket, b"LINK.COUNT 1 new\nXREAD STREAMS changes:0 0\nQUIT\n").unwrap();
+    let replies = crate::harness::read_until_closed(socket);
+    assert!(replies.contains("\n-OVERLOADED") && replies.ends_with("+OK\r\n"), "{replies}");
+}

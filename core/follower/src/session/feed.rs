@@ -4,7 +4,7 @@
 //! connection may have only a few of these commands started, and the more it has, the smaller their pages are. A deep
 //! pipeline then has about as many bytes in flight as one consumer has.
 
-use liana_model::{ShardId, Version};
+use liana_model::{Millis, ShardId, Version};
 use liana_protocol::resp::{Code, Error, FeedCommand, FeedRequest, FeedStart};
 
 use super::reads::too_busy;
@@ -43,9 +43,11 @@ impl Session {
             self.backlogged_at = thread.now.steady;
             return false;
         }
-        if thread.overload.refuses_feed_read(thread.now) {
+        // A reply that has been reserved cannot be filled before its command has been accounted for.
+        let is_late = is_late(self.sent_at, thread);
+        if is_late || thread.overload.refuses_feed_read(thread.now) {
             thread.activity.read_feed(Err(Code::Overloaded));
-            self.reply().error(&too_busy());
+            self.reply().error(&if is_late { waited_too_long() } else { too_busy() });
             return true;
         }
         let reply_id = self.output.reserve();
@@ -81,7 +83,7 @@ impl Session {
                 self.reads_blocking_at_end.pop_front();
             }
             // A partition would refuse it only on its next tick, so a long queue of them would be answered late.
-            if thread.now.since(job.arrived_at) >= READ_TIMEOUT {
+            if is_late(job.arrived_at, thread) {
                 let error = waited_too_long();
                 thread.activity.read_feed(Err(error.code));
                 self.fill_reply(job.reply_id, error_reply(&error).into(), &Trace::default(), thread);
@@ -107,6 +109,10 @@ impl Session {
         }
         false
     }
+}
+
+fn is_late(sent_at: Millis, thread: &ThreadState) -> bool {
+    thread.now.since(sent_at) >= READ_TIMEOUT
 }
 
 fn waited_too_long() -> Error {

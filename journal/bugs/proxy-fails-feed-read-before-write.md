@@ -27,6 +27,6 @@ The test is `a_blocking_read_whose_follower_dies_late_waits_only_for_the_rest_of
 
 An independent test of these fixes paused the follower of a read from `$` that had no write behind it. The second attempt took `$` anew, and silently skipped a change that had been made meanwhile.
 The proxy now asks for the positions of every such read as it sends it, and asks another follower unless the connection has just written. A read without them is refused, unless it fails within 100 ms.
-That costs one `XINFO STREAM` for each `$`. The test is `a_read_from_now_skips_no_change_that_is_made_while_its_follower_hangs`.
+That costs one question for each `$`, which [was `XINFO STREAM` at first](proxy-listeners-starve-feed.md). The test is `a_read_from_now_skips_no_change_that_is_made_while_its_follower_hangs`.
 
 The same test found that a first attempt which had waited for a slow write also blocked for its whole time, and ran into the deadline. It is now shortened too: `a_blocking_read_behind_a_slow_write_waits_only_for_the_rest_of_its_time`.

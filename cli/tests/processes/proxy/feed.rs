@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Signal, kill_process};
 
 use super::{Proxy, ids_of, lines_until_closed, start};
-use crate::harness::{Client, DevCluster, TestEnv, eventually, wait_for};
+use crate::harness::{Client, DevCluster, TestEnv, eventually, scrape, wait_for};
 
 /// A connection whose private link goes to that follower.
 fn connect_through(proxy: &Proxy, follower: &str) -> BufReader<TcpStream> {
@@ -132,4 +132,38 @@ fn a_blocking_read_behind_a_slow_write_waits_only_for_the_rest_of_its_time() {
     cluster.fault("resume a-leader-1");
     let lines = lines_until_closed(replies);
     assert_eq!(lines[lines.len() - 2], "*-1", "{lines:?}");
+}
+
+#[test]
+fn a_read_from_now_makes_no_leader_read_an_old_entry() {
+    let env = TestEnv::new();
+    let _server = env.serve("--threads 1");
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut direct = Client::connect(&env.address());
+    direct.write("OBJ.PUT 1 post old");
+    proxy.client().call::<()>(&format!("XREAD BLOCK 200 STREAMS changes:{} $", locate(&mut direct, 1).0));
+    let http = direct.http_addresses("follower").remove(0);
+    eventually("the read and its question are counted", || {
+        scrape(&http, "liana_feed_reads_total{result=\"ok\"}") == 2
+    });
+    assert_eq!(scrape(&http, "liana_feed_entries_total"), 0);
+}
+
+#[test]
+fn a_late_answer_names_the_position_that_was_now_when_it_was_asked_for() {
+    let env = TestEnv::new();
+    let (cluster, _proxy) = start(&env);
+    let mut direct = cluster.client_of("a-follower-1");
+    let version = cluster.client_of("a-follower-2").write("OBJ.PUT 1 post before").1;
+    let question = format!("PING\nXINFO POSITION changes:{} $\nQUIT\n", locate(&mut direct, 1).0);
+    let mut connection =
+        BufReader::new(TcpStream::connect(cluster.node("a-follower-2").client.as_ref().unwrap()).unwrap());
+    cluster.fault("isolate a-follower-2");
+    send(&mut connection, &question);
+    connection.read_line(&mut String::new()).unwrap();
+    sleep(Duration::from_millis(100));
+    direct.write("OBJ.PUT 1 post meanwhile");
+    cluster.fault("heal");
+    let lines = lines_until_closed(connection);
+    assert!(lines[1].starts_with(&format!("{version}-0")), "{lines:?}");
 }

@@ -38,7 +38,7 @@ pub(super) struct PendingCommand {
     /// How many bytes each request asks for.
     page_bytes: usize,
     is_in_second_round: bool,
-    trimmed: Option<Error>,
+    refusal: Option<Error>,
 }
 
 impl PendingCommand {
@@ -59,7 +59,7 @@ impl PendingCommand {
             page_bytes: job.reply_bytes / streams.len(),
             started_at: context.now,
             is_in_second_round: false,
-            trimmed: None,
+            refusal: None,
             streams,
             job,
         }
@@ -121,6 +121,14 @@ impl PendingCommand {
             let request = stream.barrier.send_if_due(stream.shard, context);
             return requests.extend(request.map(|request| (request, (self.number, index))));
         }
+        if command == FeedCommand::Position && !stream.name_start(&page, earlier, self.started_at, context) {
+            let reason = format!(
+                "{} has just changed, from an unknown position; try again",
+                stream_name(stream.shard)
+            );
+            self.refusal = Some(Code::Unavailable.because(reason));
+            return;
+        }
         let blocks = matches!(command, FeedCommand::Read { block: 1.. });
         if blocks && stream.start_before(&page, earlier, self.started_at, context) {
             return self.send_due_requests(requests, context);
@@ -130,7 +138,7 @@ impl PendingCommand {
         page.is_position_lost |= stream.has_other_stamp_than(&stamps);
         // An `XRANGE` has no second round, so its one page cannot have a gap in the middle.
         if matches!(command, FeedCommand::Read { .. }) && stream.has_gap_before(&page) {
-            self.trimmed = Some(Code::Trimmed.because(format!(
+            self.refusal = Some(Code::Trimmed.because(format!(
                 "{} has kept only the changes after {}; start again from an export",
                 stream_name(stream.shard),
                 page.info.trimmed_through
@@ -142,7 +150,7 @@ impl PendingCommand {
                 let request = stream.barrier.send_if_due(stream.shard, context);
                 return requests.extend(request.map(|request| (request, (self.number, index))));
             }
-            self.trimmed = Some(Code::Trimmed.because(format!(
+            self.refusal = Some(Code::Trimmed.because(format!(
                 "{} has been recovered or replaced, and has no change at that position; start again from an export",
                 stream_name(stream.shard)
             )));
@@ -200,7 +208,7 @@ impl PendingCommand {
     }
 
     pub fn is_ready(&self, now: Now) -> bool {
-        if self.trimmed.is_some() || now.since(self.job.arrived_at) >= READ_TIMEOUT {
+        if self.refusal.is_some() || now.since(self.job.arrived_at) >= READ_TIMEOUT {
             return true;
         }
         let may_leave_out = self.has_reached_any && now.since(self.started_at.steady) >= FEED_STRAGGLER_WAIT;
@@ -231,7 +239,7 @@ impl PendingCommand {
     }
 
     pub fn reply(&self, context: &PartitionContext) -> Result<Vec<u8>, Error> {
-        if let Some(error) = &self.trimmed {
+        if let Some(error) = &self.refusal {
             return Err(error.clone());
         }
         if !self.has_reached_any {

@@ -17,7 +17,7 @@ pub(super) fn render(job: &FeedJob, streams: &[Stream], catalog: &Catalog) -> Re
         FeedCommand::Range { .. } => write_entries(reply, &streams[0], false, catalog)?,
         FeedCommand::Info => write_info(reply, &streams[0], catalog)?,
         FeedCommand::Position => {
-            let FeedStart::After(id) = streams[0].start else { unreachable!("its position is never `$`") };
+            let FeedStart::After(id) = streams[0].start else { unreachable!("`$` has been replaced") };
             reply.bulk(StampedId { id, stamp: streams[0].stamp }.to_string());
         }
     }

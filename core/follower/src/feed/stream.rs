@@ -139,6 +139,26 @@ impl Stream {
         has_missed
     }
 
+    /// Replaces `$` with a position that the shard will accept from a client. Returns false if none is known.
+    pub fn name_start(
+        &mut self,
+        page: &FeedPage,
+        earlier: &[EarlierEnd],
+        began: Now,
+        context: &PartitionContext,
+    ) -> bool {
+        let has_missed = self.start_before(page, earlier, began, context);
+        let position = match self.start {
+            // After a recovery or a bulk load, the oldest position that works can be later than the last entry.
+            FeedStart::Now => Some(page.info.last.max(page.info.trimmed_through)),
+            FeedStart::After(bound) if has_missed => {
+                earlier.iter().map(|it| it.end).filter(|&end| FeedId::START < end && end <= bound).max()
+            }
+            FeedStart::After(given) => Some(given),
+        };
+        position.map(|position| self.start = FeedStart::After(position)).is_some()
+    }
+
     /// Appends the page's entries, and moves the position past them.
     pub fn append(&mut self, page: FeedPage, mut stamps: PageStamps) {
         stamps.entries.resize(page.entries.len(), None);

@@ -38,7 +38,7 @@ pub enum FeedCommand {
     },
     /// `XINFO STREAM`.
     Info,
-    /// `XINFO POSITION`, which gives a position its stamp.
+    /// `XINFO POSITION`, which gives a position its stamp, or says what `$` stands for.
     Position,
 }
 
@@ -157,11 +157,14 @@ fn info(arguments: &mut Arguments) -> Parsed<FeedRequest> {
         }
     };
     let shard = shard_of_stream(arguments.word("the stream")?, arguments)?;
-    let position = match command {
-        FeedCommand::Position => entry_id(arguments.word("the id")?, 0)?,
-        _ => FeedId::START,
+    let start = match command {
+        FeedCommand::Position => match arguments.word("the id")? {
+            b"$" => FeedStart::Now,
+            id => FeedStart::After(entry_id(id, 0)?),
+        },
+        _ => FeedStart::After(FeedId::START),
     };
-    Ok(FeedRequest { command, streams: vec![(shard, FeedStart::After(position))], stamps: None, count })
+    Ok(FeedRequest { command, streams: vec![(shard, start)], stamps: None, count })
 }
 
 fn shard_of_stream(name: &[u8], arguments: &Arguments) -> Parsed<ShardId> {

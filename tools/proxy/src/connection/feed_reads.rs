@@ -4,7 +4,7 @@
 //! proxy asks where each of those streams ends, and a further attempt starts there. A write behind the read waits for that.
 
 use liana_model::Millis;
-use liana_model::feed::FeedId;
+use liana_model::feed::{FeedId, StampedId};
 use liana_protocol::resp::{CommandWriter, MAX_BLOCK, Value};
 
 use super::Connection;
@@ -76,7 +76,10 @@ impl Connection {
                 read.words.iter().rev().take_while(|word| !word.eq_ignore_ascii_case(b"STREAMS")).count() / 2;
             for at in (streams..read.words.len()).filter(|&at| read.words[at] == b"$") {
                 let out = upstream.links[link].ask(Waiter { part: Some(at as u16), ..waiter });
-                CommandWriter::new(out, 3).words(&["XINFO", "STREAM"]).word(&read.words[at - streams]);
+                CommandWriter::new(out, 4)
+                    .words(&["XINFO", "POSITION"])
+                    .word(&read.words[at - streams])
+                    .word("$");
             }
         }
     }
@@ -95,7 +98,7 @@ impl Connection {
         )
     }
 
-    /// Takes an answer to `XINFO STREAM`, unless a write has been sent that it might include.
+    /// Takes an answer to `XINFO POSITION`, unless a write has been sent that it might include.
     pub(super) fn take_position(&mut self, answer: &Answer, now: Millis) {
         let Waiter { number, part: Some(at), .. } = answer.waiter else { return };
         if !self.order.reads_from_now.contains(&number) {
@@ -120,16 +123,7 @@ impl Connection {
     }
 }
 
-/// After a recovery or a bulk load, the oldest position that works can be later than the last entry.
-fn end_of_stream(mut info: &[u8]) -> Option<FeedId> {
-    let info = Value::take(&mut info)?;
-    let ends = info.parts().chunks(2).filter_map(|field| match field {
-        [Value::Bulk(name), Value::Bulk(id)]
-            if matches!(&name[..], b"last-generated-id" | b"max-deleted-entry-id") =>
-        {
-            FeedId::parse(id, 0)
-        }
-        _ => None,
-    });
-    ends.max()
+fn end_of_stream(mut reply: &[u8]) -> Option<FeedId> {
+    let Value::Bulk(position) = Value::take(&mut reply)? else { return None };
+    Some(StampedId::parse(&position)?.id)
 }

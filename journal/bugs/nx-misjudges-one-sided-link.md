@@ -1,6 +1,6 @@
 # `NX` and `LINK.RETYPE` misjudge a link that has one side
 
-**Status: open.** No fix has been built.
+**Status: fixed from format 12 on, unless the recovery cannot write to the catalog.**
 
 **Found by** an independent test of the operator's tools.
 
@@ -9,8 +9,20 @@
 **Cause.** The shard that orders a link [decides from its own side](../../core/state/src/links.rs), which need not be the list that the command names. The sides differ only after a recovery that has lost writes, until `liana check --repair`.
 `FRESH` reads of the two lists then contradict each other, so any result contradicts one of them. But the named list's is the one that a client expects.
 
-| Left to try | Its difficulty |
+Only one of the cases contradicts both the acknowledged writes and the named list: the ordering side has lost writes, and the command names the other. If the named list has lost them, the answer is the one that a cluster without the loss would give, or agrees with that list.
+
+**Fix.** `liana recover` [records in the cluster config](../../core/model/src/cluster/aftermath.rs) which shards may lose writes, before it orders anything. A recovered catalog begins with that record. Followers refuse these commands in that one case, also in blocks, until `liana check --repair` has matched every link and cleared the record.
+A copy that has all that any node has seen is not recorded, if every leader has answered.
+
+**Test.** `a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_repair`, with and without the catalog's loss.
+
+**Cost.** Between a recovery and the end of the repair, which scans the whole graph, about half of these commands are refused where the inverse is on such a shard. Nearly all of them would have been judged rightly. `liana check --repair` now needs the catalog to take writes.
+
+**What is left.** A config of format 11 has no room for the record. And a recovery must work while the catalog is down or the follower is cut off, so it then goes on with a warning. A later recovery of the catalog makes the record after all. A follower that has not yet got the config does not refuse.
+
+| Considered, and not built | Why |
 |---|---|
-| An `NX` that finds its link sends that link to the other side. | It must not save the link from an unfinished purge, nor give an unchanged list a version. It does not help if the ordering side is the lost one. |
+| The recovered shard refuses by itself. | A block's part must be applied once another shard has decided the block. |
 | The ordering shard asks the other side first. | Every such write would take another round trip, and hold up its link meanwhile. |
-| A recovered shard refuses these commands until the repair. | Every other shard must refuse them too, for the links that it shares with that one, and must learn that the repair has ended. |
+| It adds the link, and takes that back if the other side has one. | Its own list would show data that no write ever stored. |
+| `liana recover` repairs by itself. | The repair can bring back a deleted link, and must follow the unapplied writes. The answers would still be wrong while it ran. |

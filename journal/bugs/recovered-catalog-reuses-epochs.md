@@ -1,16 +1,27 @@
 # A recovered catalog used the epochs of lost configs again
 
-**It is fixed, unless a leader was silent during the recovery.** An independent test of the operator's tools found it, on real processes.
+**It is fixed, unless a leader was silent during a recovery in format 11.** An independent test of the operator's tools found it, on real processes.
 
 **How it showed.** The catalog's region was cut off, changed the config, and lost its leaders. One of its followers returned after the recovery, with the later epoch. It ignored every config up to that epoch, so it ran on after its removal and served stale data. It also held up the next cold start.
 
 **Cause.** Configs are compared by their epochs alone. A recovery moved every other counter past the lost history, but not this one.
 
-**Fix.** If a follower is silent and every leader answers, the recovered catalog [skips 100,000 epochs](../../core/model/src/cluster/edit.rs). The follower then takes its config like any later one.
+**Fix.** If a follower is silent and every leader answers, the recovered catalog [skips 100,000 epochs](../../core/model/src/cluster/aftermath.rs). The follower then takes its config like any later one.
 
 **Test.** `a_follower_that_returns_with_a_lost_config_takes_the_recovered_one`, which fails with the program of a11d24e7.
 
 **Cost.** Epochs and terms have more digits afterwards. No format changes.
 
-**What is left.** With `--ignore-unreachable`, no epoch is skipped. A silent leader's config may be the only one that knows where a shard has moved, and a leader deletes the replicas that a later config does not give it. We did not risk that, and have tried nothing else.
-A follower whose lost config has added a node, or finalised an upgrade, takes no config that lacks that, and needs an empty folder. An independent test of this fix showed the second case, in which `liana status` says nothing.
+## With a silent leader
+
+A silent leader's config may be the only one that knows where a shard has moved, and a leader deletes the replicas that a later config does not give it. So with `--ignore-unreachable` the recovered config only records that the skip is due. The controller makes it once every leader is heard, excused or leaving.
+
+If that leader does return with a lost config, the config spreads, and is then ahead of the catalog's own. The catalog took only the epoch after its own, so every later change was a conflict, for ever. We found that by reading. It now takes such a change, and records that the skip is due.
+
+A follower whose lost config has added a node or finalised an upgrade cannot take one that lacks that. It now stops when it sees the skipped epoch, and says what to do. So does a follower that only the lost config had added.
+
+**Tests.** `a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery`, `the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_spread_a_lost_one` and `followers_stop_if_their_lost_config_has_added_a_node`. The lost finalising has none.
+
+**Cost.** One more field in format 12's config. A leader that neither returns nor is excused or removed holds up the skip.
+
+**What is left.** In format 11 the config has no room for the record, and the previous release's replicas take no other epoch than the next.

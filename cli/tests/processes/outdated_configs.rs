@@ -252,40 +252,95 @@ fn no_shard_is_recovered_while_the_followers_have_a_later_config_than_the_leader
 
 #[test]
 fn a_follower_that_returns_with_a_lost_config_takes_the_recovered_one() {
-    remove_follower_that_has_lost_config(false);
+    remove_follower_that_has_lost_config(11, false);
+    remove_follower_that_has_lost_config(12, false);
+}
+
+#[test]
+fn a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery() {
+    remove_follower_that_has_lost_config(12, true);
 }
 
 #[test]
 #[ignore = "a known issue"]
-fn a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery() {
-    remove_follower_that_has_lost_config(true);
+fn in_format_11_a_follower_takes_the_recovered_config_although_a_leader_was_silent() {
+    remove_follower_that_has_lost_config(11, true);
 }
 
-/// Every machine goes back to before some changes of the config, except a follower that is down during the recovery.
-fn remove_follower_that_has_lost_config(is_a_leader_silent: bool) {
-    let env = TestEnv::new();
-    let mut cluster = Cluster::start(&env, 3, "node");
+/// Every machine goes back to before `change`, except `a-follower-2`, which stays down.
+fn lose_config(env: &TestEnv, format: u32, change: impl FnOnce(&mut Cluster)) -> Cluster<'_> {
+    let mut cluster = Cluster::start(env, 3, &format!("node --format {format}"));
     let restored = ["a-leader-1", "a-leader-2", "a-leader-3", "a-follower-1"];
     restored.into_iter().for_each(|name| cluster.copy_disk(name));
-    for minutes in 10..30 {
-        cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
-    }
+    change(&mut cluster);
     restored.into_iter().chain(["a-follower-2"]).for_each(|name| cluster.kill(name));
     cluster.reboots = true;
     restored.into_iter().for_each(|name| cluster.restore_machine(name));
-    let mut recover = String::from("recover --restored --all --accept-loss --allow-duplicates");
     eventually("the leaders answer", || {
         cluster.attempt("recover --restored --all").is_err_and(|it| it.contains("add --accept-loss"))
     });
-    if is_a_leader_silent {
-        cluster.kill("a-leader-3");
-        recover += " --ignore-unreachable --no-wait";
-    }
-    cluster.attempt(&recover).unwrap();
-    if is_a_leader_silent {
-        cluster.serve("a-leader-3", "a-leader-3.first");
-    }
+    cluster
+}
 
+fn change_config(cluster: &Cluster, times: std::ops::Range<u32>) {
+    for minutes in times {
+        cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
+    }
+}
+
+const RECOVER_RESTORED: &str = "recover --restored --all --accept-loss --allow-duplicates";
+
+fn recover_without_third_leader(cluster: &mut Cluster, its_file: &str) {
+    cluster.kill("a-leader-3");
+    cluster.attempt(&format!("{RECOVER_RESTORED} --ignore-unreachable --no-wait")).unwrap();
+    cluster.serve("a-leader-3", its_file);
+}
+
+#[test]
+fn the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_spread_a_lost_one() {
+    let env = TestEnv::new();
+    let mut cluster = lose_config(&env, 12, |cluster| {
+        change_config(cluster, 10..20);
+        cluster.save_config_as("lost.toml");
+        change_config(cluster, 20..30);
+    });
+    recover_without_third_leader(&mut cluster, "lost.toml");
+    remove_returning_follower(&mut cluster);
+}
+
+#[test]
+fn followers_stop_if_their_lost_config_has_added_a_node() {
+    let env = TestEnv::new();
+    let mut cluster = lose_config(&env, 12, |cluster| {
+        cluster.add("a-follower-3", "");
+        cluster.await_health();
+        cluster.kill("a-follower-3");
+    });
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    for name in ["a-follower-2", "a-follower-3"] {
+        cluster.serve(name, "a-follower-3.toml");
+        let follower = cluster.running.get_mut(name).unwrap();
+        eventually("the follower stops", || follower.output().contains("a recovery has lost that"));
+        assert!(!follower.wait().success());
+    }
+    fs::remove_dir_all(env.path("a-follower-2")).unwrap();
+    cluster.save_config_as("present.toml");
+    cluster.serve("a-follower-2", "present.toml");
+    cluster.await_health();
+}
+
+fn remove_follower_that_has_lost_config(format: u32, is_a_leader_silent: bool) {
+    let env = TestEnv::new();
+    let mut cluster = lose_config(&env, format, |cluster| change_config(cluster, 10..30));
+    if is_a_leader_silent {
+        recover_without_third_leader(&mut cluster, "a-leader-3.first");
+    } else {
+        cluster.attempt(RECOVER_RESTORED).unwrap();
+    }
+    remove_returning_follower(&mut cluster);
+}
+
+fn remove_returning_follower(cluster: &mut Cluster) {
     cluster.serve("a-follower-2", "cluster.toml");
     cluster.await_health();
     _ = cluster.attempt("reconfigure remove a-follower-2");

@@ -411,3 +411,52 @@ fn old_disks_that_nothing_exposes_get_a_new_history_when_the_operator_says_so() 
     assert_recovered(&env, &dev, &mut writes);
     assert_eq!(dev.client("a").error_code(&read_feed), "TRIMMED");
 }
+
+#[test]
+fn a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_repair() {
+    // One of the two leaders has the catalog too.
+    for victim in ["a-leader-1", "a-leader-2"] {
+        let env = TestEnv::new();
+        let dev =
+            DevCluster::start(&env, &["a"], 0, "--survive nothing --leaders 2 --shards 4 --followers 1");
+        let mut client = dev.client("a");
+        client.call::<()>("LINK.DEFINE likes INVERSE liked_by");
+        let links = Vec::from_iter((1..100).map(|user| format!("{user} likes {}", 1000 + user * 7 / 3)));
+        links.iter().for_each(|link| _ = client.write(&format!("LINK.ADD {link}")));
+        replace_disks(&dev, &[victim], wipe);
+        await_status(&env, "liana recover");
+        let recover =
+            format!("recover --all --empty --accept-loss --allow-duplicates --connect {}", env.address());
+        eventually("every shard is recovered", || {
+            env.spawn(&recover).wait().success() && from_runbook(&env, "liana status", &[]).wait().success()
+        });
+
+        _ = client.try_call::<()>("LINK.DEFINE likes INVERSE liked_by NUMBER 1");
+        eventually("a type is defined", || {
+            client.try_call::<()>("LINK.DEFINE loves INVERSE loved_by").is_ok()
+        });
+        let mut exists = |link: &&String| {
+            !client.call::<crate::harness::List>(&format!("LINK.GET {link} FRESH")).2.is_empty()
+        };
+        let served = Vec::from_iter(links.iter().filter(&mut exists));
+        let add =
+            |client: &mut Client, link| client.try_call::<(u64, u64, String)>(&format!("LINK.ADD {link} NX"));
+        let mut refused = Vec::new();
+        for &link in &served {
+            match add(&mut client, link) {
+                Ok((added, ..)) => assert_eq!(added, 0, "{link}"),
+                Err(_) => refused.push(link),
+            }
+        }
+        let link = refused.first().expect("no link has lost the side that orders it");
+        client.call::<()>("MULTI");
+        client.call::<()>(&format!("LINK.CHECK {link} ABSENT"));
+        for command in ["EXEC".into(), format!("LINK.RETYPE {link} loves"), format!("LINK.ADD {link} NX")] {
+            let error = client.try_call::<()>(&command).unwrap_err().to_string();
+            assert!(error.contains("UNAVAILABLE") && error.contains("liana check --repair"), "{error}");
+        }
+
+        succeeds(from_runbook(&env, "liana check --repair", &[]));
+        served.iter().for_each(|&link| assert_eq!(add(&mut client, link).unwrap().0, 0, "{link}"));
+    }
+}

@@ -69,8 +69,13 @@ impl Fleet {
             self.time += 1000;
             let (config, answers) = (self.config.clone(), std::mem::take(&mut self.answers));
             let began = Instant::now();
-            let orders =
-                self.controller.round(Inputs { config, answers, excused: [].into(), now: self.now() });
+            let orders = self.controller.round(Inputs {
+                config,
+                answers,
+                excused: [].into(),
+                has_heard_leaders: false,
+                now: self.now(),
+            });
             self.slowest_round = self.slowest_round.max(began.elapsed());
             (self.report, self.asked) = (orders.report, orders.surveys.len());
             orders.config.into_iter().for_each(|config| self.adopt(Topology::decode(&config).unwrap()));

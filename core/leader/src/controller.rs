@@ -97,6 +97,7 @@ impl ControllerHost {
             config: config.clone(),
             answers: std::mem::take(&mut self.answers).into_values().collect(),
             excused: router.store.excused().collect(),
+            has_heard_leaders: router.store.has_heard_leaders(),
             now,
         };
         (self.is_in_round, self.epoch) = (true, config.epoch());

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use liana_engine::Result;
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, InverseWrite, Outcome};
+use liana_model::format::Format;
 
 use super::applier::Applier;
 use super::entry::CommandResult;
@@ -12,20 +13,30 @@ impl Applier<'_> {
     /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two
     /// operators who change the same config, only one succeeds.
     pub fn reconfigure(&mut self, config: Bytes) -> Outcome {
+        let epoch = self.applied.config_epoch;
+        let may_have_lost = self.applied.outbox_start > 0 && self.applied.format >= Format::STRICT;
         match Topology::decode(&config) {
             Err(error) => Outcome::Invalid(error.to_string()),
             Ok(next) if next.fingerprint() != self.topology.fingerprint() => {
                 Outcome::Invalid("the cluster config is another cluster's".into())
             }
-            Ok(next) if next.epoch() != self.applied.config_epoch + 1 => {
-                Outcome::Conflict(self.applied.config_epoch)
+            Ok(next) if next.epoch() == epoch + 1 => self.commit_config(next.epoch(), config),
+            Ok(next) if may_have_lost && next.has_skipped_from(epoch) => {
+                self.commit_config(next.epoch(), config)
             }
-            Ok(next) => {
-                self.applied.config_epoch = next.epoch();
-                self.rows.put(self.prefix.cluster_config(), config);
-                Outcome::Done(self.receipt(next.epoch(), 0))
+            // A leader that was silent in the recovery has spread a lost config, from which every change now starts.
+            Ok(next) if may_have_lost && next.epoch() > epoch && !next.supersedes(epoch) => {
+                let next = next.after_loss(&[], true).unwrap_or(next);
+                self.commit_config(next.epoch(), next.encode().into())
             }
+            Ok(_) => Outcome::Conflict(epoch),
         }
+    }
+
+    fn commit_config(&mut self, epoch: u64, config: Bytes) -> Outcome {
+        self.applied.config_epoch = epoch;
+        self.rows.put(self.prefix.cluster_config(), config);
+        Outcome::Done(self.receipt(epoch, 0))
     }
 
     /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.

@@ -16,6 +16,7 @@ use liana_model::command::{OutboxPayload, OutboxWrite};
 use liana_model::history::HistoryId;
 use liana_model::purge::PurgeDelete;
 use liana_model::recovery::BacklogEnd;
+use liana_model::recovery::ConfigRemedies;
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
 use super::{OutboxBacklog, OutboxCursor, StateMachine, outbox_backlog};
@@ -36,8 +37,8 @@ pub struct NewHistory {
     pub highest_type: TypeId,
     /// The only voter, until the others have rejoined.
     pub voter: NodeId,
-    /// Whether a catalog's cluster config gets an epoch above those that the lost history may have reached.
-    pub supersedes_configs: bool,
+    /// What a catalog's cluster config must allow for.
+    pub config: ConfigRemedies,
 }
 
 impl StateMachine {
@@ -89,8 +90,8 @@ impl StateMachine {
         self.forget_earliest_deadline(batch);
         if self.prefix.shard == topology.catalog_shard() {
             let is_adopted = self.applied.config_epoch <= topology.epoch();
-            let superseding = (new.supersedes_configs && is_adopted).then(|| topology.above_lost_configs());
-            self.keep_latest_config(superseding.as_ref().unwrap_or(topology), batch)?;
+            let next = new.config.apply(topology).filter(|_| is_adopted);
+            self.keep_latest_config(next.as_ref().unwrap_or(topology), batch)?;
             self.reserve_type_numbers(new.highest_type, batch)?;
         }
         self.terms.clear(batch);

@@ -36,8 +36,8 @@ pub struct Lifecycle {
     config: watch::Sender<Arc<Topology>>,
     /// The id of another cluster, whose node has dialled this process as one of its own leaders.
     claimant: watch::Sender<Option<String>>,
-    /// The leader that has shown this process's config to be on a fork.
-    witness_of_fork: watch::Sender<Option<String>>,
+    /// Why this process's config does not lead to the cluster's, and what to do.
+    fork: watch::Sender<Option<String>>,
     leaving: AtomicBool,
     /// Whether the process has a leader that is not yet ready to stop.
     leader_is_busy: AtomicBool,
@@ -53,7 +53,7 @@ impl Lifecycle {
         Lifecycle {
             config: watch::Sender::new(config),
             claimant: watch::Sender::new(None),
-            witness_of_fork: watch::Sender::new(None),
+            fork: watch::Sender::new(None),
             leaving: false.into(),
             leader_is_busy: false.into(),
         }
@@ -89,18 +89,27 @@ impl Lifecycle {
         )
     }
 
-    pub fn note_fork(&self, witness: String) {
-        self.witness_of_fork.send_replace(Some(witness));
-    }
-
-    /// Returns the error with which a leader must stop, once a visitor [shows a fork](liana_protocol::peer::Visitor::forked_shards).
-    pub async fn found_on_fork(&self) -> anyhow::Error {
-        let witness = first_value(&self.witness_of_fork).await;
-        anyhow!(
+    /// A visitor has [shown a fork](liana_protocol::peer::Visitor::forked_shards) to this leader.
+    pub fn note_fork(&self, witness: &str) {
+        self.fork.send_replace(Some(format!(
             "this node has gone back to before {witness} joined the cluster, and its cluster config has been changed since. \
              Keep this data folder, which may have writes that the cluster lacks. Start the node with a new folder, without \
              its record of the config, and with a file from `liana reconfigure file` on the side of {witness}"
-        )
+        )));
+    }
+
+    /// A leader's config has [stranded](Topology::is_stranded_by) this follower's.
+    pub fn note_stranded(&self) {
+        self.fork.send_replace(Some(
+            "this follower's cluster config has added a node or finalised an upgrade, and a recovery has lost that. Start \
+             it with an empty data folder, and with a file from `liana reconfigure file`"
+                .into(),
+        ));
+    }
+
+    /// Returns the error with which a node must stop, once its config is known not to lead to the cluster's.
+    pub async fn found_on_fork(&self) -> anyhow::Error {
+        anyhow!(first_value(&self.fork).await)
     }
 
     pub fn set_leader_ready_to_stop(&self, is_ready: bool) {

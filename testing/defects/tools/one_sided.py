@@ -9,9 +9,9 @@ def likes(c):
     return {(user, link[0]) for user in USERS for link in c("LINK.RANGE", user, "likes", 0, 100, "FRESH")[2]}
 
 
-def lose_a_disk():
+def lose_a_disk(*flags):
     "Returns a client, and the links that the cluster still serves."
-    dev("--regions", "a", "--survive", "nothing", "--leaders", 2)
+    dev("--regions", "a", "--survive", "nothing", "--leaders", 2, *flags)
     c = C()
     assert c("LINK.DEFINE", "likes", "INVERSE", "liked_by") == "OK"
     catalog = c("SHARD.REPLICAS", int(re.search(rb"^shards:(\d+)", c("INFO"), re.M)[1]))[0].decode()

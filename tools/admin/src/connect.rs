@@ -38,6 +38,12 @@ pub struct ConnectArgs {
 }
 
 impl ConnectArgs {
+    /// For a command that takes its credentials from the environment alone.
+    pub(crate) fn from_environment(connect: &str) -> ConnectArgs {
+        let ca = variable("LIANA_CA").map(PathBuf::from);
+        ConnectArgs { connect: connect.into(), user: variable("LIANA_USER"), ca }
+    }
+
     /// Connects, and runs `job` to its end. The job runs on the calling thread and the connections on other threads,
     /// so the job may block on files.
     pub fn run(&self, job: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
@@ -145,7 +151,11 @@ impl ConnectArgs {
 }
 
 fn password() -> Option<String> {
-    std::env::var("LIANA_PASSWORD").ok().filter(|text| !text.is_empty())
+    variable("LIANA_PASSWORD")
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|text| !text.is_empty())
 }
 
 pub(crate) fn runtime() -> std::io::Result<tokio::runtime::Runtime> {

@@ -57,15 +57,21 @@ impl Consensus {
 
     /// Must be called once the answer's positions have been judged. Returns whether it has left no node to wait for.
     pub fn note_follower_answer(&mut self, answer: &FollowerAnswer) -> bool {
-        // A later config may have moved the shard. The catalog cannot wait for it, since its own log may have the only other copy.
-        let topology = &self.node.topology;
-        let is_ahead = answer.epoch > topology.epoch() && self.shard != topology.catalog_shard();
-        if is_ahead || answer.asked.question != self.cursor_question() || self.standing.diverged {
+        if self.may_have_missed_move(answer.epoch)
+            || answer.asked.question != self.cursor_question()
+            || self.standing.diverged
+        {
             return false;
         }
         let (call, follower) = (&mut self.continuity.roll_call, answer.asked.follower);
         call.heard.insert(follower);
         call.unheard.as_mut().is_some_and(|it| it.remove(&follower) && it.is_empty()) && self.go_on_if_heard()
+    }
+
+    /// A later config may have moved the shard. The catalog cannot wait for it, since its own log may have the only other copy.
+    fn may_have_missed_move(&self, epoch: u64) -> bool {
+        fail::fail_point!("roll-call-ignores-epoch", |_| false);
+        epoch > self.node.topology.epoch() && self.shard != self.node.topology.catalog_shard()
     }
 
     /// The followers that have been asked, and have not answered.

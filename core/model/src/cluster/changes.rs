@@ -51,6 +51,9 @@ pub struct ConfigChanges {
     /// What the controller has observed, and which work has been asked of it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub upkeep: Upkeep,
+    /// What recoveries have left to do.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub aftermath: super::Aftermath,
     /// The [owners](super::owners) of each region's slots. Where there are none, its followers have even shares.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slots: Vec<Vec<SlotRun>>,

@@ -122,14 +122,6 @@ impl Topology {
         Ok(next)
     }
 
-    /// The same config, at an epoch that no lost history of the catalog can have reached unseen by every leader.
-    pub fn above_lost_configs(&self) -> Topology {
-        const SKIPPED_EPOCHS: u64 = 100_000;
-        let mut draft = Draft::of(self);
-        draft.changes.epoch += SKIPPED_EPOCHS;
-        self.successor(draft).ok().flatten().expect("only the epoch has changed")
-    }
-
     /// The shards that have not yet arrived at their target groups.
     pub fn moving(&self) -> impl Iterator<Item = ShardId> + '_ {
         self.shards().filter(|&shard| self.placement(shard).is_moving())
@@ -151,12 +143,13 @@ impl Topology {
         other.epoch() > self.epoch() && self.check_successor(other).is_ok()
     }
 
+    pub(super) fn is_same_cluster(&self, other: &Topology) -> bool {
+        self.salt() == other.salt() && self.fingerprint() == other.fingerprint()
+    }
+
     /// Checks that `next` can be a later config of this cluster.
     pub fn check_successor(&self, next: &Topology) -> Result<(), InvalidCluster> {
-        require!(
-            self.salt() == next.salt() && self.fingerprint() == next.fingerprint(),
-            "the cluster config is another cluster's"
-        );
+        require!(self.is_same_cluster(next), "the cluster config is another cluster's");
         require!(self.format() <= next.format(), "the cluster cannot go back from format {}", self.format());
         require!(next.regions().starts_with(self.regions()), "the cluster config leaves out some regions");
         require!(self.nodes().len() <= next.nodes().len(), "the cluster config leaves out some nodes");

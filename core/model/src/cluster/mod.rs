@@ -17,6 +17,7 @@
 //! every config.
 
 mod addresses;
+mod aftermath;
 mod balance;
 pub mod cells;
 mod changes;
@@ -40,6 +41,7 @@ mod voter_changes;
 mod votes;
 
 pub use addresses::{host_and_port, is_loopback};
+pub use aftermath::Aftermath;
 pub use balance::{Measure, Shares};
 pub use changes::{ConfigChanges, LogPosition, Placement};
 pub use edit::Edit;

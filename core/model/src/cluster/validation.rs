@@ -174,6 +174,7 @@ impl ClusterSpec {
                 .all(|(region, runs)| self.are_owners(runs, region, changes))
             && (changes.former_addresses.iter())
                 .all(|&(id, _)| usize::from(id) < self.nodes.len() && self.format >= Format::STRICT)
+            && (self.format >= Format::STRICT || changes.aftermath == Default::default())
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)

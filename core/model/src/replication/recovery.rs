@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogPosition;
+use crate::cluster::Topology;
 use crate::command::{Command, OutboxWrite};
 use crate::history::{FailoverLog, HistoryId, ShardPosition};
 use crate::{Id, Millis, ShardId, TypeId, Version};
@@ -102,9 +103,31 @@ pub struct Remedies {
     pub allows_duplicates: bool,
     /// What the other shards hold for this one. It may have been applied already, so the new history's cursors start behind it.
     pub skipped: Vec<BacklogEnd>,
-    /// Only followers may have a later cluster config than the catalog, and the recovered one must supersede that.
+    /// It concerns only the catalog.
     #[serde(default)]
-    pub supersedes_configs: bool,
+    pub config: ConfigRemedies,
+}
+
+/// What the cluster config of a recovered catalog must allow for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigRemedies {
+    /// The shards that lose writes in this recovery.
+    pub unrepaired: Vec<ShardId>,
+    /// It may have a later config, which the recovered one must supersede.
+    pub is_a_follower_silent: bool,
+    /// Its config may be the only one that knows where a shard has moved, so nothing is superseded until it has been heard.
+    pub is_a_leader_silent: bool,
+}
+
+impl ConfigRemedies {
+    /// The config with which the new history begins, unless that is `latest` itself.
+    pub fn apply(&self, latest: &Topology) -> Option<Topology> {
+        let next = latest.after_loss(&self.unrepaired, self.is_a_follower_silent);
+        if self.is_a_follower_silent && !self.is_a_leader_silent {
+            return next.as_ref().unwrap_or(latest).above_lost_configs();
+        }
+        next
+    }
 }
 
 /// The last row that a copy of one shard holds in its outbox for another shard.

@@ -36,6 +36,8 @@ pub struct Gossip {
     earlier: BTreeMap<u64, Arc<Topology>>,
     /// The messages that bring a peer to the present config: by the epoch of the peer's, or 0 for the whole config.
     updates: BTreeMap<u64, Message>,
+    /// A peer's config has [stranded](Topology::is_stranded_by) this node's.
+    pub is_stranded: bool,
 }
 
 impl Gossip {
@@ -82,12 +84,12 @@ impl Gossip {
             },
             Message::ClusterConfig(bytes) => {
                 self.asked.remove(&from);
-                if let Some(next) = later_config(bytes, topology) {
+                if let Some(next) = self.later_config(bytes, topology) {
                     return Some(next);
                 }
             }
             Message::ConfigDelta(delta) if delta.base_epoch == topology.epoch() => {
-                match delta.apply(&topology.encode()).map(|bytes| later_config(&bytes, topology)) {
+                match delta.apply(&topology.encode()).map(|bytes| self.later_config(&bytes, topology)) {
                     Some(Some(next)) => return Some(next),
                     Some(None) => _ = self.asked.remove(&from),
                     // The two nodes have different configs of that epoch. No delta starts from epoch 0.
@@ -99,6 +101,13 @@ impl Gossip {
         }
         self.ask(topology, connections);
         None
+    }
+
+    /// Decodes a config, and returns it if it is a valid successor of `topology`.
+    fn later_config(&mut self, bytes: &[u8], topology: &Topology) -> Option<Topology> {
+        let next = Topology::decode(bytes).ok()?;
+        self.is_stranded |= topology.is_stranded_by(&next);
+        topology.is_succeeded_by(&next).then_some(next)
     }
 
     fn update_from(&mut self, epoch: u64, topology: &Topology) -> &Message {
@@ -120,11 +129,6 @@ impl Gossip {
             self.asked.insert(peer);
         }
     }
-}
-
-/// Decodes a config, and returns it if it is a valid successor of `topology`.
-fn later_config(bytes: &[u8], topology: &Topology) -> Option<Topology> {
-    Topology::decode(bytes).ok().filter(|next| topology.is_succeeded_by(next))
 }
 
 /// A node at epoch 0 stays silent, because a peer with a later config will announce its own epoch.

@@ -199,6 +199,11 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         }
     }
 
+    /// Whether a peer's config has [stranded](Topology::is_stranded_by) this node's.
+    pub fn is_stranded(&self) -> bool {
+        self.gossip.is_stranded
+    }
+
     /// Switches to a cluster config, and tells the peers and the workers, unless the node already has that epoch.
     pub fn adopt(&mut self, topology: Arc<Topology>) {
         if topology.epoch() <= self.topology.epoch() {

@@ -6,6 +6,7 @@
 //!
 //! - A node that was removed is sent the config that removed it, and stops.
 //! - A *stranger*, which the config does not name, is asked for its later config, if it proves that it is a leader.
+//! - A stranger that a lost config has added is sent the present one. If it is a follower, it stops.
 //! - Any other stranger is told which shards are lost, so that a new follower does not serve them.
 //!
 //! The visitor sees an ordinary connection and ordinary [gossip](super::gossip), so it may run any release. The
@@ -71,6 +72,12 @@ impl Visitor {
         let config = is_asked.then(|| Topology::decode(bytes))?.ok()?;
         let is_its_leader = config.present_nodes().any(|it| it.name == self.name && it.role == Role::Leader);
         (is_its_leader && topology.check_successor(&config).is_ok()).then_some(config)
+    }
+
+    /// The reply to a stranger's epoch, if only a lost config can have added that node.
+    pub fn superseding_config(message: &Message, topology: &Topology) -> Option<Message> {
+        let is_superseded = matches!(*message, Message::Epoch(epoch) if topology.supersedes(epoch));
+        is_superseded.then(|| Message::ClusterConfig(topology.encode().into()))
     }
 
     /// The reply to a request for a heartbeat, if it asks about any of the shards that `lost` lists.

@@ -57,7 +57,7 @@ impl Shard {
 
     fn recover(&mut self) {
         let new = NewHistory {
-            supersedes_configs: false,
+            config: Default::default(),
             history: HistoryId(9),
             term: 1,
             version: 0,

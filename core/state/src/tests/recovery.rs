@@ -21,7 +21,7 @@ impl Shard {
             highest_cursor,
             highest_type: 0,
             voter: 0,
-            supersedes_configs: false,
+            config: Default::default(),
         };
         self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
     }

@@ -23,6 +23,11 @@ impl Store {
         }
     }
 
+    /// Whether every leader is excused, or is known to have no later cluster config than this node has.
+    pub fn has_heard_leaders(&self) -> bool {
+        self.node.unheard_leaders().next().is_none()
+    }
+
     /// The nodes that have not been heard, and without which some restarted voters cannot go on.
     pub fn awaited_nodes(&self) -> BTreeSet<NodeId> {
         self.replicas().flat_map(|replica| replica.consensus().awaited_nodes()).collect()
@@ -33,9 +38,13 @@ impl Store {
     }
 
     /// Leaders that share no shard may have no other reason to connect, or to stay connected. Those that are connected must
-    /// remain in reach until the group has gone on, because it waits only for their cursors.
+    /// remain in reach until the group has gone on, because it waits only for their cursors. A catalog that has lost
+    /// configs must hear them all too.
     pub(super) fn seek_outsiders(&self, connections: &mut Connections) {
-        if !self.seekers().any(|replica| replica.consensus().may_need_unanimity()) {
+        let catalog = self.replica(self.topology().catalog_shard());
+        let must_supersede =
+            self.topology().aftermath().has_lost_configs && catalog.is_some_and(|it| it.is_primary());
+        if !must_supersede && !self.seekers().any(|replica| replica.consensus().may_need_unanimity()) {
             return;
         }
         for leader in witnesses(self.topology()).filter(|&leader| leader != self.node.id) {

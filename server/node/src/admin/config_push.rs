@@ -32,19 +32,22 @@ const POST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONFIG_BYTES: usize = 16 << 20;
 
 /// The route at which a node takes a config. The caller wraps it in the origin check and the login.
-pub fn config_route(lifecycle: Arc<Lifecycle>) -> Router {
+pub fn config_route(lifecycle: Arc<Lifecycle>, has_leader: bool) -> Router {
     let route = post(take_config).layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES));
-    Router::new().route(CONFIG_PATH, route).with_state(lifecycle)
+    Router::new().route(CONFIG_PATH, route).with_state((lifecycle, has_leader))
 }
 
 async fn take_config(
-    State(lifecycle): State<Arc<Lifecycle>>,
+    State((lifecycle, has_leader)): State<(Arc<Lifecycle>, bool)>,
     Json(spec): Json<ClusterSpec>,
 ) -> Result<Json<u64>, (StatusCode, String)> {
     let own = lifecycle.config();
     let offered = Topology::new(spec).and_then(|offered| {
         if claims_server(&offered, &own) {
             lifecycle.note_claim(offered.spec().id.clone());
+        }
+        if !has_leader && own.is_stranded_by(&offered) {
+            lifecycle.note_stranded();
         }
         own.check_successor(&offered).map(|()| offered)
     });

@@ -61,7 +61,13 @@ impl Rival {
         let Some(config) = cluster.world.config_at(follower).cloned() else { return };
         let heard = self.delayed.extract_if(.., |(at, _)| *at <= time);
         let answers = heard.map(|(_, answer)| SurveyAnswer { stamp: self.stamp, ..answer }).collect();
-        let orders = self.controller.round(Inputs { config, answers, excused: [].into(), now: now(cluster) });
+        let orders = self.controller.round(Inputs {
+            config,
+            answers,
+            excused: [].into(),
+            has_heard_leaders: false,
+            now: now(cluster),
+        });
         self.stamp = orders.surveys[0].1.stamp;
         if let Some(config) = orders.config {
             let client = cluster.connect(follower);

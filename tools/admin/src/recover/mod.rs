@@ -21,6 +21,7 @@ mod progress;
 mod ranking;
 mod restored;
 mod text;
+mod unrepaired;
 
 #[cfg(test)]
 mod tests;
@@ -32,12 +33,13 @@ use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_http::survey::ask_each;
 use liana_model::cluster::Role;
-use liana_model::recovery::BacklogEnd;
+use liana_model::recovery::{BacklogEnd, ConfigRemedies};
 use liana_security::Credentials;
 use serde::Serialize;
 
 use self::assessment::Assessment;
 use self::plan::{Request, Step};
+pub use self::unrepaired::LinkRepair;
 use crate::nodes::{LOSS_PROPAGATION_TIME, Nodes, Survey};
 
 /// The arguments of `liana recover`.
@@ -127,10 +129,19 @@ impl Args {
         steps: &[Step],
     ) -> Result<()> {
         ensure!(self.accept_loss || steps.is_empty(), "nothing was changed; add --accept-loss to go ahead");
+        let is_silent = |role| survey.unreachable.iter().any(|node| node.role == role);
+        let config = ConfigRemedies {
+            unrepaired: unrepaired::shards_of(steps, assessment, survey),
+            is_a_follower_silent: is_silent(Role::Follower),
+            is_a_leader_silent: is_silent(Role::Leader),
+        };
+        if !config.unrepaired.is_empty() && steps.iter().all(|it| it.shard() != assessment.catalog_shard) {
+            unrepaired::record(&config.unrepaired, assessment, &self.connect).await;
+        }
         let (last, first) = steps.iter().partition(|step| step.doubts_bookkeeping());
-        send_orders(nodes, survey, first, &[]).await?;
+        send_orders(nodes, survey, first, &[], &config).await?;
         let skipped = backlogs::save(nodes, steps, assessment, self.request.ignore_unreachable).await?;
-        send_orders(nodes, survey, last, &skipped).await?;
+        send_orders(nodes, survey, last, &skipped, &config).await?;
         if self.no_wait { Ok(()) } else { progress::await_service(nodes, steps, &self.connect).await }
     }
 
@@ -175,21 +186,19 @@ async fn send_orders(
     survey: &Survey,
     steps: Vec<&Step>,
     skipped: &[BacklogEnd],
+    config: &ConfigRemedies,
 ) -> Result<()> {
     let mut by_node = BTreeMap::<_, Vec<_>>::new();
     for step in steps {
         by_node.entry(&step.copy.node).or_default().push(step);
     }
-    // A silent leader's config may be the only one that knows where a shard has moved.
-    let silent = &survey.unreachable;
-    let supersedes_configs = !silent.is_empty() && silent.iter().all(|node| node.role == Role::Follower);
     let send = async |(name, steps): (&String, Vec<&Step>)| {
         let node = survey.answered.iter().find(|node| node.member.name == *name);
         let node = node.expect("every copy comes from a node that answered");
         for step in steps {
             let mut action = step.action.clone();
             if let Action::Recover(order) = &mut action {
-                order.remedies.supersedes_configs = supersedes_configs;
+                order.remedies.config = config.clone();
                 order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()).cloned());
             }
             nodes.order(node, action).await.with_context(|| format!("shard {}", step.shard()))?;

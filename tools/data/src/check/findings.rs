@@ -41,6 +41,11 @@ impl<'p> Findings<'p> {
         self.progress.bar.suspend(|| println!("{what}"));
     }
 
+    /// How many findings make the check fail.
+    pub fn count(&self) -> u64 {
+        self.differences.get() + self.not_compared.get()
+    }
+
     pub fn has_differences(&self) -> bool {
         self.differences.get() > 0
     }

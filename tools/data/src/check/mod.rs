@@ -18,6 +18,7 @@ use std::cell::RefCell;
 use anyhow::Result;
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
+use liana_admin::recover::LinkRepair;
 
 use self::counts::CountChecker;
 use self::findings::Findings;
@@ -50,9 +51,15 @@ pub fn run(args: Args) -> Result<()> {
         );
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
+        let repair = if args.repair { Some(LinkRepair::begin(&cluster.client).await?) } else { None };
         let (matcher, rows) = compare(cluster, &findings, &progress).await?;
+        // The links can agree although some replica is down.
+        let other_findings = findings.count();
         finish_matching(cluster, matcher, args.repair.then_some(args.conditions), &findings, &progress)
             .await?;
+        if let Some(repair) = repair.filter(|_| findings.count() == other_findings) {
+            repair.finish(&cluster.client).await?;
+        }
         println!("Checked {} objects and links {}", HumanCount(rows), progress.finish());
         findings.conclude()
     })

@@ -78,9 +78,10 @@ impl Mesh {
                 .iter()
                 .any(|it| unrecovered.contains(it))
             {
-                self.lifecycle.note_fork(visitor.name.clone());
+                self.lifecycle.note_fork(&visitor.name);
             } else if connection.greeting.len() < MAX_BUFFERED
                 && let Some(notice) = Visitor::notice_of_loss(&message, &lost_shards)
+                    .or_else(|| Visitor::superseding_config(&message, &self.topology))
             {
                 peer::encode(&notice, &mut connection.greeting);
             }

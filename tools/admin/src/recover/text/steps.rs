@@ -78,7 +78,8 @@ pub fn summary(steps: &[Step], assessment: &Assessment, connect: &str, has_waite
         );
     }
     lines.push(format!(
-        "A link may now lack its inverse. To repair that:\n  liana check --connect {connect} --repair"
+        "A link may now lack its inverse, and NX, LINK.RETYPE and LINK.CHECK may be refused. To repair that:\n  \
+         liana check --connect {connect} --repair"
     ));
     lines.join("\n")
 }

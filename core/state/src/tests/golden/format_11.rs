@@ -20,10 +20,17 @@ const SCORES: LinkType = LinkType { id: 3, inverse: None };
 const MUTES: LinkType = LinkType { id: 4, inverse: Some(5) };
 
 /// Records how each entry changes a shard's rows, since a later entry deletes many of them again.
-#[derive(Default)]
-struct Transcript(String);
+struct Transcript(String, Format);
 
 impl Transcript {
+    fn assert_frozen(name: &str, fill: impl Fn(&mut Transcript)) {
+        for format in [Format::FLEET, Format::STRICT] {
+            let mut transcript = Transcript(String::new(), format);
+            fill(&mut transcript);
+            assert_frozen(&format!("{name}-{format}.txt"), &transcript.0);
+        }
+    }
+
     fn record<T>(&mut self, title: &str, shard: &mut Shard, change: impl FnOnce(&mut Shard) -> T) -> T {
         let before = lines_of(shard);
         let result = change(shard);
@@ -40,7 +47,7 @@ impl Transcript {
 
     fn apply(&mut self, title: &str, shard: &mut Shard, command: Command) -> CommandResult {
         let payload = EntryPayload {
-            format: Format::FLEET,
+            format: self.1,
             nonce: 7,
             wall_us: NOON_US + 1000 * shard.state.applied().index,
             elapsed: 1,
@@ -57,7 +64,11 @@ impl Transcript {
 
 #[test]
 fn the_rows_of_conditions_counters_and_caps_are_frozen() {
-    let (mut transcript, (mut source, mut destination)) = (Transcript::default(), source_and_destination());
+    Transcript::assert_frozen("links", write_links);
+}
+
+fn write_links(transcript: &mut Transcript) {
+    let (mut source, mut destination) = source_and_destination();
     let (id1, there) = (source.some_id(), destination.some_id());
     let link = |kind, id2, edit| Operation::Link { id1, kind, id2, edit };
     let add = |if_absent, keep| LinkEdit::AddWith { time: None, data: "data".into(), if_absent, keep };
@@ -84,12 +95,15 @@ fn the_rows_of_conditions_counters_and_caps_are_frozen() {
     transcript.apply("the other shard begins", &mut destination, Command::Barrier);
     transcript.record("the outbox arrives", &mut destination, |shard| source.deliver_all(shard));
     assert_eq!(destination.link_times(Key::list(there, SCORES.id)).len(), 1);
-    assert_frozen("links-11.txt", &transcript.0);
 }
 
 #[test]
 fn the_rows_of_expiry_and_of_watched_objects_are_frozen() {
-    let (mut transcript, shard) = (Transcript::default(), &mut Shard::new(0));
+    Transcript::assert_frozen("expiry", expire_objects);
+}
+
+fn expire_objects(transcript: &mut Transcript) {
+    let shard = &mut Shard::new(0);
     let id = shard.some_id();
     let put = |ttl| ObjectEdit::PutWithTtl { kind: "story".into(), data: "a".into(), keep_type: false, ttl };
     transcript.write(
@@ -109,12 +123,15 @@ fn the_rows_of_expiry_and_of_watched_objects_are_frozen() {
     shard.apply_entry(EntryPayload { nonce: 7, elapsed: deadline, ..Default::default() });
     transcript.apply("it expires", shard, Command::Expire(vec![Expiry { deadline, id }]));
     assert_eq!(shard.state.purges.unfinished.len(), 1);
-    assert_frozen("expiry-11.txt", &transcript.0);
 }
 
 #[test]
 fn the_rows_of_each_step_of_a_bulk_load_are_frozen() {
-    let (mut transcript, shard) = (Transcript::default(), &mut Shard::new(0));
+    Transcript::assert_frozen("load", load_rows);
+}
+
+fn load_rows(transcript: &mut Transcript) {
+    let shard = &mut Shard::new(0);
     let (id, mut object) = (shard.some_id(), Vec::new());
     append_object("story", b"loaded", &mut object);
     let mut records = vec![Record { id, time: 5000, data: &object, ..Record::default() }];
@@ -143,7 +160,6 @@ fn the_rows_of_each_step_of_a_bulk_load_are_frozen() {
         }
     }
     assert_eq!(shard.state.load_status().phase, Phase::Done);
-    assert_frozen("load-11.txt", &transcript.0);
 }
 
 /// Each node computes the cells and the slots' owners for itself, wherever the config does not record them.

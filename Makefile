@@ -101,8 +101,10 @@ step-protocols:
 step-clients:
 	@PORT=18000 scripts/test/clients.sh
 
+# The other tests skip a recovery's wait of six minutes.
 step-history:
 	python3 -B testing/promises/run.py target/release/liana short --seed 1 --port 24000
+	$(if $(LEFT_OUT),,python3 -B testing/defects/run target/release/liana retry_repeats_part_after_recovery_from_older_copy)
 
 # A reproduction's new mount namespace would keep a trial's file system mounted through its reboot, so those are hidden.
 step-disks:

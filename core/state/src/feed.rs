@@ -151,7 +151,7 @@ impl Applier<'_> {
         let trimmed_before = self.feed.trimmed_rows(&counters.info);
         while let Some(oldest) = self.feed.closed.front() {
             let has_expired = self.applied.watermark.age - oldest.written_at >= retention.age;
-            if !has_expired && counters.bytes <= retention.bytes {
+            if !has_expired && fits(counters.bytes, retention) {
                 break;
             }
             counters.bytes -= oldest.bytes;
@@ -193,4 +193,9 @@ impl StateMachine {
         batch.delete(Space::Graph, self.prefix.feed_segments());
         self.clear_feed_space(batch);
     }
+}
+
+fn fits(bytes: u64, retention: FeedRetention) -> bool {
+    fail::fail_point!("feed-trimmed-early", |_| bytes <= retention.bytes / 2);
+    bytes <= retention.bytes
 }

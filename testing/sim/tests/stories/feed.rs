@@ -109,6 +109,19 @@ fn a_replica_that_is_rebuilt_from_a_snapshot_has_the_same_feed_and_goes_on_trimm
 }
 
 #[test]
+fn a_full_feed_keeps_as_many_large_changes_as_its_retention_allows() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.feed.bytes = 64 << 10;
+    let (mut cluster, id) = start_cluster(setup)?;
+    for number in 0..100 {
+        save(&mut cluster, HOME.follower, put(id, &format!("{number:1000}")))?;
+    }
+    cluster.run_for(SECOND)?;
+    assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "TRIMMED");
+    cluster.audit()
+}
+
+#[test]
 fn an_idle_shard_drops_its_changes_when_they_expire_but_a_consumer_that_has_seen_them_all_goes_on() -> Checked
 {
     let mut setup = three_regions();

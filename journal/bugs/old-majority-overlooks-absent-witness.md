@@ -20,7 +20,7 @@ The argument had been that promise 6 demands service. It does not: the wait begi
 
 A connection alone would not do as the follower's word: it shows its position only after a heartbeat, and in a large cluster only for the shards that it uses. Nor does a leader dial a follower, so a leader of the follower's cell passes the question on.
 
-**Tests.** The stories in `absent_leaders.rs`, the planted defects `election-before-followers` and `roll-call-outlasts-restart`, and the process test `unrelated_dead_nodes_stop_only_voters_without_proofs_and_only_until_they_are_excused`.
+**Tests.** The stories in `absent_leaders.rs`, [a model](../../testing/model-check/src/roll_call.rs), the planted defects `election-before-followers`, `roll-call-ignores-epoch` and `roll-call-outlasts-restart`, and the process test `unrelated_dead_nodes_stop_only_voters_without_proofs_and_only_until_they_are_excused`.
 Three tests had demanded service beside an absent leader, and now demand the wait and its end.
 
 **Cost.** If most of a shard's voters reboot while any node is down or cut off, the shard takes no writes until that node returns or is excused. In a large cluster some node usually is, so a region's power cut will usually need an operator.

@@ -20,7 +20,7 @@ If that leader does return with a lost config, the config spreads, and is then a
 
 A follower whose lost config has added a node or finalised an upgrade cannot take one that lacks that. It now stops when it sees the skipped epoch, and says what to do. So does a follower that only the lost config had added.
 
-**Tests.** `a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery`, `the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_spread_a_lost_one` and `followers_stop_if_their_lost_config_has_added_a_node`. The lost finalising has none.
+**Tests.** `a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery`, `the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_spread_a_lost_one` and `followers_stop_if_their_lost_config_has_added_a_node`. Each fails with the program of 6c20c262. The lost finalising has none.
 
 **Cost.** One more field in format 12's config. A leader that neither returns nor is excused or removed holds up the skip.
 

@@ -114,7 +114,7 @@ fn a_full_feed_keeps_as_many_large_changes_as_its_retention_allows() -> Checked 
     setup.leader.store.feed.bytes = 64 << 10;
     let (mut cluster, id) = start_cluster(setup)?;
     for number in 0..100 {
-        save(&mut cluster, HOME.follower, put(id, &format!("{number:1000}")))?;
+        save(&mut cluster, HOME.follower, put(id, format!("{number:1000}")))?;
     }
     cluster.run_for(SECOND)?;
     assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "TRIMMED");

@@ -95,6 +95,27 @@ fn a_follower_that_reaches_no_voter_answers_through_another_leader() -> Checked 
     Ok(())
 }
 
+#[test]
+fn a_follower_whose_cell_is_excused_does_not_hold_up_rebooted_voters() -> Checked {
+    let spec =
+        ClusterSpec { shards: 12, cell_size: Some(3), ..ClusterSpec::uniform(1, 9, 45, Survive::Node) };
+    let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
+    cluster.clients.allow_failures();
+    cluster.run_for(3 * SECOND)?;
+    let topology = cluster.world.topology().clone();
+    let voters = topology.group(topology.catalog_shard()).voters.clone();
+    let gone = topology.cells(0).iter().find(|cell| !cell.contains(&voters[0])).unwrap();
+    gone.iter().for_each(|&leader| cluster.world.cut_power(leader));
+    cluster.run_for(10 * SECOND)?;
+    gone.iter().try_for_each(|&leader| excuse(&mut cluster, leader))?;
+
+    let is_apart = |leader| !voters.contains(&leader) && !gone.contains(&leader);
+    let shard = topology.shards().find(|&it| topology.group(it).replicas().all(is_apart)).unwrap();
+    reboot(&mut cluster, &topology.group(shard).voters)?;
+    assert!(cluster.run_until(20 * SECOND, |cluster| cluster.world.primary_of(shard).is_some())?);
+    Ok(())
+}
+
 /// The primary keeps running, but the others may have gone on without it, and then have gone back.
 #[test]
 fn a_follower_s_answer_does_not_cover_voters_that_restart_afterwards() -> Checked {
@@ -115,7 +136,17 @@ fn a_follower_s_answer_does_not_cover_voters_that_restart_afterwards() -> Checke
 
 #[test]
 fn old_disks_serve_nothing_while_the_follower_that_alone_shows_their_loss_is_cut_off() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
+    restore_voters_beside_cut_off_witness(Format::STRICT)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn in_format_11_old_disks_serve_nothing_while_their_only_witness_is_cut_off() -> Checked {
+    restore_voters_beside_cut_off_witness(Format::FLEET)
+}
+
+fn restore_voters_beside_cut_off_witness(format: Format) -> Checked {
+    let (mut cluster, id) = start_cluster(in_format(format, three_regions()))?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     cluster.run_for(3 * SECOND)?;
     let old = back_up(&cluster, &VOTERS);
@@ -127,7 +158,8 @@ fn old_disks_serve_nothing_while_the_follower_that_alone_shows_their_loss_is_cut
     reboot(&mut cluster, &[HOME.follower, NEAR.follower])?;
     cluster.run_for(20 * SECOND)?;
     for read in [get(id), get_fresh(id)] {
-        assert_eq!(data_or_error(cluster.read(HOME.follower, read)?), "UNAVAILABLE");
+        let answer = data_or_error(cluster.read(HOME.follower, read)?);
+        assert_eq!(answer, "UNAVAILABLE", "the defect: the old disks serve");
     }
 
     cluster.world.reconnect_all();
@@ -296,6 +328,28 @@ fn excuse_voters_of_recovered_shard(format: Format) -> Checked {
     }
     cluster.run_for(20 * SECOND)?;
     save(&mut cluster, HOME.follower, put(id, "after another recovery"))?;
+    Ok(())
+}
+
+#[test]
+fn an_excused_sole_voter_that_returns_during_a_move_takes_no_write() -> Checked {
+    let spec = ClusterSpec { shards: 4, ..ClusterSpec::uniform(2, 2, 1, Survive::Nothing) };
+    let mut cluster = Cluster::ready(Setup { spec, ..single_server() })?;
+    cluster.clients.allow_failures();
+    let topology = cluster.world.topology().clone();
+    let catalog = topology.catalog_shard();
+    let voter_of = |shard| topology.group(shard).voters[0];
+    let shard = topology.shards().find(|&it| !topology.group(catalog).has(voter_of(it))).unwrap();
+    cluster.world.kill(voter_of(shard));
+    cluster.run_for(10 * SECOND)?;
+    excuse(&mut cluster, voter_of(shard))?;
+    cluster.world.start(voter_of(shard))?;
+    _ = reconfigure(&mut cluster, &[Edit::Home(shard, 1 - topology.home(shard))], 20 * SECOND);
+    assert_ne!(cluster.world.topology().home(shard), topology.home(shard));
+
+    let (id, follower) = (cluster.ids_on(shard).next().unwrap(), cluster.world.tier(Role::Follower)[0]);
+    cluster.clients.allow_failures();
+    assert_eq!(data_or_error(cluster.write(follower, put(id, "by the excused disk"))?), "UNAVAILABLE");
     Ok(())
 }
 

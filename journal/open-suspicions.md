@@ -6,7 +6,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 - A restored TTL is too long if the backup and then the server were stopped, and the moment lies between the two stops. In format 11 it is too short if the shard had no primary during a pause of the backup, so the restore can lack an object that was still served.
 - An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
-- A sole voter that is resumed from a snapshot of its memory goes on until it reaches another leader.
 - A remote leader that hangs until its kernel's queue of connections is full would [count as down](bugs/starved-leaders-look-like-partition.md), and a follower would then serve its stale copy. That was not staged.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
 - The proxy's `Link::catch_up` takes `UPTO` to bind a shard's whole feed. After a fallback it binds only one item, so a connection's feed may then lack its own write.
@@ -19,8 +18,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
 - The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.
-- With one of three leaders down and another's clock 30 s ahead, a restart of the third voids its proof, and writes stop until the first returns. An independent test of restarts showed that twice. 0404238f resumed in 2.5 s.
-- A running follower whose cell's leaders are all excused may be neither heard nor excusable.
+- A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
 - Through a proxy, [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.
 - Large blocks of `KEEP` and `LINK.INCR` once got `UNKNOWN` with no fault.

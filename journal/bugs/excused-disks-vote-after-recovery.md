@@ -10,6 +10,6 @@
 
 We did not mark the shard as lost instead, which would have needed no new field. A replica that was long away could hear of two old excuses at once, and stop a healthy shard.
 
-**Test.** `excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse` was an expected failure. It now also restarts the leaders, and recovers again. The case of the sole voter has no test.
+**Test.** `excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse` was an expected failure. It now also restarts the leaders, and recovers again. `an_excused_sole_voter_that_returns_during_a_move_takes_no_write` has the other case.
 
 **Cost.** One more field in the inventory's row. Until format 12 is finalised, nothing is saved, and the bug remains.

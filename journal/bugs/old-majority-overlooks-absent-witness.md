@@ -34,3 +34,5 @@ Promise 4 demands that the cluster serves after that power cut, with no operator
 That is also the only case left in which [a token's floor](../witnesses-of-floors.md#what-it-cannot-show) hides a lost write, or [a lost position](lost-position-reused.md) can pass on old disks.
 
 A vacant seat, a removed node and a leader that is being removed are not waited for either. If one of them still runs and has the evidence, the shard stops when it is reached.
+
+Nor is a follower in format 11. The question could be asked, but no follower can be excused in that format, and removing one needs the catalog. So one dead follower would keep a rebooted cluster down for good.

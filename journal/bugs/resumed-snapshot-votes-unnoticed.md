@@ -33,6 +33,7 @@ The older stories of snapshots run with the clocks' signs turned off, since they
 
 - A pause of over 5 s counts as a reboot. The leader reopens its store, with a cold cache. If another of three voters is down meanwhile, their shards wait for it, or for `liana reconfigure excuse`.
 - A leader whose clock is over 1 s behind a neighbour's can lose its proof at a restart. So does one whose clock has stepped ahead since it last started.
+  An independent test of restarts showed that with one of three leaders down and another's clock 30 s ahead: a restart of the third stopped writes until the first returned. That breaks no promise, since a restarted voter counts as lost.
 - Raft's messages on a new connection wait for up to one round trip.
 
 ## What gives no sign

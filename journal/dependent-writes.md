@@ -22,14 +22,16 @@ answer to the one before it. Each such *turn* takes several round trips, so a fe
 - **Waiting writes share a chain.** A write that must wait anyway takes the chain of those that are waiting already. So a later write that depends on several of them can follow them all.
 - **A chain can be dissolved.** A retried block may learn that another shard decides it. The log has then turned the rest of its run away, so the queue returns the chain's writes to their session, which chooses again.
 - **A purge depends only on the lists that it clears.**
+- **A merge waits only once.** From format 12 on, one that follows a held write is [relayed in that write's chain](bugs/merges-on-two-shards-are-shed.md), if the connection's own writes show the object to be under 15 KiB.
 
 A write that has waited is refused only if its round trips no longer fit, or if [earlier turns have repeatedly been slower than that](bugs/slow-turn-sheds-writes-that-could-finish.md).
 
 ## What still takes turns
 
 - **Conditions on two shards in turn.** Each such block must see the writes of the one before it, which another shard decides. That takes a commit and a message for each block under any protocol that does not speculate, so a long enough pipeline of them is more than the cluster can carry.
-- **Merges on two shards in turn, with blocks between them.** A shard must be free to turn a merge away for its cost, so a merge goes through no outbox.
+- **Merges into larger objects on two shards in turn, with blocks between them.** A shard must be free to turn those away for their cost, together with the rest of their run, so they go through no outbox. Before format 12, no merge does.
 - **A purge behind a link that reaches its list as an inverse write.** It waits for that link's answer, so to clear and refill one such list takes a turn each time.
+  The link comes by way of a third shard, so no one path keeps it ahead of the purge. To let the purge go first and delete the link on arrival was not built: its count would be wrong, and backups, undo and retries would all need the new rule.
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 //! Keeps the writes of a run in order, and relays writes. [`liana_model::pipeline`] has the design.
 
 use liana_engine::Result;
+use liana_model::block::MAX_MERGED_BYTES;
 use liana_model::command::{Operation, OutboxPayload, Outcome, Refusal, Write};
 use liana_model::once::strong_digest;
 use liana_model::pipeline::{Handling, Pipelining, Run};
@@ -42,8 +43,10 @@ impl Applier<'_> {
 
     /// Executes a write from another shard's outbox, and describes it as a block's part.
     pub fn apply_relayed(&mut self, write: Write) -> Result<PendingBlock> {
-        // The parts behind the write cannot be turned away with it, so what the entry has cost must not stop it.
-        let cost_before = std::mem::take(self.cost);
+        // The parts behind the write cannot be turned away with it, so what the entry has cost must not stop it. Only merges
+        // could rewrite without bound, and they get the allowance of a block's.
+        let is_limited = *self.cost > MAX_MERGED_BYTES && write.operation.access().cost().merges > 0;
+        let cost_before = if is_limited { 0 } else { std::mem::take(self.cost) };
         let result = if write.operation.can_be_relayed() {
             let destinations = self.destinations_of(&write.operation, Handling::Own);
             self.with_padding(destinations, |applier| applier.write_passed_on(write))?

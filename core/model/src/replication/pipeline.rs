@@ -15,7 +15,8 @@
 //!
 //! - A single write is *relayed*. The coordinator only puts it in its outbox. The write's own shard checks its condition,
 //!   its `ONCE` key and its expiry, as if it had come straight from the follower. It also expires once the coordinator's primary
-//!   no longer waits for its result.
+//!   no longer waits for its result. The rows behind it cannot be turned away with it, so a merge that is refused for its cost
+//!   fails. A follower therefore relays only the merges into objects that it expects to be small.
 //! - A block without conditions is *delegated*: the earlier block's coordinator decides it in place of its own.
 //!
 //! Every attempt of a block with a `ONCE` key must be decided by one shard. So the follower first asks the block's own
@@ -28,6 +29,7 @@ use super::access::{Access, Target};
 use super::operation::{Block, Digest, Operation};
 pub use super::outcome::Rejection;
 use crate::cluster::Topology;
+use crate::format::Format;
 use crate::{Millis, ShardId};
 
 /// How a write keeps its place among its connection's other writes.
@@ -72,8 +74,7 @@ impl Run {
 }
 
 impl Operation {
-    /// Whether the operation may go through another shard's outbox. A merge may not: a shard must be free to turn it away
-    /// for its cost, and could not then turn away the parts of blocks that follow it.
+    /// Whether the operation may go through another shard's log, once the cluster has [`Operation::format_for_relay`].
     pub fn can_be_relayed(&self) -> bool {
         let write = match self.access() {
             Access::Block(block) => return block.can_be_delegated(),
@@ -83,10 +84,15 @@ impl Operation {
             Access::Single(write) => write,
         };
         match write.target {
-            Target::Object(_) | Target::Link { .. } | Target::Placement(_) => write.cost.merges == 0,
+            Target::Object(_) | Target::Link { .. } | Target::Placement(_) => true,
             Target::NewObject(_) | Target::NewId(_) | Target::Purge(_) => false,
             Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) | Target::Load(_) => false,
         }
+    }
+
+    /// The first format in which the operation may be relayed.
+    pub fn format_for_relay(&self) -> Format {
+        if self.access().cost().merges > 0 { Format::STRICT } else { self.access().format() }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use liana_engine::{DiskError, Read, Space, keys};
 use liana_model::block::{Block, BlockWrite};
-use liana_model::command::{Digest, ObjectEdit, Refusal};
+use liana_model::command::{Digest, ObjectEdit, OutboxPayload, OutboxWrite, Refusal};
 use liana_model::format::Format;
 use liana_model::object::Object;
 
@@ -121,6 +121,27 @@ fn the_limit_on_a_blocks_merges_counts_their_input_only_from_the_format_that_say
             "the flush must end after such an entry"
         );
     }
+}
+
+#[test]
+fn the_relayed_merges_of_one_entry_rewrite_no_more_than_a_block_may() {
+    let mut shard = Shard::new(0);
+    shard.upgrade();
+    let id = shard.some_id();
+    shard.decide(vec![put(id, format!(r#"{{"pad":"{}"}}"#, "x".repeat(1_000_000)))], None);
+    let relayed = |write: BlockWrite| {
+        let write = Write { operation: write.to_operation(), once: None, expires: Millis::MAX };
+        OutboxWrite::new(OutboxPayload::Relayed(Box::new(write)))
+    };
+    let mut writes = vec![relayed(merge(id, "{}")); 20];
+    writes.extend([put(id, "{}"), merge(id, r#"{"small":1}"#)].map(relayed));
+    let delivery = Command::OutboxWrites { from: 1, confirmed: 0, first: 1, writes };
+    let CommandResult::AppliedParts(_, parts) = shard.apply(delivery) else { panic!("no row was applied") };
+    let refused = parts.iter().filter(|(_, part)| {
+        matches!(part.writes[0].1, CommandResult::Final(Outcome::Refused(Refusal::Costly)))
+    });
+    assert_eq!(Vec::from_iter(refused.map(|&(sequence, _)| sequence)), [18, 19, 20]);
+    assert_eq!(shard.data(id).unwrap(), r#"{"small":1}"#);
 }
 
 #[test]

@@ -140,13 +140,25 @@ fn a_list_with_inverses_is_cleared_and_refilled_many_times() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn merges_on_two_shards_follow_the_blocks_between_them() -> Checked {
     let mut cluster = start_with_round_trips(150.0)?;
     let [home, near, _] = ids_in_each_region(&cluster);
     let round = |n| [block([put_json(home, n), put_json(near, n)]), merge(home, n), merge(near, n)];
     save_pipeline(&mut cluster, (0..100).flat_map(round), false)?;
     cluster.audit()
+}
+
+/// One entry could not take all of these, and only the object's own log can turn the rest away together.
+#[test]
+fn merges_into_a_large_object_wait_for_the_block_before_them() -> Checked {
+    let mut cluster = start_with_round_trips(20.0)?;
+    let [home, near, _] = ids_in_each_region(&cluster);
+    let first = block([put(home, "first"), put(near, format!(r#"{{"pad":"{}"}}"#, "x".repeat(900_000)))]);
+    save_pipeline(
+        &mut cluster,
+        [put(near, "before"), first].into_iter().chain((0..22).map(|n| merge(near, n))),
+        false,
+    )
 }
 
 fn assert_count(cluster: &mut Cluster, list: Key, count: u64) -> Checked {

@@ -78,6 +78,8 @@ struct UnansweredWrite {
     held: Option<Box<Held>>,
     /// When the write has started, plus its round trips.
     due_at: Millis,
+    /// The most that an object is expected to hold after this write, or `None` if the write merges into data that has not been seen.
+    object_bytes: Option<usize>,
 }
 
 impl UnansweredWrite {
@@ -108,15 +110,28 @@ impl BlockOrder {
         let reply_id = job.reply_id;
         let places = self.queues.insert(job.group, reply_id, &job.request.operation, cluster.topology);
         let earlier = self.queues.predecessors(&places);
+        let object_bytes = self.object_bytes(job.request.operation.access(), &earlier);
         if earlier.is_empty() {
             job.chain = self.own_chain(&job, places.kind);
             let due_at = cluster.now + job.round_trips(cluster.topology, cluster.shared.me);
-            self.writes
-                .insert(reply_id, UnansweredWrite { places, chain: job.chain.clone(), held: None, due_at });
+            self.writes.insert(
+                reply_id,
+                UnansweredWrite { places, chain: job.chain.clone(), held: None, due_at, object_bytes },
+            );
             return Some(job);
         }
-        self.writes.insert(reply_id, UnansweredWrite { places, chain: None, held: None, due_at: 0 });
+        self.writes
+            .insert(reply_id, UnansweredWrite { places, chain: None, held: None, due_at: 0, object_bytes });
         self.resume(job, cluster).pop().map(|released| released.job)
+    }
+
+    fn object_bytes(&self, access: Access, earlier: &[Predecessor]) -> Option<usize> {
+        let cost = access.cost();
+        match (access, earlier) {
+            _ if cost.merges == 0 => Some(cost.bytes),
+            (Access::Single(_), [last]) => Some(self.writes[&last.reply_id].object_bytes? + cost.bytes),
+            _ => None,
+        }
     }
 
     /// Takes back a write that has not been made: a block that has learnt of its delegate, or a write of a dissolved chain.

@@ -14,6 +14,10 @@ use super::reroute::{Cluster, reroute, restore};
 use super::{BlockOrder, UnansweredWrite, WriteKind};
 use crate::job::{Chain, OrderGroup, Placing, ReplyId, WriteJob};
 
+/// A relayed merge fails if its entry has already cost [too much](liana_model::block::MAX_MERGED_BYTES). At this size, all the merges
+/// that a chain may have in flight fit in one entry.
+const MAX_RELAYED_MERGE_BYTES: usize = 15 << 10;
+
 impl BlockOrder {
     /// Sets the job's path, and returns its chain.
     pub(super) fn plan(
@@ -48,10 +52,22 @@ impl BlockOrder {
             .clone()
             .map(|chain| chain.via)
             .find(|&via| cluster.shared.route_status(via).outage.is_none());
-        reroute(job, wanted.unwrap_or(job.shard), may_be_retry);
+        if self.may_leave_own_shard(job, writes().any(|write| write.held.is_some()), cluster) {
+            reroute(job, wanted.unwrap_or(job.shard), may_be_retry);
+        }
         let via = job.first_log()?;
         let chosen = choices.find(|chain| chain.via == via).cloned();
         Some(chosen.unwrap_or_else(|| self.new_chain(via)))
+    }
+
+    /// A merge waits once rather than be relayed, since only its own log can make it wait for room in an entry.
+    fn may_leave_own_shard(&self, job: &WriteJob, follows_held_write: bool, cluster: &Cluster) -> bool {
+        let operation = &job.request.operation;
+        let object_bytes = self.writes[&job.reply_id].object_bytes;
+        operation.access().cost().merges == 0
+            || (follows_held_write
+                && object_bytes.is_some_and(|bytes| bytes <= MAX_RELAYED_MERGE_BYTES)
+                && operation.format_for_relay() <= cluster.topology.format())
     }
 
     /// The chain of a write that follows no other.

@@ -21,7 +21,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
 - Through a proxy, [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.
-- Large blocks of `KEEP` and `LINK.INCR` once got `UNKNOWN` with no fault.
 - A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
@@ -38,7 +37,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.
 - If a cache below the page cache answers [the disk's probe](bugs/hung-reads-fail-idle-node.md), the first write to a leader whose reads hang still fails.
 - Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
-- The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in twelve runs at a11d24e7 and later, of which seven kept filling the disk and four kept pausing leaders. The script now prints the logs if it does.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.

@@ -21,3 +21,5 @@ Refused writes now add to the outbox of an unreachable shard as made ones do, an
 **Second review.** A primary logs no write whose destination has a backlog of over 50,000 rows, and the empty rows count. After that, a write that would have got `CONFLICT` gets `UNAVAILABLE`.
 A write that is refused for a nearly full disk is never logged, and takes no row. A refused delete does, but a smaller one than if it had been made. `refused_writes_towards_an_unreachable_shard_take_bounded_room_and_deletes_go_on` stages this, and failed without the limit.
 The limit is not checked for the rows that a delivered part or a relayed write makes on a second shard, whether it is made or refused there.
+That is right, by our reading. A part is already committed, so to refuse it would only move the backlog to the coordinator, and stall the outbox between two healthy shards. A follower sends no write once one of its shards has had no route for a second.
+So the backlog grows only while followers reach a shard that a leader cannot. Its rows are then on disk alone, and no larger than the writes that made them.

@@ -8,7 +8,7 @@ use liana_model::feed::FeedRetention;
 use liana_model::format::Format;
 use liana_state::EntryPayload;
 
-use super::proposals::ProposalBatch;
+use super::proposals::{ProposalBatch, caps_in_blocks};
 use crate::event::{Applied, Event, ReplyAddress};
 use crate::replica::{Context, Replica};
 
@@ -34,11 +34,12 @@ impl Replica {
         {
             return Err(Refusal::NoPrimary);
         }
+        let source = if let Command::Delivery { from, .. } = command { Some(from) } else { None };
+        let slots = self.node.topology.slots_of(self.shard).len();
+        let caps = caps_in_blocks(&command, self.shard, &self.node.topology);
         if !self.writes.proposals.has_room_for(&command)
-            || !self
-                .writes
-                .id_pace
-                .admit(command.cost().new_ids, self.node.topology.slots_of(self.shard).len())
+            || !self.writes.proposals.has_room_for_caps(caps)
+            || !self.writes.id_pace.admit(command.cost().new_ids, slots, source)
         {
             return Err(Refusal::Overloaded);
         }
@@ -47,6 +48,7 @@ impl Replica {
             proposals.hold_next_entry();
         }
         proposals.push(own_term, reply_to, command);
+        proposals.count_caps(caps);
         Ok(proposals.is_held())
     }
 

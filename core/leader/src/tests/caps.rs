@@ -1,0 +1,29 @@
+//! A shard logs no more blocks of adds with `KEEP` than it can apply in time.
+
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{LinkEdit, Operation, Outcome, Refusal};
+
+use super::cluster::*;
+
+#[test]
+fn a_shard_with_thousands_of_undecided_caps_refuses_only_further_caps() {
+    let mut cluster = Cluster::three_regions();
+    let [own, other] = [0, 1].map(|shard| cluster.ids_on(shard).next().unwrap());
+    let caps = |id1| {
+        let edit = LinkEdit::AddWith { time: None, data: "".into(), if_absent: false, keep: Some(5) };
+        let adds = (0..700).map(|id2| BlockWrite::Link { id1, kind: LIKES, id2, edit: edit.clone() });
+        Operation::Block(Block(BlockWrite::new(put(own, "first")).into_iter().chain(adds).collect()))
+    };
+    cluster.loses = |_| true;
+    for operation in [caps(own), caps(own), caps(own), caps(other), put(own, "plain")] {
+        cluster.propose(FOLLOWER, LEADER, operation);
+        assert_eq!(cluster.take_outcome(FOLLOWER), None);
+    }
+    cluster.propose(FOLLOWER, LEADER, caps(own));
+    assert_eq!(cluster.take_outcome(FOLLOWER), Some(Outcome::Refused(Refusal::Overloaded)));
+
+    cluster.loses = |_| false;
+    cluster.wait(3000);
+    cluster.propose(OTHER_FOLLOWER, LEADER, caps(own));
+    assert!(matches!(cluster.take_outcome(OTHER_FOLLOWER), Some(Outcome::BlockDone(_))));
+}

@@ -5,7 +5,7 @@ CARGO_FLAGS := --release --workspace --locked
 # `make test` runs them.
 SLOW_TESTS := disk::rocks::tests::random:: disk::rocks::tests::tables:: answers_match_rocksdbs
 SLOW_TESTS += a_seed_replays_exactly seeds_that_once_failed_pass
-SLOW_TESTS += a_purge_that_waits_for_an_unreachable_shard no_block_fails_while_busy_shards_move
+SLOW_TESTS += a_purge_that_waits_for_an_unreachable_shard no_block_fails_while_busy_shards_move handovers::rolling_restarts::
 SLOW_TESTS += no_miss_leaves_its_region_or_waits no_miss_waits_while_each_leader_restarts
 SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_primary a_thousand_nodes_in_zones one_leader_grows_to_five_regions
 SLOW_TESTS += expiries::a_burst_of the_cluster_ends_a_load_whose_tool_has_gone

@@ -1,10 +1,13 @@
+use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
-use liana_model::command::{Command, Outcome};
+use liana_model::command::{Command, Operation, Outcome, Write};
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::list::List;
+use liana_model::once::Once;
+use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::query::Query;
-use liana_model::{Id, Key};
+use liana_model::{Id, Key, Millis};
 use liana_protocol::peer::{ConnectionEvent, Hedge, Message, Proposal};
 
 use super::cluster::*;
@@ -34,10 +37,11 @@ fn count_friends(cluster: &mut Cluster, id: Id) -> u64 {
 
 /// The clusters in which the primary's deliveries cross the network, where a test can lose them.
 fn without_couriers() -> impl Iterator<Item = Cluster> {
-    let kinds = [(Format::FLEET, Survive::Nothing), (Format::STRICT, Survive::Nothing)];
-    kinds.into_iter().map(|(format, survive)| {
-        Cluster::start(ClusterSpec { format, ..ClusterSpec::uniform(3, 1, 2, survive) })
-    })
+    let sole_voters = |format| ClusterSpec { format, ..ClusterSpec::uniform(3, 1, 2, Survive::Nothing) };
+    let mut three_voters = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 3, 2, Survive::Node) };
+    // The followers must come right after the first leader.
+    three_voters.nodes[1..].rotate_left(2);
+    [sole_voters(Format::FLEET), sole_voters(Format::STRICT), three_voters].into_iter().map(Cluster::start)
 }
 
 fn outbox_length(cluster: &Cluster) -> u64 {
@@ -137,6 +141,29 @@ fn a_courier_delivers_no_write_that_shows_its_primary_a_divergence() {
     let bob = propose_friendship(&mut cluster);
     cluster.wait(OUTBOX_RESEND + 300);
     assert_eq!((outbox_length(&cluster), count_friends(&mut cluster, bob)), (1, 0));
+}
+
+/// A follower of the release of format 11 sends the retry of a delegated block in this way.
+#[test]
+fn a_block_that_is_relayed_to_its_delegate_gets_the_replies_of_its_first_attempt() {
+    let mut cluster = Cluster::three_regions();
+    let ids = [0, 1, 2].map(|shard| cluster.ids_on(shard).next().unwrap());
+    let block = Block(ids.map(|id| BlockWrite::new(put(id, "data")).unwrap()).into());
+    let once = Some(Once { digest: [7; 16], key_hash: Some([7; 15]) });
+    let write = Write { operation: Operation::Block(block), once, expires: Millis::MAX };
+    let mut replies = |shard, handling| {
+        let pipelining = Pipelining { run: Run { id: 1, is_first: true }, handling };
+        let command = Command::Pipelined(write.clone(), pipelining);
+        let proposal = Proposal { shard, origin: FOLLOWER, request: shard.into(), term: None, command };
+        cluster.send(FOLLOWER, LEADER, Message::Propose(proposal));
+        match cluster.take_outcome(FOLLOWER) {
+            Some(Outcome::BlockDone(receipt)) => receipt.replies,
+            other => panic!("the block got {other:?}"),
+        }
+    };
+    let first = replies(1, Handling::Delegated);
+    assert_eq!(Vec::from_iter(first.values().map(|&(is_new, _)| is_new)), [1; 3]);
+    assert_eq!(replies(0, Handling::Relayed { to: 1, expires: Millis::MAX }), first);
 }
 
 /// Tells the primary alone of a position on another branch.

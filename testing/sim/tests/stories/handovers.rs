@@ -9,8 +9,9 @@ use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Operator, SECOND};
 
-use crate::blocks::block;
+use crate::blocks::{block, ids_in_each_region};
 use crate::fixtures::*;
+use crate::pipelines::{register, send};
 
 /// A block that makes three ids each other's friends.
 fn triangle(first: Id) -> Operation {
@@ -116,6 +117,34 @@ fn writes_resume_if_a_successor_loses_power_just_after_it_was_named() -> Checked
         let began = cluster.world.now();
         save(&mut cluster, FAR.follower, put(id, "after"))?;
         assert!(cluster.world.now() - began < 2 * SECOND, "after {delay} µs");
+    }
+    Ok(())
+}
+
+/// [`FAR`]'s leader applies the relayed write while it catches up, and then delivers sooner than the primary can.
+#[test]
+fn a_courier_that_has_just_restarted_lets_no_relayed_write_expire() -> Checked {
+    for start_at in (0..60).step_by(10) {
+        let mut setup = three_regions();
+        setup.spec.shards = 3;
+        setup.spec.rtt_ms = vec![vec![0.0, 400.0, 10.0], vec![400.0, 0.0, 20.0], vec![10.0, 20.0, 0.0]];
+        let mut cluster = Cluster::ready(setup)?;
+        let [_, near, far] = ids_in_each_region(&cluster);
+        cluster.clients.allow_failures();
+        cluster.world.kill(FAR.leader);
+        cluster.run_for(6 * SECOND)?;
+        let mut sent = Vec::new();
+        for step in 0..100 {
+            if step == start_at {
+                cluster.world.start(FAR.leader)?;
+            }
+            let relayed = (step == 0).then(|| put(far, "relayed"));
+            let writes = [block([put(near, step), put(far, step)])].into_iter().chain(relayed);
+            let writes = register(&mut cluster, writes, false);
+            sent.extend(send(&mut cluster, NEAR.follower, &writes));
+            cluster.run_for(10 * MS)?;
+        }
+        assert_all_succeed(&mut cluster, sent)?;
     }
     Ok(())
 }

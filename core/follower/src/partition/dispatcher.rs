@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::{
-    ConnectionEvent, ConnectionInput, HeartbeatEntry, IdleConnections, Message, Multiplexer, StreamEvent,
+    ConnectionEvent, ConnectionInput, FailedDial, HeartbeatEntry, IdleConnections, Message, Multiplexer, StreamEvent,
 };
 
 use super::{Input, Output};
@@ -112,9 +112,15 @@ impl Dispatcher {
         }
     }
 
-    /// Must be called whenever a dial ends without a connection. It `was_accepted` if the leader's machine kept it open until the
-    /// handshake timed out. One refusal shows nothing, because a leader that has been without the CPU drops the dials that waited.
-    pub fn dial_failed(&mut self, leader: NodeId, was_accepted: bool, now: Millis) {
+    /// Must be called whenever a dial ends without a connection. One refusal shows nothing, because a leader that has been
+    /// without the CPU drops the dials that waited.
+    pub fn dial_failed(&mut self, leader: NodeId, dial: FailedDial, now: Millis) {
+        if has_crossed(dial, self.mux.topology().distance(self.me, leader)) {
+            for partition in 0..self.mux.workers() {
+                self.mux.inputs(partition).push(Input::AcceptedFromAfar(leader));
+            }
+        }
+        let was_accepted = dial != FailedDial::NotAccepted;
         let is_unreachable =
             |refusals: Option<&Range<Millis>>| refusals.is_some_and(|it| it.end >= it.start + SILENT_AFTER);
         let was_unreachable = is_unreachable(self.refusals.get(&leader));
@@ -177,4 +183,12 @@ impl Dispatcher {
             self.mux.pass(partition, peer, message);
         }
     }
+}
+
+/// Whether the dial was accepted in the leader's region, which is `distance` away, and not by a proxy in this one.
+fn has_crossed(dial: FailedDial, distance: Millis) -> bool {
+    /// No round trip within a region is this long.
+    const FAR: Millis = 5;
+    fail::fail_point!("far-acceptance-ignored", |_| false);
+    matches!(dial, FailedDial::Accepted { round_trip } if round_trip >= FAR.max(distance / 2))
 }

@@ -66,6 +66,8 @@ pub enum Input {
     ClusterConfig(Arc<Topology>),
     /// Says whether the machine of a leader that is not connected now accepts connections.
     AcceptsDials(NodeId, bool),
+    /// A dial that has just timed out had been accepted in that leader's own region.
+    AcceptedFromAfar(NodeId),
     /// Every message that had reached the process by this time has been passed on.
     ReadThrough(Millis),
 }

@@ -3,7 +3,8 @@
 //! Heartbeats stop in both cases. But a region that is cut off must answer from its own copies (promise 7), and one whose
 //! peers lack CPU or bandwidth must not (promise 4). So while a shard has no current replica, the follower asks the
 //! leaders within reach when they last heard from each region. Their network threads answer, and any message counts. The
-//! followers of a region whose leaders hang turn to the other regions, so that region is still heard.
+//! followers of a region whose leaders hang turn to the other regions, so that region is still heard. So is one whose
+//! machines accept the follower's own dials, if the time that this takes rules out a proxy on this side.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,6 +12,7 @@ use std::ops::Range;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now, RegionId};
+use liana_protocol::peer::timing::HANDSHAKE_TIMEOUT;
 use liana_protocol::peer::{Connections, Message};
 
 use super::Source;
@@ -49,6 +51,12 @@ impl Contacts {
         }
         period.end = period.end.max(at);
         self.note_heard_anywhere(region, at);
+    }
+
+    /// Notes that a machine in the region had accepted the dial that has now timed out.
+    pub fn note_accepted_in(&mut self, region: RegionId, now: Now) {
+        self.note_heard(region, now.steady.saturating_sub(HANDSHAKE_TIMEOUT));
+        self.note_heard(region, now.steady);
     }
 
     fn note_heard_anywhere(&mut self, region: RegionId, at: Millis) {

@@ -38,6 +38,18 @@ pub enum ConnectionEvent {
     Message(Message),
 }
 
+/// How a dial has ended without a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FailedDial {
+    /// It was refused, closed, or not answered at all.
+    NotAccepted,
+    /// The peer's machine, or a proxy, has completed TCP's handshake, but no greeting has followed.
+    Accepted {
+        /// The measured round trip to whatever has accepted it.
+        round_trip: liana_model::Millis,
+    },
+}
+
 /// Whole messages on their way from a worker's [`Connections`] to the one that the driver sends from.
 pub struct Outgoing {
     /// The node that the messages are for.

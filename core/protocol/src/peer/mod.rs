@@ -33,7 +33,7 @@ mod visitor;
 pub use authorization::{Forbidden, authorize_follower};
 pub use codec::{Malformed, decode, decode_from_follower, encode};
 pub use config_delta::ConfigDelta;
-pub use connections::{ConnectionEvent, Connections, Outgoing};
+pub use connections::{ConnectionEvent, Connections, FailedDial, Outgoing};
 pub use cursors::{
     CursorAnswer, CursorInquiry, CursorQuestion, FollowerAnswer, FollowerQuestion, SeenCursor,
 };

@@ -3,6 +3,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use liana_security::is_leader;
@@ -47,6 +48,12 @@ pub fn close_if_unreachable(stream: &TcpStream) {
     // No probe is sent while a reply is unacknowledged. This also ends a connection that takes no reply for so long.
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(stream).set_tcp_user_timeout(Some(Duration::from_millis(MAX_INPUT_AGE)));
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.raw.stream.as_fd()
+    }
 }
 
 impl Socket {

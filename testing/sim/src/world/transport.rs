@@ -10,7 +10,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, Visitor};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, FailedDial, Message, Visitor};
 
 use super::environment::{ConnectionId, Environment, Packet, Payload};
 use crate::time::{MS, Micros};
@@ -59,8 +59,8 @@ pub struct Transport {
     pub inbox: Vec<Packet>,
     /// What the process has yet to be told, with the peer that each event concerns.
     pub events: Vec<(NodeId, ConnectionEvent)>,
-    /// The peers whose last dial has brought no connection, and whether their machines accepted it and kept it open.
-    pub failed_dials: BTreeMap<NodeId, bool>,
+    /// The peers whose last dial has brought no connection.
+    pub failed_dials: BTreeMap<NodeId, FailedDial>,
 }
 
 impl Endpoint {
@@ -201,7 +201,8 @@ impl Transport {
                 let was_accepted = !endpoint.is_established && environment.was_accepted(endpoint.connection);
                 self.close(peer, environment);
                 if was_accepted {
-                    self.failed_dials.insert(peer, true);
+                    let round_trip = environment.topology.distance(self.me, peer);
+self.failed_dials.insert(peer, FailedDial::Accepted { round_trip });
                 }
             } else if endpoint.is_established && environment.now() - endpoint.sent_at >= PING_AFTER * MS {
                 connections.send(peer, &Message::Ping);
@@ -347,7 +348,7 @@ impl Transport {
             environment.trace(self.me, format_args!("connection to {peer} down"));
             self.events.push((peer, ConnectionEvent::Down));
         } else {
-            self.failed_dials.insert(peer, false);
+            self.failed_dials.insert(peer, FailedDial::NotAccepted);
         }
     }
 

@@ -44,7 +44,6 @@ fn a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off() ->
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_follower_beside_a_leader_of_the_last_release_refuses_while_remote_leaders_hang() -> Checked {
     let (mut cluster, id) = far_region_behind(in_format(Format::FLEET, three_regions()))?;
     cluster.world.install(FAR.leader, Formats::PREVIOUS)?;

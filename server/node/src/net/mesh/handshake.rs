@@ -4,7 +4,7 @@
 use std::io;
 
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::ConnectionEvent;
+use liana_protocol::peer::{ConnectionEvent, FailedDial};
 use liana_protocol::peer::timing::{REDIAL_AFTER, SILENCE_TIMEOUT};
 use liana_security::KeyWatch;
 use mio::Token;
@@ -60,9 +60,10 @@ impl Mesh {
         self.dialled_at.insert(peer, now.steady);
         let address =
             self.topology.node(peer).peer.as_ref().and_then(|address| self.resolver.resolve(address));
+        self.dialled_addresses.extend(address.map(|address| (peer, address)));
         match address.map(TcpStream::connect) {
             Some(Ok(stream)) => _ = self.add(stream, Some(peer), now),
-            _ => _ = self.failed_dials.insert(peer, false),
+            _ => _ = self.failed_dials.insert(peer, FailedDial::NotAccepted),
         }
     }
 
@@ -142,6 +143,7 @@ impl Mesh {
         self.by_peer.insert(peer, key);
         self.missing.note_connected(peer);
         self.failed_dials.remove(&peer);
+        self.probes.remove(&peer);
         self.events.push((peer, ConnectionEvent::Up(format)));
         tracing::info!(peer = self.topology.node(peer).name, "link up");
         Ok(())

@@ -107,3 +107,33 @@ fn a_message_that_the_peer_could_not_decode_closes_the_connection_unsent() {
     peer::encode(&Message::Ping, &mut ping);
     assert_eq!(received, ping);
 }
+
+/// Returns a port whose queue has room for one connection, and whose process never accepts any.
+fn hung_port() -> (socket2::Socket, SocketAddr) {
+    let port = socket2::Socket::from(std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    port.listen(0).unwrap();
+    let address = port.local_addr().unwrap().as_socket().unwrap();
+    (port, address)
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_leader_whose_queue_of_connections_is_full_still_counts_as_running() {
+    let ((_peer_port, peer), (_http_port, http)) = (hung_port(), hung_port());
+    let _waiting = std::net::TcpStream::connect(peer).unwrap();
+    let mut spec = ClusterSpec::uniform(3, 1, 1, Survive::Region);
+    (spec.nodes[0].peer, spec.nodes[0].http) = (Some(peer.to_string()), http.to_string());
+    let topology = Arc::new(Topology::new(spec).unwrap());
+    let me = topology.present_in(1, Role::Follower).next().unwrap();
+    let poll = Poll::new().unwrap();
+    let mut mesh = Mesh::new(&NodeContext::for_test(topology, me), poll.registry(), &[]).unwrap();
+
+    mesh.dial(0, Now::default());
+    let mut verdicts = (0..1000).filter_map(|_| {
+        std::thread::sleep(Duration::from_millis(10));
+        mesh.tick(&mut Connections::new(6), Now { steady: SILENCE_TIMEOUT, ..Now::default() });
+        mesh.failed_dials.remove(&0)
+    });
+    assert_eq!(verdicts.next(), Some(FailedDial::NotAccepted));
+    assert!(matches!(verdicts.next(), Some(FailedDial::Accepted { .. })));
+}

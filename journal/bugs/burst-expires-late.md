@@ -25,10 +25,18 @@ To refuse puts whose deadline is crowded would rest on a guess at the machine's 
 **Cost.** During a burst a worker deletes as fast as it can, and a client's write may wait behind 16 such commands. Other purges of the worker then run at once too, each at the old rate.
 An object with a TTL takes 8 bytes more, and a shard with deadlines logs a small command every second or two.
 
-**Objects from format 11** at first had only the faster deletes, even after the upgrade. Now a leader adds the deadline to such a row's state as it reads it. Each shard that has ever had a deadline also makes its caches
-drop it once, as many seconds after the finalising as its number, so that the refills are spread out. A replica that restarts before its turn skips that. The simulator first reported a cached state without its deadline as a wrong entry. A follower is not told when a shard changed its format, so its auditor now allows that in any cluster whose config has changed. Rewriting the rows would have changed their versions.
+**Objects from format 11** at first had only the faster deletes, even after the upgrade. Now a leader adds the deadline to such a row's state as it reads it. Caches that lack it [are dropped when it matters](cached-object-outlives-ttl-after-finalising.md). Rewriting the rows would have changed their versions.
 The tests are `objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not` and `objects_of_format_11_expire_late.py`.
 
-Before the finalising, nothing can be hidden: format 11's log lets a write find an overdue object, so a read that had hidden it would be undone.
-
 **Tests.** The two stories `expiries::a_burst_of_*`, in format 11, and the process test `an_overdue_object_is_absent_for_reads_and_writes_before_it_has_been_deleted`.
+
+## Before the finalising
+
+No fix is possible in format 11. Any replica or follower may still run the old release, and any node may be rolled back to it. That release shows an object until an entry of the log has deleted it.
+
+1. **An object cannot be absent before that entry.** If a new follower answered nil, a later `FRESH` read at an old one, or at the same one after a rollback, would show the object again. A put would find it, and keep its links. That undoes a read, which promise 3 forbids.
+2. **The entry cannot always come in time.** Every replica must apply it as the old release does, with one read, one delete and one purge for each object, and none before its deadline. Clients may give any number of objects one deadline, so no machine is fast enough.
+   That release also skips the expiries of a shard that is paused, or has 65,536 unfinished purges.
+3. **No other command of format 11 does the same.** A conditional delete passes a pause and that limit, but forgets the deadline and leaves the links. A later purge would take the links that were added in between, and would be lost with its primary.
+
+What is left is to refuse the read, which breaks the same promise in another way. An old follower does not know the deadline, so its leader would have to empty its cache of the shard every few seconds of a burst. That was not built.

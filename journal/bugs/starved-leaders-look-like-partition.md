@@ -19,5 +19,22 @@ The script holds with pauses of 2.6, 4 and 8 s. `slowly_opening_leaders_leave_st
 
 **Cost.** While a remote voter hangs and the shard has no current replica, reads get `OVERLOADED` from the third second on, even if the follower lacks nothing. It cannot tell. Behind a TCP proxy, so they do for a voter that alone is cut off.
 
-**What cannot be told.** If every process of a region stops for over 2.4 s, followers included, the other regions receive what they would in a partition behind a proxy, and promise 7 demands an answer.
-A leader of the release of format 11 reports nothing, so beside one the follower goes only by what it hears itself.
+**What cannot be told.** If every process of a region stops for over 2.4 s, followers included, a region that reaches it through a nearby proxy receives what it would in a partition, and promise 7 demands an answer.
+
+## During an upgrade
+
+A leader of the release of format 11 reports no contacts, so a follower beside one still served its stale copy. On real processes, with that release's leader in region c and 40 ms between the regions, 60 of 60 reads were stale.
+
+**Fix.** The kernel says how long an accepted dial's round trip was. If that is at least 5 ms and half the configured one, no proxy on this side has accepted it, so the voter's region counts as heard.
+This needs no message and no format. The same run then gave only `OVERLOADED`, and the old value again once the region was cut off.
+
+**Test.** `a_follower_beside_a_leader_of_the_last_release_refuses_while_remote_leaders_hang` was an expected failure.
+
+**Cost.** A region all of whose processes hang now counts as slow too. After a cut, a hold can last for one handshake's timeout longer.
+
+**No fix is possible for the rest.**
+
+- *The follower and its leader both run the old release.* The hung leaders run nothing, and a follower connects only to leaders. So no new code takes part in the answer.
+  Beside a new leader, an old follower holds reads only for a current or a remote replica that is ahead of it. The leader would have to claim writes that it knows nothing of.
+- *A new follower and an old leader reach the other regions through a proxy on their own side.* The follower's dials are accepted at once and stay silent, in a hang and in a partition alike, and its leader's replica is behind in both.
+  Promise 4 forbids the old value in the first, and promise 7 demands it in the second.

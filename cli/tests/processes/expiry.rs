@@ -108,3 +108,27 @@ fn check_objects_from_format_11(is_finalised: bool) {
     std::thread::sleep(Duration::from_millis(5100));
     assert!((1..=8).all(|id| db.data(format!("{id} FRESH")).is_none()), "the defect");
 }
+
+#[test]
+fn objects_that_were_cached_in_format_11_are_hidden_on_every_shard_and_after_a_restart() {
+    for restarts in [false, true] {
+        let env = TestEnv::new();
+        let dev =
+            DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 64 --format 11");
+        let mut db = dev.client("a");
+        let pause = |db: &mut Client| {
+            (0..64).for_each(|shard| _ = db.write_with_retries(&format!("SHARD.PAUSE {shard} 30000")))
+        };
+        db.write_all((1..=100).map(|id| format!("OBJ.PUT {id} story old TTL 8000")));
+        (1..=100).for_each(|id| _ = db.data(id));
+        env.run(&format!("upgrade finalize --connect {}", env.address()));
+        if restarts {
+            dev.fault("kill a-leader-1");
+            dev.fault("start a-leader-1");
+        }
+        pause(&mut db);
+        // No time counts while a shard has no primary.
+        std::thread::sleep(Duration::from_millis(8000 + 5100));
+        assert_eq!((1..=100).filter_map(|id| db.data(format!("{id} FRESH"))).count(), 0);
+    }
+}

@@ -15,6 +15,7 @@
 //!               shard copy ClusterConfig "u"                     when the last watch on a link ends
 //!               shard copy ClusterConfig "v"                     the latest deadline that any object has had
 //!               shard copy ClusterConfig "ve"                    no object has an earlier deadline
+//!               shard copy ClusterConfig "vc"                    the latest deadline that a cached object may lack
 //!               shard copy ClusterConfig "w" name                a fence's number
 //!               shard copy ClusterConfig "x" deadline id         the size of an object that expires
 //!               shard copy ClusterConfig "y"                     the latest bulk load
@@ -276,6 +277,11 @@ impl CopyPrefix {
     /// No deadline in the index is earlier than this row says.
     pub fn earliest_deadline(self) -> RawKey {
         self.table_key(Table::ClusterConfig, &[b"ve"])
+    }
+
+    /// This row exists while caches may hold objects from format 11, which lack their deadlines.
+    pub fn latest_uncached_deadline(self) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"vc"])
     }
 
     /// One object's row in the index.

@@ -44,6 +44,54 @@ impl StateMachine {
         )
     }
 
+    /// Must follow each entry, in the same batch. Returns whether every cache must now drop the shard.
+    ///
+    /// A state that was cached in format 11 lacks its deadline, so no follower can hide it. That matters only if such an object
+    /// becomes overdue before it is deleted. To drop all shards at the change of format would overload the leaders.
+    pub fn review_uncached_deadlines(
+        &mut self,
+        format_before: Format,
+        batch: &mut WriteBatch,
+    ) -> Result<bool> {
+        let prefix = self.prefix;
+        if format_before < Format::STRICT && self.format() >= Format::STRICT && self.latest_deadline > 0 {
+            self.latest_uncached_deadline = self.latest_deadline;
+            batch.save(Space::Graph, prefix.latest_uncached_deadline(), &self.latest_deadline);
+        }
+        if self.latest_uncached_deadline == 0 {
+            return Ok(false);
+        }
+        if self.may_have_overdue() {
+            self.look_up_earliest_deadline(batch)?;
+        }
+        let are_deleted = self.earliest_deadline > self.latest_uncached_deadline;
+        if !are_deleted && !self.may_have_overdue() {
+            return Ok(false);
+        }
+        self.latest_uncached_deadline = 0;
+        batch.delete(Space::Graph, prefix.latest_uncached_deadline());
+        Ok(!are_deleted)
+    }
+
+    /// The primary's report may only be late.
+    fn look_up_earliest_deadline(&mut self, batch: &mut WriteBatch) -> Result<()> {
+        let mut earliest = self.applied.watermark.age;
+        let row = |deadline| self.prefix.expiry(Expiry { deadline, id: 0 });
+        let due = row(self.earliest_deadline)..row(earliest);
+        let mut note = |key: &[u8]| earliest = earliest.min(keys::expiry_of_key(key).deadline);
+        batch.pending_puts(&due).iter().for_each(|key| note(key));
+        batch.engine().scan(Space::Graph, keys::borrow(&due), &mut |key, _| {
+            let is_outdated = batch.is_pending(key);
+            if !is_outdated {
+                note(key);
+            }
+            is_outdated
+        })?;
+        self.earliest_deadline = earliest;
+        batch.save(Space::Graph, self.prefix.earliest_deadline(), &earliest);
+        Ok(())
+    }
+
     /// Gives every object that expires its row in the index, which damage may have taken. Returns the age in the newest of them.
     pub(crate) fn restore_deadlines(
         &mut self,

@@ -195,6 +195,8 @@ pub struct StateMachine {
     latest_deadline: Millis,
     /// See [`StateMachine::earliest_deadline`].
     earliest_deadline: Millis,
+    /// See [`StateMachine::review_uncached_deadlines`]. It is 0 if there is none.
+    latest_uncached_deadline: Millis,
     /// On the catalog's shard, the last history in which every shard has reported its highest type.
     types_reserved_in: HistoryId,
     purges: Purges,
@@ -223,6 +225,7 @@ impl StateMachine {
             highest_type: None,
             latest_deadline: load(engine, &prefix.latest_deadline())?.unwrap_or(0),
             earliest_deadline: load(engine, &prefix.earliest_deadline())?.unwrap_or(0),
+            latest_uncached_deadline: load(engine, &prefix.latest_uncached_deadline())?.unwrap_or(0),
             watches_until: load(engine, &prefix.watches_until())?.unwrap_or(0),
             types_reserved_in: type_numbers::read_reserved_in(engine, prefix, topology)?,
             purges: Purges::read(engine, prefix)?,

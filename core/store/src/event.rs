@@ -116,7 +116,7 @@ pub enum Event {
     },
     /// Takes the place of `Advanced` when a bulk load has closed the shard. The load will add items without announcing any
     /// change, so every cache must drop the shard. None is filled again until the shard has opened. Caches also drop a shard
-    /// once after its change to format 12, if they may hold objects without their deadlines.
+    /// when an object that they may hold from format 11, without its deadline, becomes overdue.
     CachesOutdated {
         /// The replica's shard.
         shard: ShardId,

@@ -1,5 +1,5 @@
 """Remote leaders hang until their kernels' queues of connections are full. A large cluster's dials fill them
-in seconds, and here the script does."""
+in a minute, and here the script does."""
 
 import socket
 import subprocess

@@ -7,7 +7,7 @@
 
 use liana_model::list::List;
 use liana_model::object::Object;
-use liana_model::{Key, Millis, Now, ShardId};
+use liana_model::{Key, Millis, Now, ShardId, expiry};
 use liana_protocol::peer::Message;
 
 use crate::context::PartitionContext;
@@ -70,8 +70,10 @@ impl Auditor {
         let awaited = self.awaited.take_if(|awaited| *awaited == key);
         let Some(cached) = awaited.and_then(|key| view.cache.peek(shard, key)) else { return false };
         context.activity.audits += 1;
-        // Finalising an upgrade changes the config.
-        if !agree(key, cached, fill, view.topology.epoch() > 0) {
+        // A state from format 11 lacks its deadline, and must be gone once that hides the object. Finalising changes the config.
+        let may_lack_deadline =
+            view.topology.epoch() > 0 && !expiry::is_hidden(key, fill, view.watermark(shard).age);
+        if !agree(key, cached, fill, may_lack_deadline) {
             self.mismatches += 1;
             context.activity.mismatches += 1;
             // Every state starts with its version.
@@ -90,11 +92,10 @@ impl Auditor {
 }
 
 /// Two states of a list may hold different numbers of links, so only the links that both hold are compared.
-fn agree(key: Key, cached: &[u8], fill: &[u8], may_be_upgraded: bool) -> bool {
+fn agree(key: Key, cached: &[u8], fill: &[u8], may_lack_deadline: bool) -> bool {
     if key.is_object() {
-        // A state that was cached in format 11 lacks its deadline, until its shard's turn to be dropped.
         return cached == fill
-            || Object::decode(fill).is_some_and(|object| may_be_upgraded && object.encode() == cached);
+            || Object::decode(fill).is_some_and(|object| may_lack_deadline && object.encode() == cached);
     }
     let cached = List::decode(cached);
     let fill = List::decode(fill);

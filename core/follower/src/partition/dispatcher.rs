@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::{
-    ConnectionEvent, ConnectionInput, FailedDial, HeartbeatEntry, IdleConnections, Message, Multiplexer, StreamEvent,
+    ConnectionEvent, ConnectionInput, FailedDial, HeartbeatEntry, IdleConnections, Message, Multiplexer,
+    StreamEvent,
 };
 
 use super::{Input, Output};
@@ -189,6 +190,5 @@ impl Dispatcher {
 fn has_crossed(dial: FailedDial, distance: Millis) -> bool {
     /// No round trip within a region is this long.
     const FAR: Millis = 5;
-    fail::fail_point!("far-acceptance-ignored", |_| false);
     matches!(dial, FailedDial::Accepted { round_trip } if round_trip >= FAR.max(distance / 2))
 }

@@ -202,7 +202,7 @@ impl Transport {
                 self.close(peer, environment);
                 if was_accepted {
                     let round_trip = environment.topology.distance(self.me, peer);
-self.failed_dials.insert(peer, FailedDial::Accepted { round_trip });
+                    self.failed_dials.insert(peer, FailedDial::Accepted { round_trip });
                 }
             } else if endpoint.is_established && environment.now() - endpoint.sent_at >= PING_AFTER * MS {
                 connections.send(peer, &Message::Ping);

@@ -4,12 +4,14 @@ use liana_model::Id;
 use liana_model::cluster::Survive;
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::format::Format;
+use liana_protocol::peer::{Message, StreamEvent};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::blocks::block;
 use crate::everyday_writes::story;
 use crate::fixtures::*;
+use crate::upgrades::finalise;
 
 /// Puts objects on [`SHARD`] whose TTLs all end at one moment, and waits for that.
 fn await_common_deadline(cluster: &mut Cluster, count: usize, bytes: usize) -> Checked<Vec<Id>> {
@@ -101,5 +103,22 @@ fn a_burst_of_objects_that_slow_disks_must_read_is_hidden_in_time() -> Checked {
     for id in samples {
         assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "nil");
     }
+    Ok(())
+}
+
+#[test]
+fn the_finalising_drops_no_cache_while_objects_are_deleted_in_time() -> Checked {
+    let (mut cluster, id) = start_cluster(in_format(Format::FLEET, three_regions()))?;
+    for (ttl, id) in (1000..20_000).step_by(700).zip(cluster.ids_on(SHARD)) {
+        save(&mut cluster, HOME.follower, story(id, ttl))?;
+    }
+    cluster.world.take_captured();
+    finalise(&mut cluster, HOME.follower);
+    cluster.run_for(30 * SECOND)?;
+    let closes = |message: &Message| matches!(message, Message::Stream { event: StreamEvent::Closed, .. });
+    assert!(!cluster.world.take_captured().iter().any(|(_, _, message)| closes(message)));
+    assert_eq!(cluster.world.config_at(FAR.leader).map(|config| config.format()), Some(Format::STRICT));
+    assert_eq!(cluster.model.expiring_objects(), 0);
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "nil");
     Ok(())
 }

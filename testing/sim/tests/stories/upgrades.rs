@@ -9,7 +9,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
-fn finalise(cluster: &mut Cluster, follower: NodeId) {
+pub fn finalise(cluster: &mut Cluster, follower: NodeId) {
     cluster.world.allow_format(Format::STRICT);
     let config = cluster.world.topology().finalized(Format::STRICT).expect("a format may rise");
     let client = cluster.connect(follower);

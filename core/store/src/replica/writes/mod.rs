@@ -43,8 +43,6 @@ pub struct Writes {
     apply_backlog: VecDeque<LogEntry>,
     feed_ends: FeedEnds,
     load_attended_at: Millis,
-    /// The age at which the caches are to drop what they have held since format 11.
-    drops_caches_at: Option<Millis>,
     step_work: StepWork,
 }
 

@@ -4,8 +4,8 @@
 use std::io;
 
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::{ConnectionEvent, FailedDial};
 use liana_protocol::peer::timing::{REDIAL_AFTER, SILENCE_TIMEOUT};
+use liana_protocol::peer::{ConnectionEvent, FailedDial};
 use liana_security::KeyWatch;
 use mio::Token;
 use mio::net::TcpStream;

@@ -66,7 +66,9 @@ def hang_remote_leaders(c_leader=BIN):
     for region in "cab":
         libc.setns(far if region == "c" else near, CLONE_NEWNET)
         for name in f"{region}-leader-1", f"{region}-follower-1":
-            flags = f"--cluster cluster.toml --node {name} --data {name} --threads 1 --memory 32MiB --insecure"
+            flags = (
+                f"--cluster cluster.toml --node {name} --data {name} --threads 1 --memory 32MiB --insecure"
+            )
             program, log = c_leader if name == "c-leader-1" else BIN, open(f"{name}.log", "w")
             nodes[name] = subprocess.Popen([program, "serve", *flags.split()], stdout=log, stderr=log)
     status, output = liana("bootstrap", "--cluster", "cluster.toml")

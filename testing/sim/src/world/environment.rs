@@ -99,6 +99,7 @@ pub struct Environment {
     pub tracing: bool,
     pub duplicates_proposals: bool,
     pub waives_outsiders: bool,
+    pub has_nearby_proxies: bool,
     /// If this is set, it collects each delivered message, as `(sender, receiver, message)`.
     pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The nodes from which cluster configs are being withheld, each with the waiting configs and their
@@ -124,6 +125,7 @@ impl Environment {
             tracing: false,
             duplicates_proposals: false,
             waives_outsiders: false,
+            has_nearby_proxies: false,
             captured: None,
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),

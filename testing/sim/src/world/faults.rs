@@ -177,6 +177,11 @@ impl World {
         self.environment.duplicates_proposals = true;
     }
 
+    /// From now on the time that a dial takes shows nothing, as if a proxy beside the dialler had accepted it.
+    pub fn dial_through_proxies(&mut self) {
+        self.environment.has_nearby_proxies = true;
+    }
+
     /// Lets restarted voters elect a primary although other nodes are out of reach. Real ones do so if the operator starts
     /// empty nodes under those names, or if their config does not have those nodes.
     pub fn waive_outsiders(&mut self) {

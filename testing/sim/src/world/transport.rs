@@ -201,7 +201,8 @@ impl Transport {
                 let was_accepted = !endpoint.is_established && environment.was_accepted(endpoint.connection);
                 self.close(peer, environment);
                 if was_accepted {
-                    let round_trip = environment.topology.distance(self.me, peer);
+                    let acceptor = if environment.has_nearby_proxies { self.me } else { peer };
+                    let round_trip = environment.topology.distance(self.me, acceptor);
                     self.failed_dials.insert(peer, FailedDial::Accepted { round_trip });
                 }
             } else if endpoint.is_established && environment.now() - endpoint.sent_at >= PING_AFTER * MS {

@@ -38,9 +38,11 @@ impl Mesh {
     }
 
     pub(super) fn collect_probes(&mut self) {
-        for (peer, probe) in self.probes.extract_if(.., |_, probe| probe.peer_addr().is_ok()) {
-            self.failed_dials.insert(peer, accepted(&probe));
-        }
+        self.probes.retain(|&peer, probe| {
+            let is_accepted = probe.peer_addr().is_ok();
+            self.failed_dials.extend(is_accepted.then(|| (peer, accepted(probe))));
+            !is_accepted
+        });
     }
 }
 

@@ -32,6 +32,17 @@ impl RocksSnapshot {
         Some(self.inner.borrow_dependent())
     }
 
+    /// Even a page of the newest changes seeks in every table of the feed, one after another, and always to the same blocks.
+    /// The rest of a page is not cached, or a backlog would evict the graph's blocks.
+    fn cache_start_of_page(&self, range: Range<&[u8]>) -> Result<()> {
+        let options = || {
+            let mut options = read_options(self.snapshot());
+            options.fill_cache(true);
+            options
+        };
+        self.read(|view| view.scan(options, Space::Feed, range, &mut |_, _| false))
+    }
+
     /// Runs a read. A snapshot cannot move to a repaired instance, so a read that meets damage fails. Before it fails
     /// it has the engine repair the table, so that the caller finds the lost range among the unreadable ranges.
     fn read<T>(&self, read: impl FnOnce(&StoreView) -> ReadAttempt<T>) -> Result<T> {
@@ -60,6 +71,9 @@ impl Read for RocksSnapshot {
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        if space == Space::Feed {
+            self.cache_start_of_page(range.clone())?;
+        }
         self.read(|view| view.scan(|| read_options(self.snapshot()), space, range, visit))
     }
 }

@@ -305,3 +305,30 @@ fn a_limited_batch_of_gets_returns_the_first_values_and_no_false_absence() {
     let first = view.get_many_within(Space::Graph, &keys, 0).unwrap();
     assert!((1..32).contains(&first.len()) && all.starts_with(&first));
 }
+
+#[test]
+fn only_the_first_page_of_a_feeds_newest_changes_reads_its_tables() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    let values = (0..SHARDS).map(|shard| ((Space::Feed, key(shard, ROWS)), Some(Bytes::new()))).collect();
+    disk.write(&rocks, Batch { values, cleared: Vec::new() });
+    let count_newest = || -> Result<u16> {
+        let mut rows = 0;
+        for shard in 0..SHARDS {
+            rocks.snapshot().scan(
+                Space::Feed,
+                &key(shard, ROWS)[..]..&keys_of(shard).end[..],
+                &mut |_, _| {
+                    rows += 1;
+                    true
+                },
+            )?;
+        }
+        Ok(rows)
+    };
+    assert_eq!(count_newest().unwrap(), SHARDS);
+    for table in disk.files(".sst") {
+        open_for_writing(&table).write_all_at(&vec![0; file_length(&table) as usize], 0).unwrap();
+    }
+    assert_eq!(count_newest().unwrap(), SHARDS);
+}

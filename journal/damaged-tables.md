@@ -55,9 +55,8 @@ With no damage, a get pays for one lock and one look at the empty list of lost r
 
 ### A missing table beside its compaction's output
 
-If a missing table's rows may be in a table that the MANIFEST does not list, the whole store is [salvaged](synced-position.md#wrong-guesses). Two faults leave those files: a MANIFEST that has lost a compaction's edit, and a crash
-during a compaction followed by the loss of an input. Both are within the fault model, as a damaged disk, and the salvage keeps its promises: the replicas are rebuilt from their peers, or refuse until `liana recover`.
-After the second fault a repair would have spared the other shards. It would also give up rows that only the unlisted table still has, which may be their last copy. So the salvage stays, as a known issue.
+A missing table's rows may be in a table that the MANIFEST does not list. Two faults leave those files: a MANIFEST that has lost a compaction's edit, and a crash during a compaction followed by the loss of an input.
+A plain repair would give up rows that only the unlisted table still has, so the repair [salvages that table's range](bugs/missing-table-costs-every-shard.md).
 
 ## How the scrub finds damage early
 

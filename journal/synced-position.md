@@ -66,7 +66,7 @@ A repair never changes a file. It builds a new folder from hard links, and renam
   or a compaction leaves an unlisted table, and a store's first full compaction follows a start at once. One lost table then cost every shard, and a recovery listed the writes of a complete log instead of running them. If no batch is missing,
   a repair is always right, and the only question is whether a salvage would save more. So we now salvage only if an unlisted table can be opened, and has a row in the
   missing table's column family and range that is no newer than that table. The finished output of an interrupted compaction of such rows looks like that of a lost
-  one, so it still causes a salvage. To repair in every case would give up rows that only the unlisted tables have.
+  one, so it still causes a salvage, though [now only of that range](bugs/missing-table-costs-every-shard.md). To repair in every case would give up rows that only the unlisted tables have.
 - We expected every damaged write-ahead log to mean a clean rollback. But the Raft log is flushed every 4 MiB and the graph every 28 MiB. So on a busy node, most of the
   write-ahead log is needed by the graph alone, and damage in that part leaves the graph and the Raft log at different batches.
 - We thought that a missing log file was harmless if it had been empty. But RocksDB then gave the two column families different log numbers, and the start after next saw a gap.

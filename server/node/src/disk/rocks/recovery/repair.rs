@@ -7,6 +7,7 @@
 //! 3. Add the intact start of the MANIFEST, with edits that delete the tables that were left out, and the intact
 //!    start of the write-ahead log, with any batches that [its copy](crate::disk::log_tail) restores.
 //! 4. Open the staging folder. If RocksDB finds another damaged table, add it to the suspects and return to step 2.
+//!    If an unlisted table may have a missing one's rows, [salvage](super::salvage) that range.
 //! 5. Record the lost key ranges, and any loss of synced batches, in the [damage rows](damage_rows).
 //! 6. Keep the damaged originals, and swap the folders.
 //!
@@ -18,9 +19,10 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
-use liana_store::engine::{DiskError, RawKey, Result, StoreDamage};
+use liana_store::engine::{DiskError, RawKey, Result, Space, StoreDamage};
 
 use super::inspect::{Loss, StoreContents};
+use super::salvage::salvage_ranges;
 use super::staging::{StagingFolder, keep_originals};
 use crate::disk::data_folder::STORE;
 use crate::disk::rocks::database::damage_rows;
@@ -31,6 +33,7 @@ use crate::disk::rocks::errors::{io_failure, read_error_as_failure, tables_named
 use crate::disk::rocks::format::files::{
     self, CURRENT, StoreFiles, if_present, manifest_name, table_name, wal_name,
 };
+use crate::disk::rocks::format::manifest::TableMetadata;
 use crate::disk::rocks::format::records;
 use crate::disk::rocks::format::table::{TableFile, TableReader};
 use crate::disk::rocks::keys::hex;
@@ -77,13 +80,13 @@ impl<'a> Repair<'a> {
     /// [`DiskError::Damaged`] if RocksDB still rejects the store and no further table is to blame, or if a salvage
     /// could save rows that a repair would give up.
     pub fn run(&self, message: Option<&str>) -> Result<Repaired> {
-        self.check_unlisted_tables()?;
+        let moved = self.find_moved_tables()?;
         let mut suspects: BTreeSet<_> = self.contents.bad_tables.iter().copied().collect();
         if let Some(message) = message {
             self.add_suspects(&mut suspects, message)?;
         }
         loop {
-            match self.stage(&suspects) {
+            match self.stage(&suspects, &moved) {
                 Err(DiskError::Damaged(message)) if self.add_suspects(&mut suspects, &message)? => {}
                 staged => {
                     return self
@@ -94,26 +97,46 @@ impl<'a> Repair<'a> {
         }
     }
 
-    /// Fails if a table that the MANIFEST does not list may hold rows of a missing table, as it does if the MANIFEST has
-    /// lost a compaction's edit. Any crash may leave other unlisted tables, which are unfinished or have other rows.
-    fn check_unlisted_tables(&self) -> Result<()> {
+    /// Returns the missing tables whose rows may be in a table that the MANIFEST does not list, because a compaction was
+    /// interrupted or its edit was lost. Any crash may leave other unlisted tables, which are unfinished or have other rows.
+    fn find_moved_tables(&self) -> Result<Vec<&'a TableMetadata>> {
         let StoreContents { manifest, bad_tables, .. } = self.contents;
         let folder = &self.data.join(STORE);
         let present = StoreFiles::list(folder).map_err(io_failure)?.tables;
+        let mut moved = Vec::new();
         for &missing in bad_tables.iter().filter(|number| !present.contains_key(number)) {
+            let source = &manifest.tables[&missing];
             for (&number, &size) in
                 present.iter().filter(|(number, _)| manifest.never_listed.contains(number))
             {
-                let table = TableFile { folder, number, size };
-                if TableReader::new(self.data)?.may_hold_rows_of(table, &manifest.tables[&missing])? {
+                if !TableReader::new(self.data)?
+                    .may_hold_rows_of(TableFile { folder, number, size }, source)?
+                {
+                    continue;
+                }
+                if !self.may_salvage_part_of(source.space) {
                     let [missing, unlisted] = [missing, number].map(table_name);
                     return Err(DiskError::Damaged(format!(
                         "{missing} is missing, and its rows may be in {unlisted}, which the MANIFEST does not list"
                     )));
                 }
+                moved.push(source);
+                break;
             }
         }
-        Ok(())
+        Ok(moved)
+    }
+
+    /// A running engine cannot wait for that. A recovery lists the entries of a salvaged Raft log, but not those in an unreadable
+    /// range. And if the space has no table left, there is no replica to spare.
+    fn may_salvage_part_of(&self, space: Space) -> bool {
+        let StoreContents { manifest, bad_tables, .. } = self.contents;
+        self.known.is_none()
+            && space != Space::Log
+            && manifest
+                .tables
+                .iter()
+                .any(|(number, table)| table.space == space && !bad_tables.contains(number))
     }
 
     /// Adds the tables that RocksDB's message names. If it names none, reads every table and adds those that are
@@ -135,7 +158,7 @@ impl<'a> Repair<'a> {
     }
 
     /// Builds and opens the repaired store: steps 2 to 5 above.
-    fn stage(&self, suspects: &BTreeSet<u64>) -> Result<StagedStore<'a>> {
+    fn stage(&self, suspects: &BTreeSet<u64>, moved: &[&TableMetadata]) -> Result<StagedStore<'a>> {
         let folder = StagingFolder::create(self.data).map_err(io_failure)?;
         let mut lost = UnreadableRanges::default();
         let mut removed = Vec::new();
@@ -166,6 +189,10 @@ impl<'a> Repair<'a> {
             self.memory.renew_cache();
         }
         let mut instance = Instance::open(folder.path(), self.memory, OpenMode::Write)?;
+        if !moved.is_empty() {
+            // These rows stay unreadable like the rest of their range, unless a recovery accepts that they may be stale.
+            salvage_ranges(self.data, self.memory, moved, &instance)?;
+        }
         let (unreadable, loss) = self.record_damage(&instance, &lost)?;
         if !lost.ranges().is_empty() {
             // Reopen the store, which writes a new MANIFEST. In the old MANIFEST the table with the damage rows is

@@ -14,6 +14,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
+use bytes::Bytes;
 use liana_store::engine::{Batch, DiskError, Result, Space, StoreDamage};
 use rocksdb::{BottommostLevelCompaction, ColumnFamilyDescriptor, CompactOptions, DB, WriteBatch};
 
@@ -25,26 +26,19 @@ use crate::disk::rocks::database::instance::{Instance, OpenMode, family_name};
 use crate::disk::rocks::database::tuning::{self, StoreMemory};
 use crate::disk::rocks::errors::{classify, empty_table_named, io_failure};
 use crate::disk::rocks::format::files::{StoreFiles, if_present, table_name, wal_name};
+use crate::disk::rocks::format::manifest::TableMetadata;
 use crate::disk::rocks::format::records::{Record, RecordReader};
 use crate::disk::rocks::format::table::{TableFile, TableReader};
 use crate::disk::rocks::keys::UNUSED_KEY;
 use crate::disk::scratch::ScratchFolder;
 
+const PIECE_BYTES: usize = 2 << 20;
+
 /// Replaces the store with a salvaged store, which it leaves closed. `reason` describes the damage for the log.
 pub fn salvage(data: &Path, memory: &StoreMemory, reason: &str) -> Result<()> {
-    let store = data.join(STORE);
-    let files = StoreFiles::list(&store).map_err(io_failure)?;
+    let files = StoreFiles::list(&data.join(STORE)).map_err(io_failure)?;
     let folder = StagingFolder::create(data).map_err(io_failure)?;
-    stage_tables(data, &files, &folder)?;
-    if let Some(last_table) = StoreFiles::list(folder.path()).map_err(io_failure)?.tables.keys().max() {
-        stage_log_table(data, memory, &folder, last_table + 1)?;
-        list_tables_in_a_manifest(data, &folder)?;
-    }
-    let instance = Instance::open(folder.path(), memory, OpenMode::Create)?;
-    merge_tables(&instance);
-    for &number in files.wals.keys() {
-        replay(&store.join(wal_name(number)), &instance)?;
-    }
+    let instance = merge_files(data, memory, &files, &folder)?;
     damage_rows::save(&instance, &mut damage_rows::load(&instance)?, &[StoreDamage::Salvaged])?;
     drop(instance);
 
@@ -52,6 +46,56 @@ pub fn salvage(data: &Path, memory: &StoreMemory, reason: &str) -> Result<()> {
     folder.commit().map_err(io_failure)?;
     log_damage(&format!("{reason}. Whatever could be read has been salvaged"), kept.as_deref());
     Ok(())
+}
+
+/// Replaces the rows that a repaired store has in the ranges of these tables with those that a salvage would give it.
+pub fn salvage_ranges(
+    data: &Path,
+    memory: &StoreMemory,
+    tables: &[&TableMetadata],
+    repaired: &Instance,
+) -> Result<()> {
+    let files = StoreFiles::list(&data.join(STORE)).map_err(io_failure)?;
+    let folder = StagingFolder::create(data).map_err(io_failure)?;
+    let salvaged = merge_files(data, memory, &files, &folder)?;
+    for &&TableMetadata { space, ref keys, .. } in tables {
+        let mut piece = Batch { cleared: vec![(space, keys.clone())], ..Batch::default() };
+        let mut bytes = 0;
+        let mut rows = salvaged.db.raw_iterator_cf(salvaged.family(space));
+        rows.seek(&keys.start);
+        while let Some((key, value)) = rows.item().filter(|(key, _)| *key < &keys.end[..]) {
+            piece.values.insert((space, key.into()), Some(Bytes::copy_from_slice(value)));
+            bytes += key.len() + value.len();
+            if bytes >= PIECE_BYTES {
+                repaired.write(&std::mem::take(&mut piece), None)?;
+                bytes = 0;
+            }
+            rows.next();
+        }
+        rows.status().map_err(classify)?;
+        repaired.write(&piece, None)?;
+    }
+    Ok(())
+}
+
+/// Steps 1 to 4.
+fn merge_files(
+    data: &Path,
+    memory: &StoreMemory,
+    files: &StoreFiles,
+    folder: &StagingFolder,
+) -> Result<Instance> {
+    stage_tables(data, files, folder)?;
+    if let Some(last_table) = StoreFiles::list(folder.path()).map_err(io_failure)?.tables.keys().max() {
+        stage_log_table(data, memory, folder, last_table + 1)?;
+        list_tables_in_a_manifest(data, folder)?;
+    }
+    let instance = Instance::open(folder.path(), memory, OpenMode::Create)?;
+    merge_tables(&instance);
+    for &number in files.wals.keys() {
+        replay(&data.join(STORE).join(wal_name(number)), &instance)?;
+    }
+    Ok(instance)
 }
 
 fn stage_tables(data: &Path, files: &StoreFiles, folder: &StagingFolder) -> Result<()> {

@@ -282,7 +282,6 @@ fn the_output_of_another_spaces_compaction_does_not_add_to_the_cost_of_a_missing
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn the_output_of_its_own_interrupted_compaction_does_not_add_to_the_cost_of_a_missing_table() {
     let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();
@@ -292,6 +291,32 @@ fn the_output_of_its_own_interrupted_compaction_does_not_add_to_the_cost_of_a_mi
     let [.., missing, _, _] = &disk.files(".sst")[..] else { panic!("too few tables") };
     fs::rename(missing, disk.path("store/009999.sst")).unwrap();
     assert_eq!(reported_damage(&disk.open()), None, "the defect: one shard's table has cost every shard");
+}
+
+#[test]
+fn a_recovery_gets_the_rows_that_only_the_output_of_an_interrupted_compaction_has() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, 3, 3);
+    let change = |row, value| Batch {
+        values: [((Space::Graph, key(3, row)), value)].into_iter().collect(),
+        cleared: Vec::new(),
+    };
+    disk.write(&rocks, change(7, None));
+    rocks.flush();
+    disk.write(&rocks, change(8, Some("only in the log".into())));
+    rocks.sync().unwrap();
+    drop(rocks);
+    let [.., missing, _, _] = &disk.files(".sst")[..] else { panic!("too few tables") };
+    fs::rename(missing, disk.path("store/009999.sst")).unwrap();
+    for _start in 0..2 {
+        let rocks = disk.open();
+        assert_eq!((reported_damage(&rocks), unreadable_shards(&rocks)), (None, vec![(Space::Graph, 3)]));
+        disk.assert_right_or_refused(&rocks);
+    }
+    let rocks = disk.open();
+    rocks.accept_loss(Space::Graph, keys_of(3)).unwrap();
+    disk.assert_intact(&rocks);
 }
 
 #[test]

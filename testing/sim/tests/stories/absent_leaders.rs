@@ -5,7 +5,7 @@ use liana_model::format::Format;
 use liana_model::recovery::{CopyState, Declined};
 use liana_model::{Id, NodeId, ShardId};
 use liana_sim::world::{Proofs, Setup};
-use liana_sim::{Checked, Cluster, MS, SECOND, add_node};
+use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -340,12 +340,22 @@ fn an_excused_sole_voter_that_returns_during_a_move_takes_no_write() -> Checked 
     let catalog = topology.catalog_shard();
     let voter_of = |shard| topology.group(shard).voters[0];
     let shard = topology.shards().find(|&it| !topology.group(catalog).has(voter_of(it))).unwrap();
+    let mut operator = Operator::new(0, &cluster);
+    operator.edits = vec![Edit::Home(shard, 1 - topology.home(shard))];
+    let is_joint = |cluster: &Cluster| {
+        let replica = cluster.world.store(voter_of(shard)).and_then(|store| store.replica(shard));
+        replica.is_some_and(|replica| !replica.members().outgoing.is_empty())
+    };
+    while !is_joint(&cluster) {
+        assert!(cluster.world.now() < 60 * SECOND, "the move has not begun");
+        operator.act(&mut cluster)?;
+        cluster.run_for(10 * MS)?;
+    }
     cluster.world.kill(voter_of(shard));
     cluster.run_for(10 * SECOND)?;
     excuse(&mut cluster, voter_of(shard))?;
     cluster.world.start(voter_of(shard))?;
-    _ = reconfigure(&mut cluster, &[Edit::Home(shard, 1 - topology.home(shard))], 20 * SECOND);
-    assert_ne!(cluster.world.topology().home(shard), topology.home(shard));
+    cluster.run_for(20 * SECOND)?;
 
     let (id, follower) = (cluster.ids_on(shard).next().unwrap(), cluster.world.tier(Role::Follower)[0]);
     cluster.clients.allow_failures();

@@ -9,7 +9,7 @@ use liana_client::item;
 use liana_model::cluster::{NodeSpec, Topology};
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Client, DevCluster, TestEnv, eventually, exists, incompressible, scrape};
+use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, exists, incompressible, scrape};
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 /// Tiny caches, so that reads keep going to the replicas that move.
@@ -309,6 +309,25 @@ fn every_node_is_restarted_one_after_another_and_no_write_fails() {
         let writers = futures_util::future::try_join_all(REGIONS.map(|region| write_until(region, &is_done)));
         tokio::runtime::Runtime::new().unwrap().block_on(writers).unwrap();
     });
+}
+
+#[test]
+fn a_region_keeps_its_last_shard_and_so_goes_on_taking_new_objects() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &REGIONS, 10, "--shards 6 --followers 1");
+    let by_default = |request: &str| {
+        let command = format!("reconfigure {request} --connect {}", env.address());
+        let mut process = Process::spawn(&env.path(""), &command, &[("LIANA_ALLOW_EMPTY_REGION", "false")]);
+        (process.wait().success(), process.output())
+    };
+    for (request, is_allowed) in [("home a 2 5", false), ("home a 2", true), ("home b 5", false)] {
+        let (has_succeeded, output) = by_default(request);
+        let is_refused = output.contains("c would be home to no shard");
+        assert_eq!((has_succeeded, is_refused), (is_allowed, !is_allowed), "{output}");
+    }
+    let mut in_c = dev.client("c");
+    let id = in_c.write_with_retries("OBJ.ADD post data").0;
+    assert_eq!(in_c.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1, "c");
 }
 
 #[test]

@@ -56,6 +56,8 @@ impl Process {
         let share = || output.as_file().try_clone().unwrap();
         // A recovery would otherwise wait for six minutes.
         command.env("LIANA_ALLOW_DUPLICATES", "true");
+        // These clusters have so few shards that most moves take a region's last.
+        command.env("LIANA_ALLOW_EMPTY_REGION", "true");
         command.args(arguments.split_whitespace()).current_dir(folder).envs(environment.iter().copied());
         let library = folder.join(fault_injection::LIBRARY);
         if library.exists() {

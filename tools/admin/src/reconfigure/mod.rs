@@ -26,7 +26,7 @@ mod summary;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use liana_client::Client;
 use liana_model::cluster::{Edit, Role, Topology};
 
@@ -49,6 +49,9 @@ pub struct Args {
     /// Record the change, but move no shards yet; `liana reconfigure resume` moves them
     #[arg(long, global = true)]
     no_wait: bool,
+    /// Let a region give up its last shard. It then refuses every new object that has neither NEAR nor another HOME
+    #[arg(long, global = true, env = "LIANA_ALLOW_EMPTY_REGION")]
+    allow_empty_region: bool,
     /// How many shards may move at once
     #[arg(long, global = true, value_name = "N", default_value_t = liana_controller::DEFAULT_AT_ONCE, value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
@@ -140,11 +143,26 @@ fn changed(args: &Args, config: &Topology, region: &OwnRegion) -> Result<Option<
     let desired = edited.as_ref().unwrap_or(config);
     region.check_keeps_a_follower(desired)?;
     standalone::check_reachable(desired)?;
+    if !args.allow_empty_region {
+        check_regions_keep_a_shard(config, desired)?;
+    }
     if args.no_wait && moves_shards && desired.is_changing() {
         edits.push(Edit::Hold);
         return Ok(config.edited(&edits)?);
     }
     Ok(edited)
+}
+
+/// A new id is homed in its follower's region, which it cannot be if no shard is.
+fn check_regions_keep_a_shard(current: &Topology, desired: &Topology) -> Result<()> {
+    for (region, name) in desired.present_regions() {
+        ensure!(
+            summary::homes(current, region) == 0 || summary::homes(desired, region) > 0,
+            "refused: {name} would be home to no shard, and would refuse new objects; leave it a shard, \
+             use `drain` or `retire-region`, or give --allow-empty-region"
+        );
+    }
+    Ok(())
 }
 
 /// A follower's coming or going moves no shard. So it neither waits for the controller, which may be repairing shards for

@@ -1,5 +1,6 @@
 //! Tells the operator what a change will do, before it is recorded.
 
+use liana_model::RegionId;
 use liana_model::cluster::{NodeSpec, Survive, Topology};
 
 pub fn print(current: &Topology, desired: &Topology) {
@@ -28,10 +29,12 @@ fn print_replication_changes(current: &Topology, desired: &Topology) {
     }
 }
 
+/// How many shards the config assigns to the region, apart from the catalog.
+pub fn homes(config: &Topology, region: RegionId) -> usize {
+    (0..config.catalog_shard()).filter(|&shard| config.placement(shard).home == region).count()
+}
+
 fn print_region_changes(current: &Topology, desired: &Topology) {
-    let homes = |config: &Topology, region| {
-        (0..config.catalog_shard()).filter(|&shard| config.placement(shard).home == region).count()
-    };
     let foreign_key_shards = |config: &Topology, region| {
         config.key_shards(region).into_iter().filter(|&shard| config.placement(shard).home != region).count()
     };

@@ -89,9 +89,6 @@ No script was changed.
 - Format 12 has no saved folders, and no golden config.
 - Fourteen stories turn off the signs of lost time, which a server cannot do, so that they reach the rules behind those signs.
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
-- The simulator's model demands that a relayed write is sent with its own expiry or with 0. It does not check that 0 is sent only when no client waits, and no planted defect lets every relayed write expire.
-- Four reproductions of known issues were changed so that they keep failing: `a_block_behind_the_retry_of_a_delegated_block…`, `the_retry_of_a_block_that_its_delegate_has_placed…`, `chain_of_merges_and_blocks_is_shed.py` and `paced_ids_stall_other_links.py`.
-  Their earlier workloads pass in format 11, but no test runs them there. The distance at which the two stories would fail in format 11 is unknown.
 - No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.
 - The simulator's list of the messages that format 11 lacks is kept by hand. It does not look into a proposal's command.
 - The controller runs in one simulator seed in 50.

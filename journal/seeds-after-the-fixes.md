@@ -42,4 +42,4 @@ Commit c1588989 is the last change to the server.
 | 170002629 | [The checker counted a sole voter's term that never reached its disk.](bugs/checker-counts-unsynced-primary.md) | Fixed in the checker |
 
 The first two rows give the same error. A trace cuts each message at 400 characters, which can hide the heartbeat that tells them apart, so raise that limit in `world/environment.rs` to read one.
-The expected failure `rare_seeds_refuse_without_cause.py` replays the three seeds that are listed as suspicions, until one fails.
+The statuses above are those of that time. The seeds that were not traced now give other runs, and can no longer be traced on the present code. The three that are listed as suspicions now pass, which shows nothing.

@@ -37,7 +37,6 @@ class Issue:
     then: str
     scripts: list[str] = field(default_factory=list)
     rust: list[str] = field(default_factory=list)
-    seed_of: str = ""
 
 
 def load() -> list[Issue]:
@@ -51,8 +50,6 @@ def page(issues: list[Issue]) -> str:
             parts += [f"## {likelihood.capitalize()}", meaning]
         for issue in group:
             parts += [f"### {issue.title}", f"**{issue.kind.capitalize()}.** {issue.when} {issue.then}"]
-            if issue.seed_of:
-                parts[-1] += f" Its only test replays the simulator's seeds of commit {issue.seed_of}."
     return "\n\n".join(parts) + "\n"
 
 

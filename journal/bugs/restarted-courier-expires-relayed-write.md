@@ -12,3 +12,5 @@ It then delivered the whole backlog with the next row, sooner than the primary d
 **Test.** The story `a_courier_that_has_just_restarted_lets_no_relayed_write_expire`, which failed without the fix.
 
 **Cost.** None was seen. The primary delivers those rows anyway.
+
+The model cannot see whether a client still waits, so it accepts any early expiry. The clients' own check catches a wrong one, as the planted defect `awaited-relay-expires` shows.

@@ -12,4 +12,7 @@
 
 **Failed attempt.** [The short handover](move-refuses-distant-blocks.md) alone cut the refusals from 112 to 16 of 3,504 blocks, but raised `UNKNOWN` from 136 to 186.
 
-**What is left.** A follower whose only local copy stops needs two round trips to open a remote stream. From about 500 ms, that is more than a block with links may wait. It is a known issue.
+**Found later.**
+
+- [Stopping a very distant region's only copy refused a few blocks](stopping-only-copy-refuses-blocks.md)
+- [A graceful stop lost the receipts that the leader was forwarding](stopping-forwarder-loses-receipts.md)

@@ -124,6 +124,7 @@ impl BlockCollector {
 
     /// Whether a reply still waits for that row of an outbox.
     pub fn awaits(&self, (source, destination): (ShardId, ShardId), sequence: u64) -> bool {
+        fail::fail_point!("awaited-relay-expires", |_| false);
         self.awaited_parts.contains_key(&(source, destination, sequence))
     }
 

@@ -51,7 +51,7 @@ impl Shutdown {
     }
 
     /// Whether the replica's followers should now move to another source. They should move at once if their
-    /// region has another replica, and otherwise only at the end.
+    /// region has another replica, and otherwise only at the end, when they have found a remote one.
     pub fn should_close_streams(self, replica: &Replica, router: &Router) -> bool {
         let mut reachable_members = replica.members().all().filter(|&node| router.connections.is_up(node));
         let region_of = |node| router.topology.region_of(node);

@@ -79,7 +79,9 @@ impl Source {
         };
         let is_enough =
             |replica: &&Replica| replica.is_current(now) || (was_just_activated && may_still_answer(replica));
-        self.replicas.iter().find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip)
+        let stopping = self.node().filter(|_| self.is_stream_ending);
+        let mut staying = self.replicas.iter().filter(|replica| Some(replica.node) != stopping);
+        staying.find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip)
     }
 
     /// The primary, if the source has reached it for long enough to have become current, and has not. The shard is

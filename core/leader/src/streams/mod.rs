@@ -41,8 +41,10 @@ mod subscribers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::change::Change;
+use liana_model::format::Format;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
+use liana_protocol::peer::Message;
 use liana_protocol::peer::{Connections, Health, Primary, StreamEvent};
 use liana_store::{Replica, Store};
 
@@ -198,6 +200,15 @@ impl Streams {
         let followers = self.streams.get(&replica.shard()).into_iter().flat_map(Stream::followers);
         self.leaving.extend(followers.map(|follower| (follower, replica.shard())));
         self.restart(replica, connections);
+    }
+
+    /// Tells the shard's followers that [`Streams::close`] will follow.
+    pub fn announce_end(&self, shard: ShardId, connections: &mut Connections) {
+        for follower in self.streams.get(&shard).into_iter().flat_map(Stream::followers) {
+            if connections.knows(follower, Format::STRICT) {
+                connections.send(follower, &Message::Stream { shard, event: StreamEvent::Ending });
+            }
+        }
     }
 
     /// Whether some follower may not have heard that [`Streams::close`] has ended its stream.

@@ -397,6 +397,7 @@ impl Message {
             }
             Message::ContactRequest { .. } | Message::Contacts { .. } => Format::STRICT,
             Message::Group { message: GroupMessage::Successor { .. }, .. } => Format::STRICT,
+            Message::Stream { event: StreamEvent::Ending, .. } => Format::STRICT,
             _ => Format::FLEET,
         }
     }

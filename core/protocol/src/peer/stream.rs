@@ -89,6 +89,8 @@ pub enum StreamEvent {
     /// The number of the last bulk load that the replica has finished. Unless there is none, it comes before `Opened`, and again
     /// whenever it changes. It is new in format 11.
     Loaded(u64),
+    /// The leader is stopping and will soon close the stream, so the follower should look for another source now. It is new in format 12.
+    Ending,
 }
 
 /// How good a source a replica is, from worst to best.

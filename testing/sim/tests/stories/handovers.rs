@@ -56,7 +56,6 @@ fn no_block_fails_in_any_region_while_a_distant_leader_stops_and_exits() -> Chec
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn no_block_fails_while_the_only_copies_of_a_very_distant_region_stop() -> Checked {
     stop_and_exit_under_blocks(regions_apart(520.0)?)
 }
@@ -147,6 +146,28 @@ fn a_courier_that_has_just_restarted_lets_no_relayed_write_expire() -> Checked {
         assert_all_succeed(&mut cluster, sent)?;
     }
     Ok(())
+}
+
+/// The leader shares no shard before the move, so no connection can show that its pause was no snapshot.
+#[test]
+#[ignore = "a known issue"]
+fn a_sole_voter_that_was_once_paused_stays_up_when_its_shard_first_moves() -> Checked {
+    let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 2, 1, Survive::Nothing) };
+    let mut cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
+    let [paused, follower] = [0, 2];
+    cluster.world.pause(paused);
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.resume(paused);
+    cluster.run_for(10 * SECOND)?;
+    cluster.clients.allow_failures();
+    let mut operator = Operator::new(0, &cluster);
+    operator.edits = vec![Edit::Remove(paused)];
+    let mut sent = Vec::new();
+    for round in 0..150 {
+        operator.act(&mut cluster)?;
+        sent.push(send_triangle(&mut cluster, follower, 1 + 3 * round)?);
+    }
+    assert_all_succeed(&mut cluster, sent)
 }
 
 /// An object's TTL runs by its shard's age. Only the time in which the last entry travels to the successor cannot be counted.

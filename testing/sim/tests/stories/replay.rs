@@ -82,13 +82,3 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
 }
-
-/// These have no stories yet. If their runs shift, the bugs are not thereby fixed.
-#[test]
-#[ignore = "a known issue"]
-fn seeds_whose_refusals_have_not_been_traced_pass() {
-    for seed in [174_047_616, 174_050_253, 174_067_904] {
-        let result = simulate(seed, false).map(drop);
-        assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
-    }
-}

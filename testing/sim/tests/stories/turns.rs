@@ -9,7 +9,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::{block, far_apart, ids_in_each_region};
 use crate::fixtures::*;
-use crate::pipelines::{merge, register, send};
+use crate::pipelines::{codes, merge, register, send};
 
 fn start_with_round_trips(rtt_ms: f64) -> Checked<Cluster> {
     let mut setup = three_regions();
@@ -234,6 +234,24 @@ fn a_write_that_its_session_holds_does_not_outlive_its_key_while_the_clocks_are_
     cluster.world.stop_steady_clock(HOME.follower, cluster.world.now() - sent_at - 10 * MS);
     cluster.world.resume(HOME.follower);
     assert_eq!(cluster.reply(commands[1])?.code(), Some("UNAVAILABLE"));
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_held_write_outlasts_the_correction_of_its_followers_clock() -> Checked {
+    let mut cluster = start_with_round_trips(150.0)?;
+    let [home, near, _] = ids_in_each_region(&cluster);
+    cluster.clients.allow_failures();
+    [HOME, NEAR, FAR].into_iter().for_each(|it| cluster.world.set_clock(it.leader, 100 * SECOND as i64));
+    let rounds = |n| [block([put(home, n), put_json(near, n)]), merge(near, n)];
+    let mut commands = Vec::new();
+    for n in 0..220 {
+        let writes = register(&mut cluster, rounds(n), true);
+        commands.extend(send(&mut cluster, HOME.follower, &writes));
+        cluster.run_for(50 * MS)?;
+    }
+    assert!(codes(&mut cluster, commands)?.iter().all(|code| code == "ok"), "the defect");
     Ok(())
 }
 

@@ -59,6 +59,7 @@ impl PartitionState {
                 source.forget_peer(from, &mut self.context.connections);
                 self.context.to_poll.insert(shard);
             }
+            StreamEvent::Ending => source.is_stream_ending = true,
             StreamEvent::Primary(primary) => {
                 source.set_primary(primary, now);
                 view.sync_with_source(shard, source);

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import ssl
 import subprocess
 import tempfile
 import time
@@ -193,3 +194,20 @@ def test_the_newer_of_two_revocation_lists_counts(connect, cluster, id, tmp_path
     )
     with pytest.raises(liana.Unavailable, match="revoked"):
         client.session().get(query.obj(id))
+
+
+def test_revocations_need_no_hook_of_the_ssl_module(connect, cluster, id, tmp_path):
+    """gevent, eventlet and truststore each make their own kind of socket."""
+
+    class Context(ssl.SSLContext):
+        sslsocket_class = property(lambda _: ssl.SSLSocket, lambda *_: None)
+        sslobject_class = property(lambda _: ssl.SSLObject, lambda *_: None)
+
+    original, _, passwords = cluster
+    keys = shutil.copytree(original / "cluster.keys", tmp_path / "cluster.keys")
+    subprocess.run([LIANA, "keys", "revoke", "a-follower-1"], cwd=tmp_path, check=True)
+    context = Context(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(keys / "ca.pem")
+    options = {"ssl": context, "ssl_ca_certs": shutil.copy(keys / "ca.pem", tmp_path), "retry_for": 0}
+    with pytest.raises(liana.Unavailable, match="revoked"):
+        connect(f"127.0.0.1:{PORT}", password=passwords["read"], **options).session().get(query.obj(id))

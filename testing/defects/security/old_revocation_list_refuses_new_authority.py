@@ -23,9 +23,10 @@ assert is_ready(30)
 module = Path(__file__).resolve().parents[3] / "clients/python/src/liana/_io/revocations.py"
 authority = shutil.copy(CA, f"{TMP}/app")
 context = ssl.create_default_context(cafile=authority)
-runpy.run_path(str(module))["obey_revocations"](context, authority, None)
+client = runpy.run_path(str(module))
 try:
-    context.wrap_socket(socket.create_connection(("127.0.0.1", PORT)), server_hostname="localhost").close()
+    stream = context.wrap_socket(socket.create_connection(("127.0.0.1", PORT)), server_hostname="localhost")
+    client["refuse_if_listed"](stream, client["read_lists"](authority, None))
 except ssl.SSLCertVerificationError as error:
     verdict(True, f"the follower was refused: {error}")
 verdict(False, "the follower was accepted")

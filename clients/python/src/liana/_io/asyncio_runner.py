@@ -10,6 +10,7 @@ from .._core.steps import Plan, T
 from .forks import PerProcess, keep_from_children, this_process
 from .loop import NO_LINGER, Cancellable, Receiver
 from .pool import Pool
+from .revocations import refuse_if_listed
 from .settings import Settings
 
 
@@ -65,6 +66,7 @@ class Runner:
             options["happy_eyeballs_delay"] = 0.25
         try:
             options["ssl"] = self._settings.tls_context
+            protocol.revocation_lists = self._settings.revocation_lists
             async with asyncio.timeout(self._settings.socket_connect_timeout):
                 transport, _ = await loop.create_connection(lambda: protocol, host, port, **options)
             if not transport.is_closing():
@@ -78,19 +80,27 @@ class _Protocol(asyncio.Protocol):
 
     def __init__(self, receiver: Receiver) -> None:
         self._receiver, self._process = receiver, this_process()
+        self.revocation_lists = b""
+        self._refusal: OSError | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         stream = cast(asyncio.Transport, transport)
         if self._process != this_process():
             return stream.abort()
+        try:
+            refuse_if_listed(stream.get_extra_info("ssl_object"), self.revocation_lists)
+        except OSError as error:
+            self._refusal = error
+            return stream.abort()
         keep_from_children(stream)
         self._receiver.connection_made(stream)
 
     def data_received(self, data: bytes) -> None:
-        self._receiver.data_received(data)
+        if not self._refusal:
+            self._receiver.data_received(data)
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._receiver.connection_lost(error)
+        self._receiver.connection_lost(self._refusal or error)
 
 
 def _complete(answered: asyncio.Future[None]) -> None:

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from .._core.monitor import TICK_SECONDS
 from .loop import NO_LINGER, Receiver
+from .revocations import refuse_if_listed
 from .settings import Settings
 
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -78,11 +79,17 @@ class SelectorLoop:
 
     def _connect(self, receiver: Receiver, host: str, port: int) -> None:
         try:
+            lists = self._settings.revocation_lists
             stream = socket.create_connection((host, port), self._settings.socket_connect_timeout)
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             stream.setsockopt(*NO_LINGER)
             if context := self._settings.tls_context:
                 stream = context.wrap_socket(stream, server_hostname=host)
+                try:
+                    refuse_if_listed(stream, lists)
+                except OSError:
+                    stream.close()
+                    raise
             stream.setblocking(False)
         except OSError as error:
             with self._lock:

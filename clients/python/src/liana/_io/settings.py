@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
-from .revocations import obey_revocations
+from .revocations import read_lists
 
 
 @dataclass(frozen=True, repr=False)
@@ -30,13 +30,14 @@ class Settings:
     @cached_property
     def tls_context(self) -> tls.SSLContext | None:
         if isinstance(self.ssl, tls.SSLContext):
-            context = self.ssl
-        elif self.ssl or self.ssl_ca_certs or self.ssl_crl:
-            context = tls.create_default_context(cafile=self.ssl_ca_certs)
-        else:
-            return None
-        obey_revocations(context, self.ssl_ca_certs, self.ssl_crl)
-        return context
+            return self.ssl
+        if self.ssl or self.ssl_ca_certs or self.ssl_crl:
+            return tls.create_default_context(cafile=self.ssl_ca_certs)
+        return None
+
+    @cached_property
+    def revocation_lists(self) -> bytes:
+        return read_lists(self.ssl_ca_certs, self.ssl_crl)
 
     def handshake(self) -> list[tuple[str, ...]]:
         user = (self.username,) if self.username else ()

@@ -30,8 +30,6 @@ use crate::memory::{MemoryBudget, Reservation, response_too_large_for_budget};
 pub use command::Command;
 pub use reply::{Reply, unexpected_reply};
 
-/// With this many requests unanswered, further ones are shed.
-const MAX_IN_FLIGHT: usize = 1024;
 /// A smaller reply is converted to JSON on the thread that serves HTTP.
 const QUICK_TO_CONVERT: usize = 256 << 10;
 
@@ -40,10 +38,9 @@ const QUICK_TO_CONVERT: usize = 256 << 10;
 pub type FollowerConnector =
     Box<dyn Fn(SocketAddr, Millis) -> BoxFuture<'static, io::Result<UnixStream>> + Send + Sync>;
 
-/// What all HTTP connections share in order to reach the follower.
+/// What all HTTP connections share in order to reach the follower. Each has one request at a time, so their limit bounds those.
 pub struct Gateway {
     connect: FollowerConnector,
-    in_flight: Semaphore,
     /// Large replies are converted to JSON one at a time, because each is in memory twice during its conversion.
     converting: Arc<Semaphore>,
 }
@@ -95,7 +92,7 @@ impl Access {
 
 impl Gateway {
     pub fn new(connect: FollowerConnector) -> Gateway {
-        Gateway { connect, in_flight: Semaphore::new(MAX_IN_FLIGHT), converting: Arc::new(Semaphore::new(1)) }
+        Gateway { connect, converting: Arc::new(Semaphore::new(1)) }
     }
 
     /// Sends a command on a new connection. This is for the console's own queries, which belong to no session.
@@ -111,9 +108,6 @@ impl Gateway {
         access: Access,
         reservation: Option<&mut Reservation>,
     ) -> Result<Reply> {
-        let _permit = self.in_flight.try_acquire().map_err(|_| {
-            ApiError::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
-        })?;
         let mut state = session.state.lock().await;
         // If this request is cancelled half-way, the state stays `Broken`, so that no later request receives its
         // reply.

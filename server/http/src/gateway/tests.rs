@@ -32,3 +32,10 @@ async fn an_unanswered_read_is_unavailable_and_only_an_unanswered_write_is_unkno
     let write = closing_follower(Method::DELETE).await.send(Command::new("OBJ.DEL")).await;
     assert_eq!(status_of(write), unknown);
 }
+
+#[tokio::test]
+async fn no_request_is_shed_because_other_connections_are_waiting() {
+    let gateway = Gateway::new(Box::new(|_, _| Box::pin(std::future::pending())));
+    let waiting = (0..2048).map(|_| Box::pin(gateway.send(Command::new("XREAD"))));
+    assert!(futures_util::FutureExt::now_or_never(futures_util::future::select_all(waiting)).is_none());
+}

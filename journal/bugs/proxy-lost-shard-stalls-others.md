@@ -14,4 +14,7 @@
 
 **A second.** At first small writes left a full link too. An independent test then sent one from each of 3,000 clients, and hundreds failed while the proxy shook hands for as many links.
 
-**The cost.** A client's first large write opens a connection. Very many smaller writes to a lost shard, or one client's pipeline of them, can still fill a shared link.
+**Smaller writes.** Three hundred of 50 KB still filled the link. A client with no write in flight now takes the first of up to 256 shared links that stays within 128 KiB. About 200 tiny writes share one, so a burst of 6,000 opened some 30.
+The test is `many_smaller_writes_that_wait_for_a_lost_shard_hold_up_no_other_clients_write`.
+
+**The cost.** A client's first large write opens a connection, and a busy proxy keeps more links. A client must stay on its link while it has writes in flight, so another's pipeline can still fill that link meanwhile.

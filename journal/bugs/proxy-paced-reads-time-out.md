@@ -10,4 +10,4 @@
 
 **Test.** `connections/proxy_paced_reads_time_out.py`, which fails without the fix. `make defects` runs it.
 
-**Cost.** The rest of such a pipeline waits in its socket. It still takes about four times as long as with 0404238f at that distance.
+**Cost.** The rest of such a pipeline waited in its socket, for about four times as long as with 0404238f. It now [moves to a private link](bulk-load-waits-in-socket.md#through-a-proxy).

@@ -72,7 +72,6 @@ fn an_import_without_a_window_gets_every_answer_within_five_seconds() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn an_import_through_a_proxy_gets_every_answer_within_five_seconds() {
     import_without_a_window(200, 500, true);
 }
@@ -116,7 +115,6 @@ fn the_writes_of_a_proxys_clients_do_not_wait_for_each_other() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_deep_pipeline_of_slow_reads_through_a_proxy_is_answered_within_five_seconds() {
     let env = TestEnv::new();
     let _cluster = DevCluster::start(&env, &["a", "b", "c"], 500, "--shards 3");

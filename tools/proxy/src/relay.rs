@@ -140,7 +140,10 @@ impl Relay {
         for id in self.upstream.find_silent_links() {
             self.fail_link(id, Failure::Broken("it has stopped answering".into()));
         }
-        for id in self.upstream.find_cut_off_links() {
+        for id in self
+            .upstream
+            .find_cut_off_links(|owner| self.connections[owner].awaits_only_stuck_queries(self.upstream.now))
+        {
             self.fail_link(id, Failure::Broken("it is cut off from the leaders".into()));
         }
         let connections = self.connections.iter_mut();
@@ -193,6 +196,7 @@ impl Relay {
             self.connections.iter().map(|(id, it)| (it.bytes(), Holder::Connection(id))).chain(links)
         };
         let mut total: usize = holders().map(|(bytes, _)| bytes).sum();
+        self.upstream.has_spare_memory = total < self.memory / 2;
         let mut largest = if total > self.memory { holders().collect() } else { Vec::new() };
         largest.sort_unstable_by_key(|&(bytes, _)| Reverse(bytes));
         for (bytes, holder) in largest {

@@ -167,3 +167,15 @@ fn a_late_answer_names_the_position_that_was_now_when_it_was_asked_for() {
     let lines = lines_until_closed(connection);
     assert!(lines[1].starts_with(&format!("{version}-0")), "{lines:?}");
 }
+
+#[test]
+fn a_read_that_does_not_block_is_sent_again_however_late_its_follower_is_lost() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let mut connection = connect_through(&proxy, "a-follower-2");
+    // The first read keeps the second's reply at the follower.
+    send(&mut connection, "XREAD BLOCK 4000 STREAMS changes:0 0\nXRANGE changes:0 - +\nQUIT\n");
+    sleep(Duration::from_millis(3200));
+    kill_process(cluster.pid("a-follower-2"), Signal::KILL).unwrap();
+    assert_eq!(lines_until_closed(connection), ["*-1", "*0", "+OK"]);
+}

@@ -146,3 +146,19 @@ fn no_more_wide_reads_are_taken_behind_a_write_than_can_be_sent_in_time() {
     cluster.fault("resume a-leader-1");
     assert_eq!(lines_until_closed(replies).iter().filter(|line| *line == "*1000").count(), 40);
 }
+
+#[test]
+fn a_deep_pipeline_is_not_refused_for_its_clients_own_pause_and_ends_at_quit() {
+    let env = TestEnv::new();
+    let _server = env.serve("--threads 1");
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut db = proxy.client();
+    db.put_a_megabyte(1, "x");
+    let small = "OBJ.GET 2\n".repeat(20_000);
+    let commands = format!("{}{small}OBJ.PUT 3 t x\nQUIT\n{small}OBJ.DEL 3\n", "OBJ.GET 1\n".repeat(64));
+    let replies = proxy.send(&commands);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let lines = lines_until_closed(replies);
+    assert_eq!(lines.iter().find(|line| line.starts_with('-')), None);
+    assert_eq!((lines.last().unwrap().as_str(), db.data(3).as_deref()), ("+OK", Some("x")));
+}

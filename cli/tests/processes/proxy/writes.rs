@@ -142,6 +142,15 @@ fn a_read_of_the_feed_from_now_with_a_write_behind_it_outlives_its_follower() {
 
 #[test]
 fn large_writes_that_wait_for_a_lost_shard_hold_up_no_other_clients_write() {
+    expect_no_wait_behind_writes_to_a_lost_shard(24, 500_000);
+}
+
+#[test]
+fn many_smaller_writes_that_wait_for_a_lost_shard_hold_up_no_other_clients_write() {
+    expect_no_wait_behind_writes_to_a_lost_shard(500, 50_000);
+}
+
+fn expect_no_wait_behind_writes_to_a_lost_shard(clients: u64, bytes: usize) {
     let env = TestEnv::new();
     let flags = "--survive nothing --leaders 2 --followers 1 --threads 1 --shards 2 --follower-memory 1GiB";
     let cluster = crate::harness::DevCluster::start(&env, &["a"], 0, flags);
@@ -153,9 +162,9 @@ fn large_writes_that_wait_for_a_lost_shard_hold_up_no_other_clients_write() {
         (0..50).find(|id| direct.call::<(u64, String, String)>(&format!("LOCATE {id}")).2 == leader).unwrap()
     });
     cluster.fault("pause a-leader-2");
-    let put = redis::cmd("OBJ.PUT").arg(lost).arg("post").arg("x".repeat(500_000)).get_packed_command();
-    let waiting = Vec::from_iter((0..24).map(|_| proxy.send(str::from_utf8(&put).unwrap())));
-    eventually("they have arrived", || proxy.metric("commands_total{kind=\"write\"}") == 50 + 24);
+    let put = redis::cmd("OBJ.PUT").arg(lost).arg("post").arg("x".repeat(bytes)).get_packed_command();
+    let waiting = Vec::from_iter((0..clients).map(|_| proxy.send(str::from_utf8(&put).unwrap())));
+    eventually("they have arrived", || proxy.metric("commands_total{kind=\"write\"}") == 50 + clients);
 
     db.write(&format!("OBJ.PUT {healthy} post hello"));
     let first = waiting[0].get_ref();

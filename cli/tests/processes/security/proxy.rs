@@ -3,8 +3,10 @@
 use std::io::Write;
 use std::net::TcpStream;
 
+use rustix::process::{Signal, kill_process};
+
 use super::{Cluster, init, send_sighup};
-use crate::harness::{Client, TestEnv, eventually, timed};
+use crate::harness::{Client, TestEnv, eventually, read_until_closed, timed};
 use crate::proxy::Proxy;
 
 const AUTHORITY: &str = "--ca cluster.keys/ca.pem";
@@ -169,4 +171,35 @@ fn idle_sockets_keep_no_client_out_of_a_proxy() {
         client.write_all(b"OBJ.GET 1\nQUIT\n").unwrap();
         assert!(crate::harness::read_until_closed(client).ends_with("hello\r\n+OK\r\n"));
     }
+}
+
+#[test]
+fn a_proxy_does_not_check_a_password_that_is_pipelined_behind_many_wrong_ones() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let proxy = Proxy::start(&env, AUTHORITY, &[("LIANA_PASSWORD", &cluster.passwords[0])]);
+    let mut socket = TcpStream::connect(&proxy.address).unwrap();
+    let guesses = format!("{}AUTH {}\nQUIT\n", "AUTH wrong\n".repeat(6), cluster.passwords[1]);
+    socket.write_all(guesses.as_bytes()).unwrap();
+    assert_eq!(read_until_closed(socket).matches("-WRONGPASS").count(), 7);
+}
+
+#[test]
+fn a_burst_of_logins_with_one_password_opens_few_links() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let proxy = Proxy::start(&env, AUTHORITY, &[("LIANA_PASSWORD", &cluster.passwords[0])]);
+    let mut clients = Vec::from_iter((0..400).map(|_| TcpStream::connect(&proxy.address).unwrap()));
+    let signal_follower = |signal| kill_process(cluster.nodes[1].pid(), signal).unwrap();
+    signal_follower(Signal::STOP);
+    for client in &mut clients {
+        client.write_all(format!("PING\nAUTH {}\nQUIT\n", cluster.passwords[1]).as_bytes()).unwrap();
+    }
+    // The ping is refused in the turn that begins the login.
+    clients.iter().for_each(|client| _ = client.peek(&mut [0]).unwrap());
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    let sockets = std::fs::read_dir(format!("/proc/{}/fd", proxy.process.pid())).unwrap().count();
+    signal_follower(Signal::CONT);
+    assert!(sockets < 500, "{sockets}");
+    assert!(clients.into_iter().all(|client| read_until_closed(client).ends_with("+OK\r\n+OK\r\n")));
 }

@@ -1,20 +1,25 @@
 //! Splits a connection's input into commands, and starts as many of them as it may.
 //!
-//! A connection pauses for two reasons. If it is *full*, it leaves further input in the socket, where no deadline runs. If a
-//! command *waits* for earlier ones, it goes on receiving, and notes when each command arrived.
+//! A connection pauses for two reasons. If a command *waits* for earlier ones, it goes on receiving, and notes when each command
+//! arrived. If it is *full*, the deadlines of a few further commands do not run yet. More input than that becomes a
+//! [`Backlog`], whose commands are refused once they have waited too long to be answered in time.
 
 use std::collections::VecDeque;
 
 use liana_model::Millis;
-use liana_protocol::resp::{Code, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
+use liana_protocol::resp::{Code, Error, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
+use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
 use super::Connection;
+use super::backlog::Backlog;
 use crate::upstream::{Fit, Upstream};
 
 const MAX_COMMANDS: usize = 16_384;
 /// The commands and unsent replies at which a connection is full.
 pub const MAX_BYTES: usize = 32 << 20;
-const MAX_READ_AHEAD: usize = 1 << 20;
+const FEW_COMMANDS: usize = 64 << 10;
+/// Like [`MAX_BACKLOG_WAIT`], for a command that changes nothing.
+const MAX_BACKLOG_WAIT_OF_READ: Millis = 3500;
 /// Reads that have waited this long for a write may never be sent, so they no longer keep later commands in the socket.
 const STUCK_AFTER: Millis = 1500;
 /// The limit on a command, and on the replies, of a client that has not logged in.
@@ -37,6 +42,11 @@ pub enum Step {
 pub struct Intake {
     is_full: bool,
     pub is_waiting: bool,
+    backlog: Option<Box<Backlog>>,
+    /// The thread had memory to spare for a backlog, at the last turn.
+    may_read_ahead: bool,
+    /// When the connection was last found full.
+    full_at: Millis,
     /// The next command is at least this long.
     needed: usize,
     /// How many bytes have been received, and what that count was at each time when some arrived.
@@ -51,6 +61,24 @@ pub struct Intake {
 impl Intake {
     pub fn is_paused(&self) -> bool {
         self.is_full || self.is_waiting
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.backlog.is_some()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.backlog.as_ref().map_or(0, |backlog| backlog.bytes())
+    }
+
+    /// The refusal of the command that is being taken, if the connection's own earlier commands have kept it too long.
+    pub fn refusal(&self, changes_nothing: bool) -> Option<Error> {
+        let waited = self.backlog.as_ref().map(|backlog| self.full_at.saturating_sub(backlog.sent_at()))?;
+        match changes_nothing {
+            true => (waited >= MAX_BACKLOG_WAIT_OF_READ)
+                .then(|| Code::Overloaded.because("keep fewer reads unanswered")),
+            false => (waited >= MAX_BACKLOG_WAIT).then(backlog_refusal),
+        }
     }
 
     fn note_received(&mut self, bytes: usize, now: Millis) {
@@ -68,6 +96,10 @@ impl Intake {
 
     /// Finds when the command arrived that has this many bytes behind it.
     fn date(&mut self, bytes_behind: usize) {
+        if let Some(backlog) = &self.backlog {
+            self.arrived_at = backlog.sent_at();
+            return;
+        }
         while let Some(&(received, at)) = self.arrivals.front() {
             self.arrived_at = at;
             if received + bytes_behind >= self.received {
@@ -79,17 +111,71 @@ impl Intake {
 }
 
 impl Connection {
-    pub fn wants_input(&self) -> bool {
-        let is_far_ahead = self.intake.is_waiting && self.port.input.len() >= MAX_READ_AHEAD;
-        !self.port.has_input_ended && !self.intake.is_full && !is_far_ahead
+    pub fn can_take_backlog(&self) -> bool {
+        self.intake.has_backlog() && !self.intake.is_paused()
     }
 
-    /// Starts the commands in the input, of which the last `received` bytes are new. `read` is scratch space.
-    pub fn take_commands(&mut self, received: usize, read: &mut ReadRequest, upstream: &mut Upstream) {
+    pub fn wants_input(&self) -> bool {
+        let has_room = match &self.intake.backlog {
+            Some(backlog) => self.intake.may_read_ahead && backlog.has_room(),
+            None if self.is_stranger() && self.intake.is_full => false,
+            None => !self.intake.is_paused() || self.port.input.len() < FEW_COMMANDS,
+        };
+        !self.port.has_input_ended && has_room
+    }
+
+    /// Starts the commands in the input, of which the last `received` bytes are new. `is_drained` says that the socket was asked,
+    /// and had nothing. `read` is scratch space. Returns how much it took from the backlog, which is one piece at most.
+    pub fn take_input(
+        &mut self,
+        received: usize,
+        is_drained: bool,
+        read: &mut ReadRequest,
+        upstream: &mut Upstream,
+    ) -> usize {
         if !self.is_stranger() {
             self.stranger = None;
         }
-        self.intake.note_received(received, upstream.now);
+        let (now, is_paused) = (upstream.now, self.intake.is_paused());
+        if self.intake.is_full {
+            self.intake.full_at = now;
+        }
+        let mut piece = Vec::new();
+        if let Some(backlog) = &mut self.intake.backlog {
+            let old = self.port.input.len() - received;
+            backlog.push(self.port.input.drain(old..).as_slice(), is_drained, now);
+            backlog.note_unread_replies(false, now);
+            if !is_paused {
+                piece = backlog.pop().unwrap_or_default();
+                self.port.input.extend(&piece);
+            }
+        } else {
+            self.intake.note_received(received, now);
+        }
+        self.take_commands(read, upstream);
+        self.review_backlog(upstream);
+        piece.len()
+    }
+
+    fn review_backlog(&mut self, upstream: &Upstream) {
+        let is_stranger = self.is_stranger();
+        let intake = &mut self.intake;
+        if !intake.is_paused() {
+            if intake.backlog.take_if(|backlog| backlog.is_empty()).is_some() {
+                intake.arrivals.clear();
+                self.pacing.is_outrun = false;
+            }
+        } else if self.port.input.len() >= FEW_COMMANDS && !is_stranger {
+            let sent_at = intake.arrivals.front().map_or(upstream.now, |&(_, at)| at);
+            intake.backlog.get_or_insert_with(|| Backlog::new(sent_at).into());
+        }
+        if let Some(backlog) = &mut intake.backlog {
+            intake.may_read_ahead = upstream.has_spare_memory;
+            backlog.note_unread_replies(intake.is_full && self.port.unsent() > MAX_BYTES / 2, upstream.now);
+        }
+    }
+
+    fn take_commands(&mut self, read: &mut ReadRequest, upstream: &mut Upstream) {
         if self.port.input.len() < self.intake.needed {
             return self.intake.date(0);
         }
@@ -103,7 +189,9 @@ impl Connection {
                     self.intake.block_commands = self.intake.block_commands.saturating_sub(1);
                 }
                 Step::Becomes(commands) => _ = input.splice(taken..taken + length, commands),
-                Step::Ends => (taken, self.port.has_input_ended) = (input.len(), true),
+                Step::Ends => {
+                    (taken, self.port.has_input_ended, self.intake.backlog) = (input.len(), true, None)
+                }
                 Step::LacksRoom => {
                     self.intake.is_full = true;
                     break;
@@ -206,6 +294,12 @@ impl Connection {
                 return Step::Taken;
             }
         };
+        if matches!(request, Some(Request::Read))
+            && let Some(error) = self.intake.refusal(true)
+        {
+            self.refuse(&error, upstream);
+            return Step::Taken;
+        }
         let is_private = !upstream.knows_types(&link_types);
         match request {
             Some(Request::Read) => self.take_read(words, read, is_private, upstream),

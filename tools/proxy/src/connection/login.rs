@@ -60,7 +60,7 @@ impl Connection {
         };
         self.close_private_link(upstream);
         let is_early = login.is_some() && self.intake.arrived_at < self.wrong_passwords.checks_from;
-        let is_accepted = login.is_none() || (!is_early && upstream.has_accepted(&account));
+        let is_accepted = login.is_none();
         let reason = "too many wrong passwords; wait for each reply before trying again";
         let login = PendingLogin {
             account,
@@ -82,7 +82,13 @@ impl Connection {
     /// Makes the next attempt. A client can do nothing without its login, so that is tried again until its deadline.
     fn check_password(&mut self, number: u64, upstream: &mut Upstream) {
         let login = login_of(&mut self.queue, number);
-        if upstream.now < login.retry_at {
+        if login.refusal.is_some() {
+            return;
+        }
+        if upstream.has_accepted(&login.account) {
+            return self.accept_login(number, upstream);
+        }
+        if upstream.now < login.retry_at || !upstream.may_check(&login.account) {
             return;
         }
         let Some(follower) = upstream.followers.choose(rand::random(), None, &login.tried) else {
@@ -91,15 +97,20 @@ impl Connection {
             return;
         };
         login.tried.push(follower as u16);
-        let link = upstream.open(follower, &login.account, Lane::Private(self.id), self.protocol);
+        let link = upstream.open_for_check(follower, &login.account, self.id);
         self.private_link = Some(link);
         let waiter = Waiter { connection: self.id, number, part: None, round: 0 };
         CommandWriter::new(upstream.links[link].ask(waiter), 1).word("PING");
     }
 
     pub(super) fn accept_login(&mut self, number: u64, upstream: &mut Upstream) {
+        let checked_by = self.private_link.map(|link| upstream.links[link].follower);
         self.close_private_link(upstream);
         let login = login_of(&mut self.queue, number);
+        // While this link lasts, further logins with the password need none of their own.
+        if let Some(follower) = checked_by {
+            upstream.shared_link(follower, &login.account, Lane::Reads);
+        }
         self.account = Some(login.account.clone());
         upstream.renew_role(&login.account);
         let Some(Hello { protocol, name }) = login.hello.take() else {

@@ -7,6 +7,7 @@
 //! - A write, a [block] of writes, or any other command for a follower is [`ordered`].
 //! - A command about the connection itself is [answered here](control).
 
+mod backlog;
 mod block;
 pub mod bulk_loads;
 mod control;
@@ -130,6 +131,7 @@ impl Connection {
     pub fn is_finished(&self) -> bool {
         self.port.has_input_ended
             && !self.intake.is_paused()
+            && !self.intake.has_backlog()
             && self.queue.is_empty()
             && self.port.unsent() == 0
     }
@@ -144,6 +146,7 @@ impl Connection {
         let block = self.block.as_ref().map_or(0, |block| block.bytes());
         size_of::<Self>()
             + self.port.bytes()
+            + self.intake.bytes()
             + self.queue.allocated_bytes()
             + self.order.bytes()
             + self.own_writes.bytes()

@@ -21,6 +21,7 @@ use liana_protocol::resp::{Code, CommandWriter, MAX_BLOCK, Outline, WriteRequest
 use super::feed_reads::{BlockingRead, KEEP_NOW_FOR};
 use super::input::Step;
 use super::queue::{DEADLINE, Queue, State};
+use super::reads::ASK_ANOTHER_AFTER;
 use super::{Connection, encoded, unreachable_follower};
 use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, WriteLoad, code_of};
 
@@ -28,11 +29,11 @@ use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, WriteLoad, code_of}
 const WRITE_DEADLINE: Millis = 4400;
 /// A later attempt would have little chance, and would turn a refusal into an unknown outcome.
 const LAST_RETRY: Millis = 3000;
-/// Its follower may be lost at the very end of its wait.
-const LAST_RETRY_OF_BLOCKING_READ: Millis = MAX_BLOCK + 500;
+/// A query risks nothing, and its follower may be lost at the very end of a blocking read.
+const LAST_RETRY_OF_QUERY: Millis = MAX_BLOCK + 500;
 /// Later commands wait while one is parked, so it gets its error if the rest of its link takes longer than this.
 const PARK_FOR: Millis = 500;
-/// Further writes wait in the socket, where no deadline runs.
+/// Beyond this, the connection is full.
 const MAX_UNANSWERED_BYTES: usize = 4 << 20;
 /// A parked command's error, and its place in the map.
 const PARKED_BYTES: usize = 256;
@@ -241,11 +242,18 @@ impl Connection {
             let id = *draft.id.get_or_insert_with(rand::random);
             let follower =
                 upstream.followers.choose_for_ordered(id, None, &Tried::new()).expect("none has been tried");
-            upstream.shared_link(follower, self.account(), Lane::Writes)
+            upstream.shared_link(follower, self.account(), Lane::Writes(0))
         });
         upstream.links[link]
             .write_load
             .admits(WriteLoad::weight(draft.commands.len(), draft.bytes), tied_to.is_some())
+    }
+
+    /// Whether the connection has waited long, and only for queries that do not block, which another attempt cannot harm.
+    pub fn awaits_only_stuck_queries(&self, now: Millis) -> bool {
+        let is_quick = |it: &Ordered| it.kind == Kind::Query && it.blocking_read.is_none();
+        self.queue.unanswered().next().is_some_and(|(_, arrived_at)| now >= arrived_at + ASK_ANOTHER_AFTER)
+            && self.queue.unanswered().all(|(state, _)| matches!(state, State::Ordered(it) if is_quick(it)))
     }
 
     fn is_on_shared_link(&self) -> bool {
@@ -253,6 +261,10 @@ impl Connection {
     }
 
     pub(super) fn submit(&mut self, mut draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
+        if let Some(error) = self.intake.refusal(draft.kind == Kind::Query) {
+            self.refuse(&error, upstream);
+            return Step::Taken;
+        }
         if let Some(step) = self.delay_of(&mut draft, upstream) {
             return step;
         }
@@ -314,7 +326,11 @@ impl Connection {
         let link = match self.order.link {
             _ if ordered(&mut self.queue, number).is_private => self.private_link(follower, upstream),
             Some(link) if self.order.unanswered > 1 && upstream.links.contains_key(link) => link,
-            _ => upstream.shared_link(follower, self.account(), Lane::Writes),
+            _ => {
+                let command = ordered(&mut self.queue, number);
+                let weight = WriteLoad::weight(1 + command.queued, command.text.len());
+                upstream.link_for_write(follower, self.account(), weight)
+            }
         };
         self.order.link = Some(link);
         let (command, link) = (ordered(&mut self.queue, number), &mut upstream.links[link]);
@@ -377,8 +393,7 @@ impl Connection {
         for (number, error) in std::mem::take(&mut self.order.parked) {
             let age = upstream.now - self.queue.arrived_at(number);
             let command = ordered(&mut self.queue, number);
-            let is_early =
-                age < if command.blocking_read.is_some() { LAST_RETRY_OF_BLOCKING_READ } else { LAST_RETRY };
+            let is_early = age < if command.kind == Kind::Query { LAST_RETRY_OF_QUERY } else { LAST_RETRY };
             let could_apply_twice = command.may_have_taken_effect
                 && (command.kind == Kind::Unrepeatable || command.began.elapsed() > SEND_WITHIN);
             // A read behind an unanswered write has not begun, as far as its client can tell.

@@ -1,9 +1,12 @@
 //! Lets the parts of a connection's reads onto the links a few at a time.
 //!
 //! A follower replies to a link's commands in order, so each of them delays the commands of all other connections. A part stops
-//! counting once it has a ticket: a slow shard must not hold up the items of the others.
+//! counting once it has a ticket: a slow shard must not hold up the items of the others. A deep pipeline that this would make late moves
+//! to its private link, where it delays nobody.
 
 use std::collections::VecDeque;
+
+use liana_model::Millis;
 
 use super::Connection;
 use super::queue::State;
@@ -16,17 +19,19 @@ const INITIAL_LIMIT: usize = 64;
 const MAX_LIMIT: usize = 256;
 /// The limit falls to as many items as would fit in this, if all were as large as a recent one.
 const ANSWER_BYTES: usize = 8 << 20;
+const MAX_PACED_WAIT: Millis = 250;
 
 pub struct Pacing {
     /// The numbers of the reads that may have parts left to send.
     pub backlog: VecDeque<u64>,
     in_flight: usize,
     limit: usize,
+    pub is_outrun: bool,
 }
 
 impl Default for Pacing {
     fn default() -> Pacing {
-        Pacing { backlog: VecDeque::new(), in_flight: 0, limit: INITIAL_LIMIT }
+        Pacing { backlog: VecDeque::new(), in_flight: 0, limit: INITIAL_LIMIT, is_outrun: false }
     }
 }
 
@@ -42,6 +47,14 @@ impl Pacing {
 }
 
 impl Connection {
+    /// Whether the read that is being taken, and the rest of its backlog, must go on the private link.
+    pub(super) fn outruns_pacing(&mut self, now: Millis) -> bool {
+        self.pacing.is_outrun |= self.intake.has_backlog()
+            && !self.pacing.backlog.is_empty()
+            && now >= self.intake.arrived_at + MAX_PACED_WAIT;
+        self.pacing.is_outrun
+    }
+
     /// Sends as many parts as the limit allows, in the order of their reads.
     pub(super) fn send_backlog(&mut self, upstream: &mut Upstream) {
         while let Some(&number) = self.pacing.backlog.front() {

@@ -91,6 +91,11 @@ impl Queue {
         self.entries.front().map(|entry| &entry.state)
     }
 
+    /// The commands that lack an answer, each with the time at which it arrived.
+    pub fn unanswered(&self) -> impl Iterator<Item = (&State, Millis)> {
+        self.entries.iter().filter(|entry| !entry.is_answered()).map(|entry| (&entry.state, entry.arrived_at))
+    }
+
     /// Returns the command's number.
     #[inline]
     pub fn push(&mut self, state: State, bytes: usize, arrived_at: Millis) -> u64 {

@@ -17,7 +17,7 @@ pub const ASK_ANOTHER_AFTER: Millis = READ_TIMEOUT.as_millis() as Millis;
 const MAX_REPLY_BYTES: usize = 3 * MAX_BYTES;
 const INITIAL_WINDOW: usize = 64;
 const MAX_WINDOW: usize = 2048;
-/// Followers must parse each part's copy of a token. Beyond this much, further reads wait in the socket, where no deadline runs.
+/// Followers must parse each part's copy of a token. Beyond this much, the connection is full.
 const MAX_OPTION_BYTES: usize = 8 << 20;
 
 /// Limits a connection's reads in flight to as many as would fit if all were as large as its recent ones.
@@ -75,7 +75,7 @@ impl Connection {
     ) -> Step {
         upstream.metrics.reads.inc();
         upstream.hedges.note_reads(request.items.len());
-        let mut read = Read::new(words, request, is_private);
+        let mut read = Read::new(words, request, is_private || self.outruns_pacing(upstream.now));
         read.own_load = read.own_load.or(self.pinned_load);
         self.window.parts += read.parts.len();
         let (bytes, is_blocked) =

@@ -27,8 +27,9 @@ const KEPT_REPLIES: usize = 64;
 pub enum Lane {
     /// The reads of all of an account's connections, with tickets.
     Reads,
-    /// Their writes. Many writes can make a follower stop reading a connection, so they have their own.
-    Writes,
+    /// Their writes. Many writes can make a follower stop reading a connection, so they have their own, and further ones
+    /// while those are [full](WriteLoad).
+    Writes(u16),
     /// Their questions about [the end of a feed](crate::connection::feed_reads), of which a follower takes few at a time.
     Positions,
     /// One connection's commands that could hold up others, or whose replies depend on its protocol.
@@ -105,6 +106,7 @@ pub struct Link {
     held: VecDeque<Vec<u8>>,
     lease_asked: Stopwatch,
     pub(super) is_greeted: bool,
+    pub(super) checks_password: bool,
     /// The answer to a probe, if there has been one since the last upkeep.
     pub(super) probed: Option<Probed>,
     /// On a private link, the follower has been made to catch up with the connection's writes on other links.
@@ -136,6 +138,7 @@ impl Link {
             held: VecDeque::new(),
             lease_asked: Stopwatch::start(),
             is_greeted: false,
+            checks_password: false,
             probed: None,
             has_own_writes: false,
             must_log_in_again: false,
@@ -239,7 +242,7 @@ impl Link {
         {
             self.send(&[b"AUTH", user, password.as_bytes()], Expected::Greeting);
         }
-        if self.lane == Lane::Writes {
+        if matches!(self.lane, Lane::Writes(_)) {
             self.write_load.add(waiter, WriteLoad::weight(1 + queued, command.len()));
         }
         // Otherwise the follower would make different clients' writes to one item wait for each other.
@@ -306,7 +309,7 @@ impl Link {
             };
             *input = &input[reader.consumed()..];
             if let Some(answer) = &outcome {
-                if self.lane == Lane::Writes {
+                if matches!(self.lane, Lane::Writes(_)) {
                     self.write_load.remove(answer.waiter);
                 }
                 return Ok(outcome);

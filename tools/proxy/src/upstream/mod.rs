@@ -26,7 +26,13 @@ pub use self::followers::Tried;
 pub use self::link::{Answer, Lane, Link, Waiter};
 pub use self::max_request::Fit;
 pub use self::write_load::WriteLoad;
+use crate::connection::ConnectionId;
 use crate::metrics::Metrics;
+
+/// An account has at most this many shared links for writes to one follower.
+const MAX_WRITE_LANES: u16 = 256;
+/// Further logins with one password wait for the outcome of this many.
+const MAX_CHECKS: usize = 64;
 
 slotmap::new_key_type! {
     /// Names one link. A later link to the same follower has another id.
@@ -76,9 +82,14 @@ pub struct Upstream {
     /// How many connections wait for a read.
     pub readers: usize,
     pub is_monitoring: bool,
+    pub has_spare_memory: bool,
     /// The copies of reads' options that have been made since the relay last counted them.
     pub repeated_bytes: usize,
     shared_links: Map<(AccountDigest, usize, Lane), LinkId>,
+    /// How many lanes for writes have ever been used.
+    write_lanes: u16,
+    /// How many links are checking each account's password.
+    checks: Map<AccountDigest, usize>,
     gathering: Vec<LinkId>,
     /// The proxy's own account. If it has a password, it is used only for pings.
     own_account: Rc<Account>,
@@ -113,8 +124,11 @@ impl Upstream {
             metrics,
             readers: 0,
             is_monitoring: false,
+            has_spare_memory: true,
             repeated_bytes: 0,
             shared_links: Map::default(),
+            write_lanes: 1,
+            checks: Map::default(),
             gathering: Vec::new(),
             own_account: Account::new(password.map(|it| Login { user: None, password: it.as_bytes() })),
             chores,
@@ -140,7 +154,8 @@ impl Upstream {
     /// A follower fixes a link's role when it logs in, and a client that logs in now is owed the present role. Every role may read.
     pub fn renew_role(&mut self, account: &Account) {
         for follower in 0..self.followers.health.len() {
-            if let Some(&id) = self.shared_links.get(&(account.digest, follower, Lane::Writes)) {
+            let lanes = (0..self.write_lanes).map(Lane::Writes);
+            for &id in lanes.filter_map(|lane| self.shared_links.get(&(account.digest, follower, lane))) {
                 self.links[id].must_log_in_again = true;
             }
         }
@@ -149,6 +164,18 @@ impl Upstream {
     pub fn open(&mut self, follower: usize, account: &Rc<Account>, lane: Lane, protocol: Protocol) -> LinkId {
         let id = self.links.insert(Link::new(follower, account.clone(), lane, protocol));
         _ = self.chores.send(Chore::Dial(id, self.followers.directory.followers[follower].address.clone()));
+        id
+    }
+
+    pub fn may_check(&self, account: &Account) -> bool {
+        self.checks.get(&account.digest) < Some(&MAX_CHECKS)
+    }
+
+    /// Opens a private link that only tries the account's password.
+    pub fn open_for_check(&mut self, follower: usize, account: &Rc<Account>, owner: ConnectionId) -> LinkId {
+        *self.checks.entry(account.digest).or_default() += 1;
+        let id = self.open(follower, account, Lane::Private(owner), Protocol::Resp3);
+        self.links[id].checks_password = true;
         id
     }
 
@@ -165,6 +192,18 @@ impl Upstream {
         });
         self.links[id].unused_for = 0;
         id
+    }
+
+    /// The first of the account's links for writes that the follower is sure to go on reading, with a write of this weight on it.
+    pub fn link_for_write(&mut self, follower: usize, account: &Rc<Account>, weight: usize) -> LinkId {
+        let has_room = |&lane: &u16| {
+            let id = self.shared_links.get(&(account.digest, follower, Lane::Writes(lane)));
+            id.is_none_or(|&id| self.links[id].write_load.has_room_for(weight))
+        };
+        let lane =
+            (0..MAX_WRITE_LANES).find(has_room).unwrap_or_else(|| rand::random_range(0..MAX_WRITE_LANES));
+        self.write_lanes = self.write_lanes.max(lane + 1);
+        self.shared_link(follower, account, Lane::Writes(lane))
     }
 
     /// How long reads now wait for others to share their packet. It is zero unless the thread is busy.
@@ -214,6 +253,11 @@ impl Upstream {
     pub fn close(&mut self, id: LinkId) -> Option<Link> {
         let mut link = self.links.remove(id)?;
         self.shared_links.remove(&(link.account.digest, link.follower, link.lane));
+        if link.checks_password
+            && let Some(count @ 2..) = self.checks.remove(&link.account.digest)
+        {
+            self.checks.insert(link.account.digest, count - 1);
+        }
         link.port.wake();
         Some(link)
     }

@@ -12,7 +12,8 @@ use liana_model::Millis;
 
 use super::followers::Health;
 use super::link::Probed;
-use super::{Followers, Lane, LinkId, Upstream, Waiter};
+use super::{Followers, Lane, Link, LinkId, Upstream, Waiter};
+use crate::connection::ConnectionId;
 use crate::relay::UPKEEP_EVERY;
 
 /// A shared link is closed after this long without a command, well before a follower would close it.
@@ -101,16 +102,18 @@ impl Upstream {
         silent.map(|(id, _)| id).collect()
     }
 
-    /// Returns the private links whose follower is cut off from the leaders, if another is not.
-    pub fn find_cut_off_links(&self) -> Vec<LinkId> {
+    /// Returns the private links whose follower is cut off from the leaders, if another is not. A connection that
+    /// `can_move_freely` does not wait to see whether the others are cut off too.
+    pub fn find_cut_off_links(&self, can_move_freely: impl Fn(ConnectionId) -> bool) -> Vec<LinkId> {
         let health = &self.followers.health;
         let has_choice = health.iter().any(Health::reaches_leaders);
-        let must_leave = |follower: usize| {
-            has_choice
-                && health[follower].cut_off_since.is_some_and(|at| self.now >= at + LEAVE_CUT_OFF_AFTER)
+        let must_leave = |link: &Link| match (link.lane, health[link.follower].cut_off_since) {
+            (Lane::Private(owner), Some(at)) => {
+                self.now >= at + LEAVE_CUT_OFF_AFTER || can_move_freely(owner)
+            }
+            _ => false,
         };
-        let links = self.links.iter().filter(|(_, link)| !link.lane.is_shared() && must_leave(link.follower));
-        links.map(|(id, _)| id).collect()
+        self.links.iter().filter(|(_, link)| has_choice && must_leave(link)).map(|(id, _)| id).collect()
     }
 
     pub(super) fn probe(&mut self, follower: usize) {

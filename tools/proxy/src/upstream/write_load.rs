@@ -10,7 +10,7 @@ use crate::connection::ConnectionId;
 /// That limit while the follower has memory to spare, and when it has many large clients.
 const HIGHEST_LIMIT: usize = 8 << 20;
 const LOWEST_LIMIT: usize = 128 << 10;
-/// Smaller writes are always admitted. A burst of them would otherwise open a link for each of thousands of clients.
+/// Smaller writes always go on a shared link. A burst of them would otherwise open a link for each of thousands of clients.
 const LARGE_WRITE: usize = 64 << 10;
 /// What a command counts for, beside its text. This also keeps a link below the follower's limit on their number.
 const COMMAND_BYTES: usize = 512;
@@ -30,6 +30,10 @@ impl WriteLoad {
     /// A connection that `is_tied` to the link by earlier writes must wait for those before it can leave, so it may stay longer.
     pub fn admits(&self, weight: usize, is_tied: bool) -> bool {
         weight < LARGE_WRITE || self.total + weight <= if is_tied { HIGHEST_LIMIT } else { LOWEST_LIMIT }
+    }
+
+    pub fn has_room_for(&self, weight: usize) -> bool {
+        self.total == 0 || self.total + weight <= LOWEST_LIMIT
     }
 
     pub fn add(&mut self, waiter: Waiter, weight: usize) {

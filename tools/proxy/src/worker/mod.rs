@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use liana_client::Discovery;
 use liana_client::hedging::TICK;
 use liana_client::timeouts::{ANSWER_WITHIN, CONNECT_WITHIN};
+use liana_protocol::send_times::RECEIVE_BUFFER_BYTES;
 use liana_security::Credentials;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -166,6 +167,7 @@ impl Worker {
 
     async fn welcome(self: Rc<Self>, Accepted { socket, stranger }: Accepted) -> io::Result<()> {
         socket.set_nodelay(true)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
         let socket = TcpStream::from_std(socket)?;
         let (stranger, eviction) = stranger.unzip();
         let id = self.relay().add_connection(stranger);
@@ -236,7 +238,13 @@ impl Worker {
             let has_news = is_listening
                 && socket.receive(&mut connection.port, context, &mut self.scratch.borrow_mut())?;
             let received = connection.port.input.len() - before;
-            connection.take_commands(received, &mut relay.read, &mut relay.upstream);
+            let from_backlog = connection.take_input(
+                received,
+                is_listening && !has_news,
+                &mut relay.read,
+                &mut relay.upstream,
+            );
+            let has_more = connection.can_take_backlog();
             let has_made_room = connection.port.send(socket, context)? && connection.note_sent();
             if connection.is_finished() {
                 break;
@@ -244,13 +252,13 @@ impl Worker {
             let growth = received + connection.port.set_tls_bytes(socket.bytes());
             // A socket that has not been asked for input would not wake this task.
             let has_resumed = !is_listening && connection.wants_input();
-            if !has_news && !has_made_room && !has_resumed {
+            if !has_news && !has_made_room && !has_resumed && !has_more {
                 connection.port.waker = Some(context.waker().clone());
                 relay.note_growth(growth);
                 return Poll::Pending;
             }
             relay.note_growth(growth);
-            turn += received;
+            turn += received + from_backlog;
             if turn >= READ_BYTES {
                 context.waker().wake_by_ref();
                 return Poll::Pending;

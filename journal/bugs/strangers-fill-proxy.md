@@ -11,3 +11,5 @@
 **The test.** `idle_sockets_keep_no_client_out_of_a_proxy`.
 
 **The cost.** A lock that the threads share, taken twice for each connection.
+
+**A race.** A client counted as a stranger until the turn after its login's reply, so it could be evicted although it had been told `OK`. The test failed in five of eight runs on busy cores. It now stops counting before that reply leaves.

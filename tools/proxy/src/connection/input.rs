@@ -133,9 +133,6 @@ impl Connection {
         read: &mut ReadRequest,
         upstream: &mut Upstream,
     ) -> usize {
-        if !self.is_stranger() {
-            self.stranger = None;
-        }
         let (now, is_paused) = (upstream.now, self.intake.is_paused());
         if self.intake.is_full {
             self.intake.full_at = now;
@@ -154,6 +151,10 @@ impl Connection {
         }
         self.take_commands(read, upstream);
         self.review_backlog(upstream);
+        // This comes before the reply to a login is sent, so that no client is evicted after it.
+        if !self.is_stranger() {
+            self.stranger = None;
+        }
         piece.len()
     }
 

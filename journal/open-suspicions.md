@@ -7,8 +7,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A restored TTL is too long if the backup and then the server were stopped, and the moment lies between the two stops. In format 11 it is too short if the shard had no primary during a pause of the backup, so the restore can lack an object that was still served.
 - An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
-- The proxy's `Link::catch_up` takes `UPTO` to bind a shard's whole feed. After a fallback it binds only one item, so a connection's feed may then lack its own write.
-- The Rust client's connection numbers have 16 bits, and failed probes use them up.
 
 ## Refusals and delays
 

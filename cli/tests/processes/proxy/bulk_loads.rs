@@ -110,3 +110,26 @@ fn a_connection_that_has_pinned_a_load_gets_the_same_answers_as_at_a_follower() 
         assert_eq!(client.data(1), None);
     }
 }
+
+#[test]
+fn a_connection_whose_reads_were_asked_again_still_pipelines_its_writes() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let [reached, cut_off] =
+        ["a-follower-1", "a-follower-2"].map(|name| ids_of(&cluster, name).next().unwrap());
+    let reads = [format!("LINK.COUNT {reached} liked_by"), format!("LINK.COUNT {cut_off} likes")];
+    let mut client = proxy.client();
+    let _: Vec<(u64, u64)> = client.pipeline(reads.clone());
+    load_without_second_follower(&env, &cluster, (cut_off, reached));
+    let _: Vec<(u64, u64)> = client.pipeline([0, 1, 1, 1].map(|at| reads[at].clone()));
+    cluster.fault("pause a-leader-1");
+    let put = format!("OBJ.PUT {reached} post x");
+    std::thread::scope(|scope| {
+        scope
+            .spawn(|| -> Vec<redis::Value> { client.pipeline([put.clone(), reads[0].clone(), put.clone()]) });
+        harness::eventually("the read is taken", || proxy.metric("commands_total{kind=\"read\"}") == 7);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        assert_eq!(proxy.metric("commands_total{kind=\"write\"}"), 2);
+        cluster.fault("resume a-leader-1");
+    });
+}

@@ -179,3 +179,28 @@ fn a_read_that_does_not_block_is_sent_again_however_late_its_follower_is_lost() 
     kill_process(cluster.pid("a-follower-2"), Signal::KILL).unwrap();
     assert_eq!(lines_until_closed(connection), ["*-1", "*0", "+OK"]);
 }
+
+#[test]
+fn a_short_blocking_read_behind_a_slow_write_still_blocks() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let mut other = cluster.client("a");
+    let shard = locate(&mut other, 1).0;
+    for address in [env.address(), proxy.address] {
+        let mut connection = BufReader::new(TcpStream::connect(address).unwrap());
+        cluster.fault("pause a-leader-1");
+        send(
+            &mut connection,
+            &format!("OBJ.PUT 1 post x\nXREAD BLOCK 1500 STREAMS changes:{shard} $\nQUIT\n"),
+        );
+        sleep(Duration::from_millis(1500));
+        cluster.fault("resume a-leader-1");
+        connection.read_line(&mut String::new()).unwrap();
+        for _ in 0..5 {
+            sleep(Duration::from_millis(200));
+            other.write_with_retries("OBJ.PUT 1 post later");
+        }
+        let lines = lines_until_closed(connection);
+        assert!(lines.contains(&"later".into()), "{lines:?}");
+    }
+}

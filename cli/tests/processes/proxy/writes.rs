@@ -185,3 +185,22 @@ fn no_write_is_sent_to_a_follower_that_says_that_it_is_cut_off() {
             && proxy.metric("retries_total") == before
     });
 }
+
+#[test]
+fn a_saved_write_is_acknowledged_although_its_reply_is_behind_a_timeout() {
+    let env = TestEnv::new();
+    let cluster = crate::harness::DevCluster::start(
+        &env,
+        &["a", "b"],
+        20,
+        "--survive nothing --followers 1 --shards 2",
+    );
+    let proxy = Proxy::start(&env, "", &[]);
+    let mut db = cluster.client("a");
+    let [near, far] = ["a", "b"].map(|home| db.write_with_retries(&format!("OBJ.ADD post x HOME {home}")).0);
+    cluster.fault("isolate b");
+    // The first command gives the connection a private link, whose replies come in order.
+    let block = format!("MULTI\nOBJ.ADD post y HOME a\nOBJ.PUT {far} post y\nEXEC");
+    let lines = lines_until_closed(proxy.send(&format!("LOCATE 1\n{block}\nOBJ.PUT {near} post y\nQUIT\n")));
+    assert_eq!(lines.iter().filter(|line| line.starts_with("-UN")).count(), 1, "{lines:?}");
+}

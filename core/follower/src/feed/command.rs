@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage, PageStamps};
 use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
-use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
+use liana_protocol::resp::{Code, Error, FeedCommand, MAX_BLOCK, stream_name};
 
 use super::reply;
 use super::stream::{Progress, Stream};
@@ -218,7 +218,9 @@ impl PendingCommand {
 
     /// Whether the command has no entry yet, and may still block.
     fn is_waiting_for_entries(&self, now: Now) -> bool {
-        self.held_bytes == 0 && now.since(self.job.arrived_at) < self.block()
+        self.held_bytes == 0
+            && now.since(self.started_at.steady) < self.block()
+            && now.since(self.job.arrived_at) < MAX_BLOCK
     }
 
     fn block(&self) -> Millis {

@@ -43,6 +43,12 @@ impl BlockingRead {
         self.words.iter().any(|word| word == b"$")
     }
 
+    /// The command for a first attempt that begins this late. It blocks for its whole time, as far as its deadline allows.
+    pub fn delayed(&mut self, age: Millis) -> Vec<u8> {
+        self.block = MAX_BLOCK.min(self.block + age);
+        self.resumed(age)
+    }
+
     /// The command for an attempt that begins this long after the read arrived.
     pub fn resumed(&mut self, age: Millis) -> Vec<u8> {
         self.words[self.block_at] = self.block.saturating_sub(age).max(1).to_string().into();

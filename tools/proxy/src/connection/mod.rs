@@ -267,8 +267,7 @@ impl Connection {
     #[inline]
     fn release_replies(&mut self, upstream: &mut Upstream) {
         for outdated in self.queue.release(&mut self.port.output) {
-            reads::read_of(&mut self.queue, outdated).begin_next_round();
-            self.start_read(outdated, upstream);
+            self.start_read_again(outdated, upstream);
         }
         self.port.wake();
     }

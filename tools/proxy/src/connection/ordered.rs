@@ -25,7 +25,8 @@ use super::reads::ASK_ANOTHER_AFTER;
 use super::{Connection, encoded, unreachable_follower};
 use crate::upstream::{Lane, LinkId, Tried, Upstream, Waiter, WriteLoad, code_of};
 
-/// A write is given up before other commands are, so that a read which waited for it can still be answered.
+/// A write is given up this early if another command waits for it. Otherwise it must outlast the follower's own timeouts, since on
+/// a private link its reply may be behind one of those.
 const WRITE_DEADLINE: Millis = 4400;
 /// A later attempt would have little chance, and would turn a refusal into an unknown outcome.
 const LAST_RETRY: Millis = 3000;
@@ -277,7 +278,7 @@ impl Connection {
         let is_private =
             draft.needs_private_link || (self.private_link.is_some() && !self.is_on_shared_link());
         let waited = upstream.now - self.intake.arrived_at;
-        let shortened = draft.blocking_read.as_mut().filter(|_| waited > 0).map(|read| read.resumed(waited));
+        let shortened = draft.blocking_read.as_mut().filter(|_| waited > 0).map(|read| read.delayed(waited));
         let command = Ordered {
             text: shortened.unwrap_or_else(|| draft.encode(is_block, is_private)),
             queued: if is_block { 1 + draft.commands.len() } else { 0 },
@@ -433,8 +434,9 @@ impl Connection {
     }
 
     pub(super) fn expire_ordered(&mut self, number: u64, age: Millis, upstream: &mut Upstream) {
-        if age < if ordered(&mut self.queue, number).kind == Kind::Write { WRITE_DEADLINE } else { DEADLINE }
-        {
+        let holds_up_others = ordered(&mut self.queue, number).kind == Kind::Write
+            && (!self.own_writes.blocked_reads.is_empty() || self.intake.is_paused());
+        if age < if holds_up_others { WRITE_DEADLINE } else { DEADLINE } {
             return;
         }
         let error = self.order.parked.remove(&number).unwrap_or_else(|| {

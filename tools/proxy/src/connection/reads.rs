@@ -89,6 +89,14 @@ impl Connection {
         Step::Taken
     }
 
+    /// Discards the answers of a read that has finished.
+    pub(super) fn start_read_again(&mut self, number: u64, upstream: &mut Upstream) {
+        let read = read_of(&mut self.queue, number);
+        read.begin_next_round();
+        self.window.parts += read.parts.len();
+        self.start_read(number, upstream);
+    }
+
     /// Sends each part of a read, unless the read has run out of time while it was blocked.
     pub(super) fn start_read(&mut self, number: u64, upstream: &mut Upstream) {
         let Some(State::Read(read)) = self.queue.get(number) else { return };

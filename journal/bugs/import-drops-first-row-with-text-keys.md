@@ -10,4 +10,4 @@
 
 **The test.** `the_first_row_of_a_csv_file_with_text_keys_is_not_taken_for_a_header`.
 
-**The cost.** A command that gave all of such a header's id columns by number must name one. If they all have the same name, the header must be edited.
+**The cost.** A command that gave all of such a header's id columns by number must name one, or [add `--header`](import-refuses-repeated-header.md).

@@ -180,3 +180,18 @@ fn the_first_row_of_a_csv_file_with_text_keys_is_not_taken_for_a_header() {
     env.run(&format!("{import} --no-header"));
     assert!(env.run(&format!("export {users} out.csv")).contains("Exported 2 "));
 }
+
+#[test]
+fn a_header_whose_columns_of_text_keys_share_their_name_is_imported() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let links = format!("--connect {} --links follows", env.address());
+    let import =
+        format!("import {links} --no-inverse --id1-space user --id2-space user --id1 1 --id2 2 in.csv");
+    std::fs::write(env.path("in.csv"), "id,id\nann,bob\n").unwrap();
+    env.run(&import);
+    std::fs::write(env.path("in.csv"), "name,name\nbob,eve\n").unwrap();
+    assert!(env.run_failing(&import).contains("or else --header"));
+    env.run(&format!("{import} --header"));
+    assert!(env.run(&format!("export {links} out.csv")).contains("Exported 2 "));
+}

@@ -33,6 +33,9 @@ pub struct Columns {
     #[arg(long, value_name = "COLUMN=TYPE,...", value_delimiter = ',', value_parser = typed_column)]
     #[arg(conflicts_with_all = ["links", "data"])]
     pub types: Vec<(String, ColumnType)>,
+    /// The first line is a header. A named id space needs this if its id columns are given only by number
+    #[arg(long, conflicts_with = "no_header")]
+    pub(super) header: bool,
     /// Whether quotes enclose the CSV columns, or are text like any other [default: true, but with tabs only if the file
     /// begins with a quote]
     #[arg(long, value_name = "BOOL")]

@@ -171,16 +171,7 @@ impl ColumnMap {
         };
         let has_hashed_keys = columns.has_hashed_keys();
         if is_header && has_hashed_keys {
-            // Any text can be a key, so only a name shows that a line is the header, and that a column holds keys.
-            let flags = if is_links { "--id1 and --id2" } else { "--id" };
-            for name in columns.id_names(is_links) {
-                locate(name, &names).map_err(|error| anyhow!("{error}; give {flags}, or --no-header"))?;
-            }
-            ensure!(
-                columns.id_names(is_links).iter().any(|name| name.parse::<usize>().is_err()),
-                "the first line could be a row; add --no-header, or if it is a header, give {flags} by name, \
-                 after renaming any columns that share one"
-            );
+            check_header_of_keys(&names, is_links, columns)?;
         }
         let (id, id2, time, data);
         if is_links {
@@ -328,6 +319,23 @@ fn columns_called(name: &str, names: &[String]) -> Vec<usize> {
     let is_called =
         |other: &str| if is_exact { other == name } else { other.to_lowercase() == name.to_lowercase() };
     (0..names.len()).filter(|&index| is_called(&names[index])).collect()
+}
+
+/// Any text can be a key, so only a name shows that a line is the header, and that a column holds keys.
+fn check_header_of_keys(names: &[String], is_links: bool, columns: &Columns) -> Result<()> {
+    let flags = if is_links { "--id1 and --id2" } else { "--id" };
+    let (mut is_named, mut are_called_id) = (false, true);
+    for name in columns.id_names(is_links) {
+        let index = locate(name, names).map_err(|error| anyhow!("{error}; give {flags}, or --no-header"))?;
+        is_named |= name.parse::<usize>().is_err();
+        are_called_id &= names[index].eq_ignore_ascii_case("id");
+    }
+    // `SELECT a.id, b.id` gives two columns that no name can tell apart.
+    ensure!(
+        columns.header || is_named || (is_links && are_called_id),
+        "the first line could be a row; add --no-header, or else --header"
+    );
+    Ok(())
 }
 
 fn locate(column: &str, names: &[String]) -> Result<usize> {

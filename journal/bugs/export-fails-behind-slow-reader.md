@@ -12,4 +12,7 @@
 
 **Test.** `an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unused_read_view_lasts`.
 
-**Cost.** A reader that takes nothing for over about 75 s still loses its views. At first they were kept for as long as it lived, and an independent test showed that this kept a full disk full.
+**A reader that has stopped** has its views touched only every 24 s. A leader keeps an unused view for 60 s, but for 16 s on a nearly full disk, so only that fails the export.
+`the_view_of_a_stopped_reader_stays_open_until_the_disk_is_nearly_full` shows both. Independent tests broke two earlier rules: to keep the views for good kept a full disk full, and to let them go failed a reader that paused for 85 s.
+
+**Cost.** While a disk has room, a stopped reader keeps old rows on it.

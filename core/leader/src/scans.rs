@@ -1,7 +1,7 @@
 //! Serves [scans](liana_model::scan) of whole shards, and keeps each read view open while it is being scanned.
 //!
-//! An open read view stops the engine from dropping the rows that have been overwritten since. So each shard has
-//! only a few read views, and an unused one expires.
+//! An open read view stops the engine from dropping the rows that have been overwritten since. So an unused one
+//! expires, and each shard has a limit.
 //!
 //! All replicas must give the same pages, so a page cannot be cut short for the time that it takes. On a slow disk it may
 //! outlast its command. The command's retry therefore takes over the read that is under way, or gets its result.
@@ -17,7 +17,8 @@ use liana_store::{ShardView, Store};
 use crate::damage::unless_damaged;
 use crate::timeouts::{READ_VIEW_EXPIRY, READ_VIEW_EXPIRY_ON_FULL_DISK, SLOW_PAGE_KEPT, SLOW_PAGE_WAIT};
 
-const MAX_READ_VIEWS_PER_SHARD: usize = 8;
+/// Nothing closes the view of a finished scan, so this must hold all that tools open until one expires.
+const MAX_READ_VIEWS_PER_SHARD: usize = 256;
 /// Further pages are shed, so that scans leave the disk threads free for followers' queries that read very many links.
 const MAX_UNFINISHED_PAGES: usize = 16;
 

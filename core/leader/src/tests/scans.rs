@@ -61,3 +61,17 @@ fn a_read_view_has_the_writes_that_are_applied_in_the_same_flush() {
         matches!(messages.last(), Some(Message::Scanned { page: Ok(page), .. }) if page.items.len() == 1)
     );
 }
+
+#[test]
+fn the_view_of_a_stopped_reader_stays_open_until_the_disk_is_nearly_full() {
+    let mut cluster = Cluster::one_region();
+    let open = Operation::AdminCommand { shard: 0, admin_command: AdminCommand::OpenReadView };
+    let read_view = cluster.write(open).result;
+    let scan = Scan { shard: 0, read_view, cursor: Cursor::START, digest: false, purged: false };
+    for is_nearly_full in [false, false, false, true] {
+        cluster.drive(LEADER, |leader| leader.set_disk_is_nearly_full(is_nearly_full));
+        cluster.wait(liana_model::scan::KEEP_OPEN_WHILE_IDLE_INTERVAL);
+        cluster.send(FOLLOWER, LEADER, Message::Scan { request: 1, scan });
+        assert_eq!(answered_requests(&mut cluster).is_empty(), is_nearly_full);
+    }
+}

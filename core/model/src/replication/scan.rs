@@ -14,6 +14,9 @@ use crate::{Key, ShardId};
 /// A tool that will need a read view later must scan it this often. A leader whose disk is nearly full keeps an unused view
 /// for only a few times as long.
 pub const KEEP_OPEN_INTERVAL: crate::Millis = 4000;
+/// A tool whose own reader has stopped does so only this often. That is too seldom for a nearly full disk, on which its views
+/// would keep deletes from making room.
+pub const KEEP_OPEN_WHILE_IDLE_INTERVAL: crate::Millis = 6 * KEEP_OPEN_INTERVAL;
 
 /// The index of the log entry that opened a read view.
 pub type ReadViewId = u64;

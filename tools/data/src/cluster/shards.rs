@@ -12,6 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use liana_model::cluster::Topology;
+use liana_model::scan::{KEEP_OPEN_INTERVAL, KEEP_OPEN_WHILE_IDLE_INTERVAL};
 use redis::{FromRedisValue, Value, cmd};
 
 /// A shard's number.
@@ -23,8 +24,8 @@ const CONCURRENT_SHARDS: usize = 8;
 const CONCURRENT_FENCES: usize = 128;
 /// A follower takes 8 MiB of writes from a connection before it has answered them, which is 20 MB a second to distant shards.
 const LOAD_CLIENTS: usize = 8;
-const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
-const MAX_IDLE_TURNS: u64 = 3;
+const KEEP_OPEN_EVERY: Duration = Duration::from_millis(KEEP_OPEN_INTERVAL);
+const IDLE_TURNS_PER_TOUCH: u64 = KEEP_OPEN_WHILE_IDLE_INTERVAL / KEEP_OPEN_INTERVAL;
 const CONCURRENT_KEEP_OPENS: usize = 32;
 /// The cursor of an empty last page.
 const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
@@ -235,13 +236,13 @@ impl Cluster {
         self.keep_open_if(views, || true).await
     }
 
-    /// The same, while a count of the output keeps rising. A reader that has stopped must not keep deletes from freeing a disk.
+    /// The same, but while a count of the output stands still, only on the disks that have room.
     pub async fn keep_open_for_reader(&self, view: ReadView, output: &AtomicU64) -> ! {
         let (mut seen, mut idle_turns) = (0, 0);
         let is_reading = || {
             let count = output.load(Relaxed);
             idle_turns = if std::mem::replace(&mut seen, count) == count { idle_turns + 1 } else { 0 };
-            idle_turns <= MAX_IDLE_TURNS
+            idle_turns % IDLE_TURNS_PER_TOUCH == 0
         };
         self.keep_open_if(&[view], is_reading).await
     }

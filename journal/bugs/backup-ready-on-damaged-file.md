@@ -13,6 +13,4 @@ The other parts read nothing back, since each would download the same files. So 
 
 **Test.** `a_backup_is_not_ready_before_it_has_read_back_what_it_builds_on` and `the_lag_rises_while_a_file_cannot_be_read_back`.
 
-**Still open.** A file whose reads fail counts as an outage of the store, and not as damage, since a passing error must not make retention give a backup up. No fix has been tried.
-
 **Cost.** On a large place, `ready` comes later, the lag rises until then, and a stop before it exits with 1 although the changes are saved.

@@ -337,29 +337,45 @@ fn a_restore_does_not_take_the_empty_state_that_follows_a_recovery() {
     assert_eq!(db.data(1).unwrap(), "kept");
 }
 
-/// Returns the number of full backups and the lag, a while after a backup has started on a file that cannot be read.
-fn start_on_an_unreadable_file() -> (usize, f64) {
+fn make_unreadable(env: &TestEnv, file: PathBuf) {
+    fs::write(env.path("unreadable"), file.strip_prefix(env.path("")).unwrap().to_str().unwrap()).unwrap();
+}
+
+#[test]
+fn the_lag_rises_while_a_file_cannot_be_read_back() {
     let env = TestEnv::with_read_errors();
     let _server = env.serve("");
     stop(start_backup(&env, ""));
-    let folder = fulls(&env)[0].file_name().unwrap().to_str().unwrap().to_owned();
-    fs::write(env.path("unreadable"), format!("{folder}/shard-1.")).unwrap();
+    make_unreadable(&env, fulls(&env)[0].join("shard-1."));
+    // If the place's label cannot be read either, the store is at fault, and not the file.
+    let label = sorted_entries(&env, "place").find(|entry| entry.is_file()).unwrap();
+    fs::remove_file(&label).unwrap();
+    std::os::unix::fs::symlink("nowhere", label).unwrap();
     let metrics = format!("127.0.0.1:{}", env.port + 20);
     let backup =
         env.spawn(&format!("backup place --continuous --metrics {metrics} --connect {}", env.address()));
     eventually("it has tried twice", || {
         backup.output().matches("cannot read the newest backup back").count() > 1
     });
-    (fulls(&env).len(), scrape_text(&metrics, "liana_backup_lag_seconds").parse().unwrap())
+    assert!(scrape_text(&metrics, "liana_backup_lag_seconds").parse::<f64>().unwrap() >= 9.0);
+    assert_eq!(fulls(&env).len(), 1);
 }
 
 #[test]
-fn the_lag_rises_while_a_file_cannot_be_read_back() {
-    assert!(start_on_an_unreadable_file().1 >= 9.0);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_file_that_cannot_be_read_starts_a_full_backup() {
-    assert_eq!(start_on_an_unreadable_file().0, 2, "the defect");
+fn a_file_that_cannot_be_read_starts_a_full_backup_and_a_restore_passes_over_it() {
+    let env = TestEnv::with_read_errors();
+    let _server = env.serve("");
+    Client::connect(&env.address()).write("OBJ.PUT 1 user ann");
+    stop(start_backup(&env, ""));
+    for (taken, name) in
+        (1..).zip([Some("shard-1."), Some("manifest.json"), Some("SHA256SUMS"), None, Some("shard-1.")])
+    {
+        let last_segment = || segments(&env).pop().unwrap();
+        make_unreadable(&env, name.map_or_else(last_segment, |name| fulls(&env)[taken - 1].join(name)));
+        stop(start_backup(&env, ""));
+        assert_eq!(fulls(&env).len(), taken + 1, "{name:?}");
+    }
+    make_unreadable(&env, fulls(&env).pop().unwrap().join("shard-1."));
+    let (_restored, mut db) = restored_at(&env, "place", None);
+    assert_eq!(db.data(1).as_deref(), Some("ann"));
 }

@@ -21,13 +21,12 @@ use liana_model::volume::is_system_entry;
 use sha2::{Digest, Sha256};
 
 use super::folder::{self, CHECKSUMS, MANIFEST, Manifest};
-use super::place::{Place, Store, Upload, is_outage};
+use super::place::{LABEL, Place, Store, Upload, is_outage};
 use super::segment::{Body, Chain, Header, Part};
 use super::time::Time;
 use crate::cluster::Shard;
 
 pub const FULL: &str = "full";
-const LABEL: &str = "cluster-";
 pub const CONCURRENT_READS: usize = 8;
 
 /// A complete full backup.
@@ -127,8 +126,15 @@ pub fn damaged(error: anyhow::Error) -> anyhow::Error {
 impl Full {
     /// Returns `None` if the backup is not complete, and an inner error if it is damaged.
     pub async fn read(store: &Store, folder: &str) -> Result<Option<Result<Full>>> {
-        let Some(checksums) = store.read(&format!("{folder}{CHECKSUMS}")).await? else { return Ok(None) };
-        let manifest = store.read(&format!("{folder}{MANIFEST}")).await?.unwrap_or_default();
+        let Some(checksums) = store.read_unless_damaged(&format!("{folder}{CHECKSUMS}")).await?.transpose()
+        else {
+            return Ok(None);
+        };
+        let manifest = store.read_unless_damaged(&format!("{folder}{MANIFEST}")).await?;
+        let (checksums, manifest) = match (checksums, manifest) {
+            (Ok(checksums), Ok(manifest)) => (checksums, manifest.unwrap_or_default()),
+            (Err(damage), _) | (_, Err(damage)) => return Ok(Some(Err(damage))),
+        };
         let checksums = String::from_utf8_lossy(&checksums).into_owned();
         let parse = || {
             let first = folder::checksum_line(&format!("{:x}", Sha256::digest(&manifest)), MANIFEST);

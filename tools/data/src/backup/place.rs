@@ -30,8 +30,12 @@ use url::Url;
 
 use super::time::Time;
 
+/// Begins the name of the empty file that says whose backups the place holds.
+pub const LABEL: &str = "cluster-";
 /// A large file travels in pieces of this size, so that each request ends within the client's timeout. S3 allows 10,000.
 const PIECE_BYTES: usize = 16 << 20;
+const READ_ATTEMPTS: u32 = 3;
+const READ_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// The argument that names a backup.
 #[derive(Clone, Debug)]
@@ -140,14 +144,57 @@ impl Store {
         if_found(async { self.files.get(&name.into()).await?.bytes().await }.await)
     }
 
+    /// As [`Store::read`], but the inner result fails if the file itself is unreadable.
+    pub async fn read_unless_damaged(&self, name: &str) -> Result<Result<Option<Bytes>>> {
+        match self.blaming_file(name, || self.read(name)).await {
+            Err(error) if is_outage(&error) => Err(error),
+            result => Ok(result),
+        }
+    }
+
+    /// A bad sector or a wrong mode is damage, and no [outage](is_outage). It shows in that the file's reads keep being refused,
+    /// while the place's label can be read.
+    async fn blaming_file<T, F: Future<Output = Result<T>>>(
+        &self,
+        name: &str,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut attempts = 0;
+        loop {
+            let error = match read().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let is_refusal =
+                self.folder.is_some() || matches!(error.downcast_ref(), Some(Error::PermissionDenied { .. }));
+            if !is_refusal || !self.can_read_label().await {
+                return Err(error);
+            }
+            attempts += 1;
+            ensure!(attempts < READ_ATTEMPTS, "{name} cannot be read: {error}");
+            tokio::time::sleep(READ_RETRY_PAUSE).await;
+        }
+    }
+
+    async fn can_read_label(&self) -> bool {
+        let names = self.entries("").await.unwrap_or_default();
+        let Some(label) = names.iter().find(|name| name.starts_with(LABEL)) else { return false };
+        self.read(label).await.is_ok()
+    }
+
     /// As [`Store::read`], for the first bytes alone.
     pub async fn read_start(&self, name: &str, bytes: usize) -> Result<Option<Bytes>> {
         let path = name.into();
-        match if_found(self.files.get_range(&path, 0..bytes as u64).await) {
-            // An empty file has no range to give.
-            Err(_) if self.files.head(&path).await.is_ok_and(|file| file.size == 0) => Ok(Some(Bytes::new())),
-            result => result,
-        }
+        let read = || async {
+            match if_found(self.files.get_range(&path, 0..bytes as u64).await) {
+                // An empty file has no range to give.
+                Err(_) if self.files.head(&path).await.is_ok_and(|file| file.size == 0) => {
+                    Ok(Some(Bytes::new()))
+                }
+                result => result,
+            }
+        };
+        self.blaming_file(name, read).await
     }
 
     pub async fn exists(&self, name: &str) -> Result<bool> {
@@ -157,11 +204,14 @@ impl Store {
     /// Copies a file of any size, and returns its SHA-256.
     pub async fn download(&self, name: &str, mut output: impl Write) -> Result<String> {
         let path = name.into();
-        let size =
-            if_found(self.files.head(&path).await)?.with_context(|| format!("{name} is missing"))?.size;
+        let head = self.blaming_file(name, || async { if_found(self.files.head(&path).await) }).await?;
+        let size = head.with_context(|| format!("{name} is missing"))?.size;
         let mut hash = Sha256::new();
         for start in (0..size).step_by(PIECE_BYTES) {
-            let piece = self.files.get_range(&path, start..size.min(start + PIECE_BYTES as u64)).await?;
+            let end = size.min(start + PIECE_BYTES as u64);
+            let piece = self
+                .blaming_file(name, || async { Ok(self.files.get_range(&path, start..end).await?) })
+                .await?;
             hash.update(&piece);
             output.write_all(&piece)?;
         }

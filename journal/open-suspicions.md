@@ -4,15 +4,11 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- A restored TTL is too long if the backup and then the server were stopped, and the moment lies between the two stops. In format 11 it is too short if the shard had no primary during a pause of the backup, so the restore can lack an object that was still served.
-- An undo to a moment under load once lacked an incremented link that a restore of that moment had, and listed nothing. The data was not kept.
 - On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
 
 ## Refusals and delays
 
-- A region that is cut off during a bulk load refuses a range of over 1 MiB, and `liana export` fails if its reader pauses for 85 s. An independent test of the tools showed both.
-- After `retire-region` of its follower's region, a continuous backup once saved nothing for about 20 s.
-- The release of format 11 cannot restore a continuous backup's last seconds before the finalising, since it reads on into segments with format 12's rows. It fails, and an earlier `--until` works.
+- A region that is cut off during a bulk load refuses a range of over 1 MiB. An independent test of the tools showed that.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.

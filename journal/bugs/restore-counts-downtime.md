@@ -8,8 +8,8 @@
 
 **Cause.** A shard's age at a moment between two rows was the first row's, plus the wall time since. That includes the stop, in which the age stood still.
 
-**Fix.** It is the second row's age, less the wall time until it, and no less than the first's.
+**Fix.** It is no more than the second row's age, and [the first entry after a stop gets a row](restored-ttl-gains-downtime.md).
 
 **Test.** `a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl`.
 
-**Cost.** If the moment lies before the stop, an object can gain the time since its shard's last row.
+**Cost.** That row. At first we took the second row's age less the wall time until it, which lengthened TTLs if the moment lay before the stop.

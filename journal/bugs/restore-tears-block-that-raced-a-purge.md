@@ -10,6 +10,14 @@
 
 **Tests.** `a_link_whose_inverse_was_on_its_way_outlives_a_clear`, and the same in format 11, which the previous release fails. The drill `archive` has the episode `race_purges`.
 
-**What is left.** Format 11 has not recorded which of two writes saved a link. So there, a racing link that was written again before the moment was covered is still judged by its time.
+**A link that is written again.** Format 11 has not recorded which of two writes saved a link. But inverses arrive in order. So the earlier write was on its way if the link was spared more often than it was added after the moment,
+or if the purge ended with the link neither spared nor deleted. The tests are `a_link_that_raced_a_clear_and_was_written_again_outlives_it_in_format_11` and the one after it.
+
+**What is left.** Otherwise the link is still judged by its time. These two histories leave the same records on both shards, since a backup saves only the ordering side of a link:
+
+1. The add's inverse arrives. The clear begins, and finds the link. After the moment, a client deletes the link just before the purge's delete arrives, and the purge ends.
+2. The clear begins, and does not find the link. After the moment, the purge ends, and a client deletes the link.
+
+The first must be restored without the link, and the second with it. Only the order of the client's delete and the purge's end differs, and those have the times of two shards, which skew can put in either order.
 
 **Cost.** A mark in each delivery, and a version with each saved link that has an inverse.

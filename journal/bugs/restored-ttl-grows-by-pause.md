@@ -9,14 +9,19 @@
 **Cause.** Format 11 has no ages, and the restore counted no long step between two rounds, since it might be a jump of the clock. It also added four seconds of slack.
 
 **Fix.** A segment records the monotonic clock of the backup's machine, with the boot's id, and a step counts as far as that clock confirms it.
-A change is placed within its step by its own time, so the slack is gone. A step in which a shard did not answer has no reading, because that shard's age may have stood still.
-Nor has a pause in which a leader has started. An independent test of the fix showed that without this, a stop of both the server and the backup made a restore drop live objects.
-A shard that lacks a primary during the pause although its leaders run is not noticed, so that time counts, as it has really passed.
+A change is placed within its step by its own time, so the slack is gone. A step in which [a primary has changed](restore-counts-partition.md) has no reading, because that shard's age may have stood still.
 
 **Tests.** `a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11`, `a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl`.
 
-**What is left.** A pause is not counted if the program of 0404238f saved it, or if the backup went on from another machine or boot, or after a restart of a leader.
-A clock that jumps by as much leaves the same times in the files, and to count that would purge live objects.
+**What is left.** A pause is not counted if the program of 0404238f saved it, if the backup went on from another machine or boot, or if a primary changed during it. No restore can count it, since each case has a twin that leaves the same files:
+
+| What happened | Its twin, in which the age has not risen |
+|---|---|
+| The backup paused for 15 s, with no common monotonic clock. | All clocks jumped by 15 s between two rounds. |
+| The backup paused for an hour, and a primary was handed over. | The shard had no primary for that hour. |
+
+A row of format 11 has a wall time, a version that follows that time, and a log index. The index cannot tell the twins apart, since entries that leave no row come at any rate.
+To count the pause would purge the twin's live objects, and nothing may expire early, while a fault may delay an expiry. Format 12 has the ages.
 
 We also counted a pause as far as changes had been made all along it, and took that back: an independent test showed that one shard's changes then vouched for another's outage.
 

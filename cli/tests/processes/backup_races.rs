@@ -9,7 +9,7 @@ use redis::Value;
 use rustix::process::Signal;
 
 use crate::backup::count;
-use crate::backup_continuous::{await_covered, now, restored_at, start_backup};
+use crate::backup_continuous::{await_covered, now, restored_at, rfc3339, start_backup};
 use crate::harness::{Client, DevCluster, List, TestEnv, eventually, shift_clock, skew_clock};
 
 const HOUR: u64 = 3_600_000;
@@ -107,9 +107,82 @@ fn a_link_whose_inverse_was_on_its_way_outlives_a_clear_in_format_11() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_link_that_raced_a_clear_and_was_written_again_outlives_it_in_format_11() {
     check_adds_that_race_a_clear(11, true);
+}
+
+/// The purge ends before the link's inverse arrives, so it leaves no mark.
+fn check_add_that_races_a_whole_clear(format: u8, later_write: &str) {
+    let env = TestEnv::new();
+    let (dev, [mut a, _]) = two_regions(&env, format);
+    let local = ids_in(&mut a, "a");
+    let (group, [user, note]) = (local[0], ordering(&ids_in(&mut a, "b"), local[0]));
+    let _backup = start_backup(&env, "");
+    a.write(&format!("LINK.ADD {} joined {group}", local[1]));
+
+    dev.fault("cut b-leader-1 a");
+    let _first = begin_block(&dev, "b", user, &[format!("LINK.ADD {user} joined {group}")]);
+    let shard = a.call::<(u16, Value, Value)>(&format!("LOCATE {group}")).0;
+    a.write_all([format!("LINK.CLEAR {group} members"), format!("SHARD.PAUSE {shard} 3000")]);
+    let moment = now();
+    eventually("the purge ends", || count(&mut a, group, "members") == 0);
+    std::thread::sleep(Duration::from_secs(1));
+    let _second = begin_block(&dev, "b", note, &[format!("{later_write} {user} joined {group}")]);
+    dev.fault("heal");
+    await_covered(&env, "place", moment);
+
+    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    assert_eq!(restored.data(user), Some("new".into()));
+    assert_eq!(count(&mut restored, group, "members"), 1, "the defect: the block is torn");
+}
+
+#[test]
+fn a_link_that_raced_a_whole_clear_outlives_it_whatever_is_written_later() {
+    check_add_that_races_a_whole_clear(12, "LINK.DEL");
+    check_add_that_races_a_whole_clear(11, "LINK.ADD");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_link_that_raced_a_whole_clear_and_was_deleted_later_outlives_it_in_format_11() {
+    check_add_that_races_a_whole_clear(11, "LINK.DEL");
+}
+
+#[test]
+fn a_partition_during_a_stop_of_the_backup_shortens_no_restored_ttl_in_format_11() {
+    let env = TestEnv::new();
+    let dev =
+        DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 1 --survive node --shards 1 --format 11");
+    let (mut db, mut backup) = (dev.client("a"), start_backup(&env, ""));
+    db.write(&format!("OBJ.PUT 1 story text TTL {HOUR}"));
+    assert!(backup.stop(Signal::TERM).success());
+    (1..=3).for_each(|leader| dev.fault(&format!("isolate a-leader-{leader}")));
+    // The next primary counts up to 20 s of this.
+    std::thread::sleep(Duration::from_secs(40));
+    dev.fault("heal");
+    db.write_with_retries("SHARD.READVIEW 0");
+    let (_backup, moment) = (start_backup(&env, ""), now());
+    let live = time_left(&mut db, 1);
+    await_covered(&env, "place", moment);
+    let (began, (_server, mut restored)) = (now(), restored_at(&env, "place", Some(moment)));
+    assert!(time_left(&mut restored, 1) + (now() - began) / 1000 > live - 3000);
+}
+
+#[test]
+fn a_stop_of_the_cluster_after_the_moment_lengthens_no_restored_ttl() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let (mut db, mut backup) = (Client::connect(&env.address()), start_backup(&env, ""));
+    db.write(&format!("OBJ.PUT 1 story text TTL {HOUR}"));
+    assert!(backup.stop(Signal::TERM).success());
+    std::thread::sleep(Duration::from_secs(10));
+    let (live, moment) = (time_left(&mut db, 1), now());
+    server.stop(Signal::TERM);
+    std::thread::sleep(Duration::from_secs(10));
+    let (_server, _backup) = (env.serve(""), start_backup(&env, ""));
+    await_covered(&env, "place", moment);
+    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    assert!(time_left(&mut restored, 1) < live + 1000, "the object has gained time");
 }
 
 #[test]
@@ -197,6 +270,30 @@ fn a_retype_and_an_update_that_were_on_their_way_and_found_nothing_change_nothin
     let (_server, mut restored) = restored_at(&env, "place", Some(moment));
     assert_eq!([note, user].map(|id| restored.data(id).unwrap()), ["new", "early"]);
     assert_eq!(["joined", "left"].map(|kind| count(&mut restored, user, kind)), [1, 0]);
+}
+
+#[test]
+fn an_undo_brings_back_a_link_that_an_earlier_block_has_capped_because_of_the_mistake() {
+    let env = TestEnv::new();
+    let (dev, [mut a, _]) = two_regions(&env, 12);
+    let (note, user) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a")[0]);
+    dev.client("b").call::<()>("LINK.DEFINE seen");
+    let _backup = start_backup(&env, "");
+    a.write(&format!("LINK.ADD {user} seen 1 TIME 1"));
+
+    dev.fault("cut b-leader-1 a");
+    let _block = begin_block(&dev, "b", note, &[format!("LINK.ADD {user} seen 3 TIME 3 KEEP 2")]);
+    let from = now();
+    a.write(&format!("LINK.ADD {user} seen 2 TIME 2"));
+    dev.fault("heal");
+    let mut ids = || Vec::from_iter(links(&mut a, user, "seen").into_iter().map(|link| link.0));
+    eventually("the block is made", || ids() == [2, 3]);
+    let to = now();
+    await_covered(&env, "place", to);
+
+    env.run(&format!("undo place --from {} --to {} --connect {}", rfc3339(from), rfc3339(to), env.address()));
+    assert_eq!(count(&mut a, user, "seen"), 2);
+    assert_eq!(links(&mut a, user, "seen"), [1, 3].map(|id| (id, String::new())));
 }
 
 #[test]

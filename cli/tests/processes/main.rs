@@ -13,6 +13,7 @@ mod backup_fixtures;
 mod backup_moments;
 mod backup_races;
 mod backup_random;
+mod backup_recoveries;
 mod bad_input;
 mod bench;
 mod blocks;

@@ -9,7 +9,7 @@ use liana_model::command::{Command, InverseWrite, LinkEdit, ObjectEdit, OutboxWr
 use liana_model::feed_row::Mark;
 use liana_model::format::Format;
 use liana_model::origin::{self, Origin};
-use liana_model::{Id, Key, ShardId};
+use liana_model::{Id, Key, Millis, ShardId};
 
 use super::applier::Applier;
 use super::entry::{CommandResult, EntryPayload};
@@ -17,6 +17,8 @@ use super::feed::ROW_BYTES;
 
 /// About how many bytes a mark takes, besides its data.
 const MARK_BYTES: usize = 32;
+/// An entry's two clocks are read up to this far apart.
+const CLOCK_JITTER: Millis = 100;
 
 impl Applier<'_> {
     /// Sets the entry's time. It must come before the watermark takes the entry's clock.
@@ -62,6 +64,16 @@ impl Applier<'_> {
             self.mark_if_strict(Mark::Settled);
         }
         self.after_outbox_has_drained(self.receipt(self.time_us(), self.applied.watermark.version))
+    }
+
+    /// Gives the entry a row if the time has outrun the age, as in an outage. Between two rows, a restore can then take the age to
+    /// have kept up with the time until it reached the second's. Only a deadline makes that matter.
+    pub fn mark_if_age_stood_still(&mut self, (time_us, age): (u64, Millis)) {
+        let (passed, aged) =
+            (self.time_us().saturating_sub(time_us) / 1000, self.applied.watermark.age - age);
+        if passed.saturating_sub(aged) > CLOCK_JITTER && *self.latest_deadline > age {
+            self.mark_if_strict(Mark::Settled);
+        }
     }
 
     /// Adds a mark that says something of the next change, and so must be in its row.

@@ -343,10 +343,12 @@ impl StateMachine {
             let begun_cut = self.cut_begun_by(&payload);
             let mut digests = self.lookahead.take_digests(position).into_iter();
             let mut applier = self.applier(topology, batch, changes);
+            let clocks_before = (applier.time_us(), applier.applied.watermark.age);
             applier.advance_time(&payload);
             applier.advance_clocks(&payload);
             applier.begin_or_expire_cut(begun_cut);
             applier.begin_feed_entries(payload.feed_retention);
+            applier.mark_if_age_stood_still(clocks_before);
             for command in payload.commands {
                 applier.prepared_digest = digests.next().flatten();
                 results.push(applier.execute(command)?);

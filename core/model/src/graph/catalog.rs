@@ -74,6 +74,16 @@ impl Catalog {
         (1..=self.types.len() as TypeId).filter_map(|id| Some((id, self.name(id)?, self.inverse_name(id))))
     }
 
+    /// Whether every type of the other catalog is in this one too, as it is unless a recovery has come between them.
+    pub fn has_types_of(&self, earlier: &Catalog) -> bool {
+        earlier.by_name.iter().all(|(name, &kind)| self.find(name) == Some(kind))
+    }
+
+    /// Whether a number that the other catalog has reserved has a name in this one.
+    pub fn has_named_reserve_of(&self, earlier: &Catalog) -> bool {
+        self.by_name.values().any(|kind| earlier.entry(kind.id).is_some_and(|(name, _)| name.is_empty()))
+    }
+
     /// Adds a type, and its inverse. Returns false if they are already defined in the same way, and an error message if
     /// either name is defined in another way. `number` is a reserved number for the type, in place of a new one.
     pub fn define(

@@ -42,7 +42,7 @@ pub enum Mark {
     /// The shard's age, by which its objects expire. It is the first mark of every row from [`Format::STRICT`] on, and the
     /// marks below are new in that format too.
     Age(Millis),
-    /// The shard has been settled. The row shows a backup the time and the age of a shard that has no changes.
+    /// The shard has been settled, or its age has stood still. The row shows a backup the time and the age of a shard that has no changes.
     Settled,
     /// A write has named this object, with the id 0, or this list's link to this id, and has left it as it was.
     Unchanged(Key, Id),

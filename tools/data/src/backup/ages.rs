@@ -3,6 +3,8 @@
 //!
 //! The rows of format 11 have no ages. There the backup's own [pace](Pace) stands in, which counts too little time if anything.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use liana_model::Millis;
 
@@ -20,11 +22,15 @@ const JITTER: Millis = 500;
 /// An age in milliseconds. One that stands in for a missing age can be negative.
 pub type Age = i128;
 
-/// The time that one chain's rounds show to have passed. A step of the cluster's clock counts as far as something shows that it
-/// was no jump and no outage: the monotonic clock of the backup's machine, or else its being as short as a round.
+/// The time that one chain's rounds show to have passed. A step of the cluster's clock counts if it is as short as a round. A longer
+/// one counts as far as the monotonic clock of the backup's machine shows that it was no jump, and only if every shard has kept its
+/// primary, since an age stands still between two.
 #[derive(Default)]
 pub struct Pace {
     rounds: Vec<Reading>,
+    stamps: HashMap<Shard, Option<u32>>,
+    /// Since the last round.
+    has_new_primary: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -54,8 +60,15 @@ pub struct Ages {
 }
 
 impl Pace {
+    /// Takes the stamp of each position in the next segment, which stands for a primary's term.
+    pub fn note_stamp(&mut self, shard: Shard, stamp: Option<u32>) {
+        self.has_new_primary |= self.stamps.insert(shard, stamp).is_some_and(|before| before != stamp);
+    }
+
     /// Takes the next segment. One that ends no round has the time of the round before it.
     pub fn push(&mut self, settled: Time, uptime: Option<Uptime>) {
+        // The change may have come after this round's reading, so the next step cannot use that either.
+        let uptime = uptime.filter(|_| !self.has_new_primary);
         let before = self.rounds.last().copied().unwrap_or_default();
         let step = millis_between(before.settled, settled);
         let counted = match uptime.zip(before.uptime).and_then(|(now, then)| now.millis_since(then)) {
@@ -65,6 +78,7 @@ impl Pace {
             None => 0,
         };
         if settled != before.settled {
+            self.has_new_primary = false;
             self.rounds.push(Reading { settled, uptime, pace: before.pace + counted });
         }
     }
@@ -124,11 +138,9 @@ impl Ages {
         let paced = |time| offset + Age::from(pace.at(time));
         let pass = boundary.passes[usize::from(shard)];
         let moment = match (pass.last, pass.next.and_then(|next| next.age)) {
-            // The age may have stood still anywhere between the two entries, so this takes the lowest that it can have been.
+            // An age that has stood still gets a row as soon as it runs again.
             (Entry { age: Some(last), time, .. }, next) => {
-                let until_next = pass.next.map_or(0, |next| millis_between(boundary.time, next.time));
-                let by_next = next.unwrap_or(last).saturating_sub(until_next);
-                by_next.clamp(last, last + millis_between(time, boundary.time)).into()
+                next.unwrap_or(last).min(last + millis_between(time, boundary.time)).into()
             }
             (_, next) => paced(boundary.time).min(next.map_or(Age::MAX, Age::from)),
         };

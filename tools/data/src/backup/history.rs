@@ -12,6 +12,7 @@ use futures_util::TryStreamExt;
 use indicatif::ProgressBar;
 use liana_client::Id;
 use liana_model::catalog::Catalog;
+use liana_model::origin::Origin;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ages::Pace;
@@ -43,6 +44,10 @@ pub struct History {
     runs: Spill,
     /// By part.
     paces: Vec<Pace>,
+    /// The changes have been read until this time was covered.
+    until: Time,
+    /// By part, the last round before its next gap.
+    last_rounds: Vec<Time>,
     /// The bytes in which all threads together replay. A shard with too many changes is replayed in slices.
     pub memory: u64,
 }
@@ -66,15 +71,23 @@ impl History {
             last_id: manifest.last_id,
             runs: Spill::new(folder, "changes", usize::from(manifest.shards) + 1),
             paces: full.chains().iter().map(|_| Pace::default()).collect(),
+            until: time,
+            last_rounds: reach.ends.iter().map(|end| end.delivered).collect(),
             memory: DEFAULT_MEMORY,
             manifest,
         };
         full.download(|shard| Ok(File::create(history.folder.rows_path(shard))?)).await?;
-        for (part, ((chain, start), end)) in full.chains().into_iter().zip(&reach.ends).enumerate() {
+        // Only the part that saves the catalog's shard is sure to begin in the same history of the catalog as the full backup.
+        let mut parts = Vec::from_iter(full.chains().into_iter().zip(&reach.ends).enumerate());
+        parts.rotate_left(history.part_of(history.manifest.shards));
+        for (part, ((chain, start), end)) in parts {
             let mut segments = std::pin::pin!(archive::segments(&chain, start..=end.number));
             while let Some((header, body)) = segments.try_next().await? {
                 history.last_id = history.last_id.max(body.last_id);
                 history.add(body.changes.clone(), body.catalog.as_deref())?;
+                for (shard, position) in body.positions {
+                    history.paces[part].note_stamp(shard, position.stamp);
+                }
                 history.paces[part].push(header.delivered, body.settled_at);
                 if header.covered > time {
                     break;
@@ -86,7 +99,10 @@ impl History {
 
     /// Appends runs of records.
     pub fn add(&mut self, runs: Vec<(Shard, Bytes)>, catalog: Option<&[u8]>) -> Result<()> {
-        if let Some(catalog) = catalog.map(Catalog::decode).filter(|it| it.version > self.catalog.version) {
+        if let Some(catalog) = catalog.map(Catalog::decode)
+            && catalog.version > self.catalog.version
+            && catalog.has_types_of(&self.catalog)
+        {
             self.catalog = catalog;
         }
         runs.into_iter()
@@ -94,7 +110,11 @@ impl History {
     }
 
     pub fn pace(&self, shard: Shard) -> &Pace {
-        &self.paces[usize::from(shard) % self.paces.len()]
+        &self.paces[self.part_of(shard)]
+    }
+
+    fn part_of(&self, shard: Shard) -> usize {
+        usize::from(shard) % self.paces.len()
     }
 
     /// The segments have every shard's events up to this time.
@@ -110,9 +130,24 @@ impl History {
     pub fn events(&self, shard: Shard, mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
         self.runs.read(shard.into(), |(rounds, run): (_, Bytes)| {
             records::decode(shard, &run, |event| {
-                visit(Event { pace: self.pace(shard).of_change(event.made, rounds), ..event })
+                let origin = Origin { index: self.index_of_origin(shard, &event), ..event.origin };
+                visit(Event { pace: self.pace(shard).of_change(event.made, rounds), origin, ..event })
             })
         })
+    }
+
+    /// A recovered shard uses its lost log indexes again, and only its own part has a gap there. The other parts' segments can
+    /// reach across that gap at either end, so their origins beyond it are put before, or after, every entry.
+    fn index_of_origin(&self, shard: Shard, event: &Event) -> u64 {
+        if self.is_in_base(shard, event) {
+            0
+        } else if event.made > self.until
+            && event.decided() > self.last_rounds[self.part_of(event.origin.shard)]
+        {
+            u64::MAX
+        } else {
+            event.origin.index
+        }
     }
 
     /// Whether the full backup has the event's effect already.

@@ -126,7 +126,7 @@ impl<'h> Moment<'h> {
                 (self.boundary.has_made(slice.shard, &event), self.boundary.has_decided(&event));
             match event.what {
                 What::Change { ref change, ttl, version, .. } if is_made => {
-                    let writes = LinkWrites { last: Some((event.made, version)), has_later: false };
+                    let writes = LinkWrites { last: Some((event.made, version)), ..LinkWrites::default() };
                     let deadline = ttl.map(|ttl| ages.deadline_after(&event, ttl));
                     let is_new = !self.history.is_in_base(slice.shard, &event);
                     written.insert(
@@ -135,7 +135,10 @@ impl<'h> Moment<'h> {
                     );
                 }
                 What::Change { change, ttl, is_redone, .. } => {
-                    written.entry(item_of(&change)).and_modify(|it| it.writes.has_later = true);
+                    written.entry(item_of(&change)).and_modify(|it| match change {
+                        FeedChange::Link { .. } => it.writes.later_adds += 1,
+                        _ => it.writes.has_later_delete = true,
+                    });
                     if is_decided {
                         late.extend(if is_redone { if_found.take() } else { self.late_change(change, ttl) });
                     }

@@ -34,7 +34,8 @@ struct OpenPurge {
     /// Whether the shard marks the inverses that arrive. Format 11 does not, and only that needs the other fields.
     has_versions: bool,
     began: Time,
-    spared_later: HashSet<(TypeId, Id)>,
+    /// How often each link has been spared after the moment.
+    spared_later: HashMap<(TypeId, Id), u64>,
     has_ended_later: bool,
 }
 
@@ -43,7 +44,8 @@ struct OpenPurge {
 pub struct LinkWrites {
     /// The time and the version of the last write by the moment, if the changes have it.
     pub last: Option<(Time, Option<Version>)>,
-    pub has_later: bool,
+    pub later_adds: u64,
+    pub has_later_delete: bool,
 }
 
 impl OpenPurges {
@@ -86,8 +88,11 @@ impl OpenPurges {
                 },
                 What::Spared(list, id2) => {
                     for (_, purge) in open.range_mut((list.id, 0)..=(list.id, Version::MAX)) {
-                        let spared = if is_later { &mut purge.spared_later } else { &mut purge.spared };
-                        spared.insert((list.kind, id2));
+                        if is_later {
+                            *purge.spared_later.entry((list.kind, id2)).or_default() += 1;
+                        } else {
+                            purge.spared.insert((list.kind, id2));
+                        }
                     }
                 }
                 _ => {}
@@ -122,10 +127,12 @@ impl OpenPurges {
             Some((_, Some(version))) if purge.has_versions => {
                 self.on_their_way.get(&(from, purge.shard)).is_some_and(|&first| first <= version)
             }
-            // In format 11, what became of the link shows it, unless a later write has decided that.
+            // In format 11, only what became of the link can show it. Inverses arrive in order, and a purge cannot end while it
+            // has an old link.
             Some((time, _)) => {
-                let has_survived = purge.has_ended_later || purge.spared_later.contains(&side);
-                (has_survived && !writes.has_later) || time > purge.began
+                let spared = purge.spared_later.get(&side).copied().unwrap_or(0);
+                let was_not_found = purge.has_ended_later && spared == 0 && !writes.has_later_delete;
+                spared > writes.later_adds || was_not_found || time > purge.began
             }
         }
     }

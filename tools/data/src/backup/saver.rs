@@ -18,9 +18,8 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use liana_admin::ConnectArgs;
 use liana_client::Error;
-use liana_model::format::Format;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::metrics::Metrics;
 use super::segment::{Body, Chain, Header, Part, Watcher};
@@ -63,8 +62,6 @@ pub struct Saver<'a> {
     /// How many attempts have failed since the last whole round, and how often the process has turned to another address.
     failures: u32,
     moves: usize,
-    /// A shard that has not answered may have had no primary, and then its age has stood still.
-    has_missed_shard: bool,
     part: Part,
     chain: Chain,
     /// The chains of the other parts.
@@ -107,7 +104,6 @@ impl<'a> Saver<'a> {
             connect,
             failures: 0,
             moves: 0,
-            has_missed_shard: false,
             part,
             chain,
             others: chains,
@@ -185,10 +181,10 @@ impl<'a> Saver<'a> {
             self.chain.note_end(0, Time::END).await?;
             return self.start().await;
         };
-        match self.chain.positions_after(last).await? {
-            Ok((head, positions)) => {
+        match self.chain.bookmark_after(last).await? {
+            Ok((head, bookmark)) => {
                 self.head = head;
-                Ok(Some(Tail::new(positions).with_times_from(head.delivered.max(head.covered))))
+                Ok(Some(Tail::new(bookmark).with_times_from(head.delivered.max(head.covered))))
             }
             Err(damage) => {
                 self.head = Header { number: last, ..Header::default() };
@@ -225,15 +221,9 @@ impl<'a> Saver<'a> {
         let delivered =
             others.iter().map(|head| head.unwrap_or_default().delivered).fold(self.head.delivered, Time::min);
         let is_stopping = *self.is_stopping.borrow();
-        let mut uptime = Uptime::now().filter(|_| !self.has_missed_shard);
-        self.has_missed_shard = true;
+        let uptime = Uptime::now();
         let mut round = tail.begin_round(&self.cluster).await?;
         let settled = (round.latest(), Instant::now());
-        let pause = round.latest().since(self.head.delivered);
-        if uptime.is_some() && pause > 2 * ROUND && self.head.delivered > Time::default() {
-            let have_run = timeout(ROUND, self.have_leaders_run_for(pause)).await;
-            uptime = uptime.filter(|_| matches!(have_run, Ok(Ok(true))));
-        }
         let mut batch = tail.next_batch(&self.cluster, &mut round).await?;
         while round.has_more() {
             if !self.append(self.head, &mut tail, batch, None).await? {
@@ -243,7 +233,6 @@ impl<'a> Saver<'a> {
         }
         let mut header = self.head;
         let finished = round.finish().inspect(|_| self.failures = 0);
-        self.has_missed_shard = finished.is_err();
         match finished {
             // Later entries may have the very time at which a shard has settled.
             Ok(time) => {
@@ -274,17 +263,6 @@ impl<'a> Saver<'a> {
             }));
         }
         Ok(is_saved.then_some(tail))
-    }
-
-    /// The cluster may have been stopped together with this process. Its shards' ages have then stood still. From format 12
-    /// on the rows have those ages, and nobody is asked.
-    async fn have_leaders_run_for(&self, time: Duration) -> Result<bool> {
-        let config = self.cluster.config().await?;
-        if config.format() >= Format::STRICT {
-            return Ok(false);
-        }
-        let reports = self.connect.nodes_of(config.spec())?.leaders_reports().await;
-        Ok(reports.iter().map(|report| report.uptime_seconds).min().is_some_and(|it| it >= time.as_secs()))
     }
 
     /// Saves the next segment, whose times are those of `header`. Returns false unless it has become the chain's newest.

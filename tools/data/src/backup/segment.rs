@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::place::{Store, is_outage};
-use super::tail::Position;
+use super::tail::{Bookmark, Position};
 use super::time::{Time, Uptime};
 use crate::cluster::Shard;
 
@@ -57,11 +57,11 @@ pub struct Body {
     pub last_id: Id,
     /// The catalog's state, if this is a checkpoint or it has changed.
     pub catalog: Option<Bytes>,
-    /// Where the next segment continues, for the shards that have changes here. A checkpoint has every shard.
+    /// Where the next segment continues, for the shards that have changes or a new primary here. A checkpoint has every shard.
     pub positions: Vec<(Shard, Position)>,
     /// Runs of [records](super::records), in the order of each shard's feed.
     pub changes: Vec<(Shard, Bytes)>,
-    /// When the shards were settled, if the segment ends a round, and they had answered in the one before. It follows the other fields, and older segments lack it.
+    /// When the shards were settled, if the segment ends a round. It follows the other fields, and older segments lack it.
     #[serde(skip)]
     pub settled_at: Option<Uptime>,
 }
@@ -189,8 +189,8 @@ impl Chain {
 
     /// The inner result fails if the segment is missing or damaged, and the outer one if the store does not answer.
     pub async fn read(&self, number: u64) -> Result<Result<(Header, Body)>> {
-        let file = self.store.read(&self.name(number)).await?;
-        Ok(file.with_context(|| format!("{} is missing", self.name(number))).and_then(|file| {
+        Ok(self.store.read_unless_damaged(&self.name(number)).await?.and_then(|file| {
+            let file = file.with_context(|| format!("{} is missing", self.name(number)))?;
             let (header, body_checksum) = self.decode_header(number, &file)?;
             let zipped = &file[HEADER_BYTES..];
             ensure!(xxh3_64(zipped) == body_checksum, "{} does not match its checksum", self.name(number));
@@ -204,8 +204,8 @@ impl Chain {
     }
 
     /// The header of a segment, and where the next must continue. The results are as for [`Chain::read`].
-    pub async fn positions_after(&self, number: u64) -> Result<Result<(Header, BTreeMap<Shard, Position>)>> {
-        let mut positions = BTreeMap::new();
+    pub async fn bookmark_after(&self, number: u64) -> Result<Result<(Header, Bookmark)>> {
+        let (mut positions, mut catalog) = (BTreeMap::new(), None);
         let (mut head, mut next) = (None, number);
         loop {
             let (header, body) = match self.read(next).await? {
@@ -215,9 +215,10 @@ impl Chain {
             body.positions
                 .into_iter()
                 .for_each(|(shard, position)| _ = positions.entry(shard).or_insert(position));
+            catalog = catalog.or(body.catalog);
             let head = *head.get_or_insert(header);
             if next <= head.checkpoint {
-                return Ok(Ok((head, positions)));
+                return Ok(Ok((head, Bookmark { positions, catalog: catalog.unwrap_or_default() })));
             }
             next -= 1;
         }

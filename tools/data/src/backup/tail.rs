@@ -33,7 +33,15 @@ const LAGGING_PAUSE: Duration = Duration::from_millis(20);
 pub struct Position {
     after: FeedId,
     history: u64,
-    stamp: Option<u32>,
+    pub stamp: Option<u32>,
+}
+
+/// Where a tail continues.
+#[derive(Default)]
+pub struct Bookmark {
+    pub positions: BTreeMap<Shard, Position>,
+    /// The catalog's last known state, if any.
+    pub catalog: Bytes,
 }
 
 /// Changes have been missed, and no later attempt can read them.
@@ -82,7 +90,7 @@ pub struct Round {
 pub struct Batch {
     /// Runs of [records].
     pub runs: Vec<(Shard, Bytes)>,
-    /// The shards that have had rows.
+    /// The shards that have had rows, or a new primary.
     pub shards: BTreeSet<Shard>,
     pub changes: u64,
     pub has_new_catalog: bool,
@@ -131,8 +139,8 @@ async fn present_end(cluster: &Cluster, shard: Shard) -> Result<RowPage> {
 }
 
 impl Tail {
-    pub fn new(positions: BTreeMap<Shard, Position>) -> Tail {
-        Tail { positions, last_id: 0, catalog: Bytes::new(), clocks: BTreeMap::new() }
+    pub fn new(Bookmark { positions, catalog }: Bookmark) -> Tail {
+        Tail { positions, last_id: 0, catalog, clocks: BTreeMap::new() }
     }
 
     /// Makes it a [`Gap`] if a shard's time falls below `floor`, or goes back later. A change with a wrong date would be left out
@@ -152,7 +160,7 @@ impl Tail {
                 positions.insert(shard, Position::after(&page?));
             }
         }
-        Ok(Tail::new(positions))
+        Ok(Tail::new(Bookmark { positions, catalog: Bytes::new() }))
     }
 
     /// Fails if no shard answers.
@@ -200,6 +208,7 @@ impl Tail {
             let Some((shard, target, page)) = running.next().await else { break };
             let Ok(page) = page.map_err(|error| round.failure = Some(error)) else { continue };
             self.advance(shard, &page)?;
+            batch.shards.extend((page.stamps[0] != page.stamps[1]).then_some(shard));
             if page.next < FeedId::end_of(target.unwrap_or(page.watermark)) {
                 round.waiting.push_back((shard, target));
             }
@@ -222,6 +231,15 @@ impl Tail {
     /// Returns whether the catalog has changed.
     pub async fn read_catalog(&mut self, cluster: &Cluster) -> Result<bool> {
         let catalog = present_end(cluster, cluster.shards.end).await?.catalog;
+        if catalog != self.catalog {
+            let (now, before) = (Catalog::decode(&catalog), Catalog::decode(&self.catalog));
+            ensure!(now.has_types_of(&before), lost(cluster.shards.end));
+            // Its lists return without a change in any feed, and no backup since the recovery has them.
+            ensure!(
+                !now.has_named_reserve_of(&before),
+                Gap("a lost link type has been given its lists back".into())
+            );
+        }
         Ok(std::mem::replace(&mut self.catalog, catalog) != self.catalog)
     }
 

@@ -35,7 +35,7 @@ use super::history::History;
 use super::place::Place;
 use super::records::{self, Event, Item, What};
 use super::source::temporary_folder;
-use super::tail::Tail;
+use super::tail::{Bookmark, Tail};
 use super::time::Time;
 use crate::cluster::{Cluster, Shard};
 use crate::files::Lines;
@@ -123,11 +123,11 @@ async fn read_history(
         ensure!(to <= end, "{to} is not covered; from {from} on, the backup reaches {end}");
         ensure!(reach.is_current, "the backup has a gap after {end}, so {WRITTEN_SINCE_UNKNOWN}");
         let history = History::download(full, reach, Time::END, folder).await.map_err(damaged)?;
-        let mut positions = BTreeMap::new();
+        let mut bookmark = Bookmark::default();
         for ((chain, _), end) in full.chains().into_iter().zip(&reach.ends) {
-            positions.extend(chain.positions_after(end.number).await??.1);
+            bookmark.positions.extend(chain.bookmark_after(end.number).await??.1.positions);
         }
-        Ok((history, Tail::new(positions)))
+        Ok((history, Tail::new(bookmark)))
     };
     let (mut history, mut tail) = Coverage::read(&place.open()?).await?.read_covering(from, download).await?;
     catch_up(cluster, &mut tail, |shard, run| history.add(vec![(shard, run)], None)).await?;

@@ -330,8 +330,9 @@ fn changed_items(
     let is_wanted = |name: &[u8]| kind.is_none_or(|kind| kind.as_bytes() == name);
     let mut items = BTreeMap::<Item, Planned>::new();
     slice.events(|event| {
-        let What::Change { change, .. } = &event.what else { return Ok(()) };
-        if window.contains(&event) {
+        let What::Change { change, is_redone, .. } = &event.what else { return Ok(()) };
+        // The late part of an earlier block has acted on what the window had written, as when `KEEP` finds a longer list.
+        if window.contains(&event) || (*is_redone && window.has_made(slice.shard, &event)) {
             let planned = items.entry(item_of(change)).or_default();
             planned.shard = slice.shard;
             planned.is_of_type |= match change {
@@ -343,7 +344,8 @@ fn changed_items(
             };
             let origin = event.origin;
             planned.blocks.extend(
-                (origin.block > 0).then(|| ((origin.shard, origin.index, origin.block), event.decided())),
+                (origin.block > 0 && window.contains(&event))
+                    .then(|| ((origin.shard, origin.index, origin.block), event.decided())),
             );
         }
         Ok(())

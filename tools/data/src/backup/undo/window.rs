@@ -6,6 +6,7 @@ use crate::backup::boundary::{Boundary, Pass};
 use crate::backup::history::History;
 use crate::backup::records::Event;
 use crate::backup::time::Time;
+use crate::cluster::Shard;
 
 /// The changes that were decided after `from`, and up to `to`.
 pub struct Window {
@@ -40,6 +41,11 @@ impl Window {
 
     pub fn contains(&self, event: &Event) -> bool {
         self.to.has_decided(event) && !self.from.has_decided(event)
+    }
+
+    /// Whether the event was decided before the window, and made in it.
+    pub fn has_made(&self, shard: Shard, event: &Event) -> bool {
+        self.from.has_decided(event) && self.to.has_made(shard, event) && !self.from.has_made(shard, event)
     }
 }
 

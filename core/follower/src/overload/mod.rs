@@ -196,18 +196,21 @@ impl Overload {
         refused
     }
 
+    /// Whether a read has lately been refused.
+    pub fn is_shedding(&self, now: Now) -> bool {
+        self.refused_read_at.is_some_and(|at| now.since(at) < QUIET_PERIOD)
+    }
+
     /// Writes compete with misses for the leaders' time. While no read is being refused, writes are subject
     /// only to their own limits.
     pub fn refuses_write(&self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
-        self.refused_read_at.is_some_and(|at| now.since(at) < QUIET_PERIOD)
-            && self.is_below_threshold(priority, load, now)
+        self.is_shedding(now) && self.is_below_threshold(priority, load, now)
     }
 
     /// A consumer of the change feed loses nothing by waiting, so its reads have the lowest priority. They are refused
     /// whenever the thread sheds other reads, unless it sheds only those of connections that ask for too much.
     pub fn refuses_feed_read(&self, now: Now) -> bool {
-        self.refused_read_at.is_some_and(|at| now.since(at) < QUIET_PERIOD)
-            && (self.with_priority.is_above(0) || self.without_priority.is_above(0))
+        self.is_shedding(now) && (self.with_priority.is_above(0) || self.without_priority.is_above(0))
     }
 
     #[inline]

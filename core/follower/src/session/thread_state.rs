@@ -9,7 +9,10 @@ use super::time_slice::TimeSlice;
 use crate::job::{ClientId, HitCounts, PartitionJob};
 use crate::monitoring::{Activity, CommandCounters};
 use crate::overload::Overload;
-use crate::shared::Shared;
+use crate::shared::{Gauge, Shared};
+
+/// Fewer reads than this may be queued only because their connection is new.
+const LONG_QUEUE: usize = 64;
 
 /// The clock, outgoing jobs, counters and load shedder of one thread. It is passed to every call that runs a
 /// session.
@@ -46,5 +49,10 @@ impl ThreadState {
     /// waited that long.
     pub fn note_iteration(&mut self, length: Millis, shared: &Shared) {
         self.overload.note_iteration(length, shared.miss_wait(), self.now);
+    }
+
+    /// Whether reads are being shed, or wait for room in a leader's window. Any further delay then costs throughput.
+    pub fn is_falling_behind(&self, shared: &Shared) -> bool {
+        self.overload.is_shedding(self.now) || shared.totals.get(Gauge::Queued) >= LONG_QUEUE
     }
 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use liana_model::Millis;
 
 use super::coalescer::JobCounts;
-use super::timeouts::{LOAD_INTERVAL, LONG_WAKING_PERIOD, SHORTEST_SLEEP, WAKING_PERIOD};
+use super::timeouts::{BATCHING_PAUSE, LOAD_INTERVAL, LONG_WAKING_PERIOD, SHORTEST_SLEEP, WAKING_PERIOD};
 
 /// The load of each serving thread at which moderation starts. It is about a third of a thread's capacity in the feed
 /// benchmark.
@@ -31,23 +31,38 @@ pub enum Load {
     VeryHeavy,
 }
 
-/// The period in microseconds, which is zero while moderation is off. The network worker decides for all threads.
+/// The network worker decides for all threads.
 #[derive(Default)]
-pub struct InterruptModeration(AtomicU64);
+pub struct InterruptModeration {
+    /// It is zero while moderation is off.
+    period_us: AtomicU64,
+    suspended_until: AtomicU64,
+}
 
 impl InterruptModeration {
+    /// Stops both kinds of delay for a while, because the follower is falling behind. A delayed miss keeps its place in its
+    /// leader's window, and its wait looks like an overload, so a thread would shed reads while it sleeps.
+    pub fn suspend(&self, now: Millis) {
+        self.suspended_until.store(now + BATCHING_PAUSE, Relaxed);
+    }
+
+    /// While the delays are suspended, every job counts as one that keeps others waiting.
+    pub fn count(&self, jobs: JobCounts, now: Millis) -> JobCounts {
+        if now < self.suspended_until.load(Relaxed) { JobCounts { blocking: jobs.all, ..jobs } } else { jobs }
+    }
+
     pub fn set(&self, load: Load) {
         let period = match load {
             Load::Light => Duration::ZERO,
             Load::Heavy => WAKING_PERIOD,
             Load::VeryHeavy => LONG_WAKING_PERIOD,
         };
-        self.0.store(period.as_micros() as u64, Relaxed);
+        self.period_us.store(period.as_micros() as u64, Relaxed);
     }
 
     /// Sleeps out the rest of the period. Call it after an iteration that has left no work.
     pub fn sleep_after_iteration(&self, woke_at: Instant) {
-        let period = Duration::from_micros(self.0.load(Relaxed));
+        let period = Duration::from_micros(self.period_us.load(Relaxed));
         if !period.is_zero() {
             let rest = period.saturating_sub(woke_at.elapsed());
             if rest >= SHORTEST_SLEEP {
@@ -86,6 +101,7 @@ impl LoadMeter {
 
 #[cfg(test)]
 mod tests {
+    use super::super::coalescer::Coalescer;
     use super::*;
 
     fn load(hits_per_ms: u64, jobs: JobCounts) -> Load {
@@ -102,5 +118,18 @@ mod tests {
         assert_eq!(load(200, ticketed), Load::Light);
         assert_eq!(load(500, blocking), Load::Light);
         assert_eq!(load(3000, JobCounts::default()), Load::Light, "hits alone may come from a closed loop");
+    }
+
+    #[test]
+    fn a_follower_that_falls_behind_delays_nothing_for_a_while() {
+        let moderation = InterruptModeration::default();
+        moderation.suspend(0);
+        let delays_at = |now| {
+            let (jobs, mut coalescer) =
+                (moderation.count(JobCounts { blocking: 0, all: 10 }, now), Coalescer::default());
+            coalescer.hold_until(500 * now, jobs, now);
+            (load(500, jobs), coalescer.hold_until(500 * now, jobs, now) > now)
+        };
+        assert_eq!([10, BATCHING_PAUSE].map(delays_at), [(Load::Light, false), (Load::VeryHeavy, true)]);
     }
 }

@@ -39,5 +39,8 @@ pub const LONG_WAKING_PERIOD: Duration = Duration::from_millis(3);
 /// Interrupt moderation skips a sleep shorter than this, which would cost more than it saves.
 pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 
+/// After a follower has fallen behind, it neither holds packets nor sleeps between iterations for this long.
+pub const BATCHING_PAUSE: Millis = 500;
+
 /// How often the network worker decides whether the load calls for interrupt moderation.
 pub const LOAD_INTERVAL: Millis = 20;

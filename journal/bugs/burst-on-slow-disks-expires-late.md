@@ -2,7 +2,7 @@
 
 **It is fixed.**
 
-**Found by** the simulator, during [an earlier fix](burst-on-many-shards-expires-late.md). It has not been tried on real disks.
+**Found by** the simulator, during [an earlier fix](burst-on-many-shards-expires-late.md).
 
 **How it showed.** With 2,100 objects due on each of 24 shards, and reads of 12 to 50 ms, samples were read 13 s late.
 
@@ -12,5 +12,7 @@
 A first attempt timed one command, and doubled or quartered their size. It failed, since the size reached 1,024 before any queue had formed.
 
 **Test.** The story `a_burst_of_objects_that_slow_disks_must_read_is_hidden_in_time`.
+`burst_on_a_slow_disk_expires_late.py` stages it on real processes, with 50,000 objects of 1 kB, leaders of 1 MiB, and cached and uncached samples. With reads of 50 ms, the last sample was read 3.6 s after its TTL on 24 shards, and 3.1 s on three.
+With 20 ms it was 3.1 s. Each is one run, and no read was refused.
 
 **Cost.** The deletes of a burst take several round trips to reach their full rate.

@@ -23,7 +23,7 @@ impl Source {
         let doubts = [
             self.newer_seen_at,
             self.backlog_at,
-            self.behind_heard_at,
+            self.behind_heard_at(),
             self.known_behind_at(),
             self.slow_voter_at,
             self.resumed_at,

@@ -135,13 +135,10 @@ impl Source {
         !has_report && awaiting_turn.iter().any(is_unknown)
     }
 
-    /// Until its first stream opens, a shard is behind every replica. That is no reason to hold reads any longer, if the
-    /// stream opens at the furthest position that the follower has heard of.
-    pub(super) fn note_first_position(&mut self, position: &ShardPosition) {
-        fail::fail_point!("first-stream-leaves-reads-held", |_| ());
-        if reaches(position, &self.furthest_heard) {
-            self.behind_heard_at = None;
-        }
+    /// When the follower was last behind a position that it has heard of, unless it has since reached all of those.
+    pub(super) fn behind_heard_at(&self) -> Option<Millis> {
+        fail::fail_point!("first-stream-leaves-reads-held", |_| self.behind_heard_at);
+        self.behind_heard_at.filter(|_| !reaches(&self.position, &self.furthest_heard))
     }
 }
 

@@ -209,7 +209,6 @@ fn a_follower_serves_nothing_stale_when_no_shard_has_a_primary_after_a_short_par
 
 /// The local replicas catch up with the other region and say so, so no shard has to wait for its turn.
 #[test]
-#[ignore = "a known issue"]
 fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary() -> Checked {
     read_promptly_beside_a_dead_region_after_restarts(World::kill).map(drop)
 }

@@ -1,6 +1,6 @@
 # Two regions that were cut off together refused a shard, if one had a newer replica that had restarted
 
-**Status: [fixed in small clusters](#while-a-region-is-away).** In a large one, the refusal remains beside [a restarted voter](#a-voter-behind-a-learner), in a region with [no working replica](#no-working-replica), and in one with [a stalled disk](stalled-disk-in-two-cut-regions.md).
+**Status: [fixed](#while-a-region-is-away), except in a large cluster behind TCP proxies.** There the refusal remains beside [a restarted voter](#a-voter-behind-a-learner), in a region with [no working replica](#no-working-replica), and in one with [a stalled disk](stalled-disk-in-two-cut-regions.md).
 
 **How it showed.** Seeds 4762, 50001552, 50002175 and 50002209 broke promise 7 with `OVERLOADED this follower is catching up`, and so did `two_cut_regions_refuse_reads.py`.
 
@@ -82,4 +82,8 @@ Nor does a slow voter, if most voters are in such regions. Each leader says how 
 
 **The tests.** `a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away`. The three scripts of the cases above hold, and so does `stale_beside_an_unproven_replica.py`, in which b's follower runs.
 
-**What is left.** In a cluster of over 50 nodes or 256 shards, followers connect to other regions only when they must, so a region's silence at a few leaders shows nothing. The refusal remains there.
+**In a large cluster**, of over 50 nodes or 256 shards, followers connect to other regions only when they must, so a region's silence at a few leaders shows nothing.
+There a region is away once the follower's dials to it have had no answer at all for 2.4 s, and nobody has heard it meanwhile. A leader binds its port before it opens its store, so one that is only slow accepts them.
+`in_a_large_cluster_a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away` was an expected failure. It was not staged on real processes.
+
+**What is left.** A TCP proxy on the follower's side accepts every dial, so behind one the refusal remains in a large cluster.

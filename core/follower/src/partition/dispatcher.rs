@@ -117,11 +117,11 @@ impl Dispatcher {
     /// without the CPU drops the dials that waited.
     pub fn dial_failed(&mut self, leader: NodeId, dial: FailedDial, now: Millis) {
         if has_crossed(dial, self.mux.topology().distance(self.me, leader)) {
-            for partition in 0..self.mux.workers() {
-                self.mux.inputs(partition).push(Input::AcceptedFromAfar(leader));
-            }
+            self.tell_partitions(|| Input::AcceptedFromAfar(leader));
+        } else if dial == FailedDial::Unanswered && self.connects_lazily {
+            self.tell_partitions(|| Input::DialUnanswered(leader));
         }
-        let was_accepted = dial != FailedDial::NotAccepted;
+        let was_accepted = matches!(dial, FailedDial::Accepted { .. });
         let is_unreachable =
             |refusals: Option<&Range<Millis>>| refusals.is_some_and(|it| it.end >= it.start + SILENT_AFTER);
         let was_unreachable = is_unreachable(self.refusals.get(&leader));
@@ -130,10 +130,12 @@ impl Dispatcher {
             false => self.refusals.entry(leader).or_insert(now..now).end = now,
         }
         if is_unreachable(self.refusals.get(&leader)) != was_unreachable {
-            for partition in 0..self.mux.workers() {
-                self.mux.inputs(partition).push(Input::AcceptsDials(leader, was_accepted));
-            }
+            self.tell_partitions(|| Input::AcceptsDials(leader, was_accepted));
         }
+    }
+
+    fn tell_partitions(&mut self, input: impl Fn() -> Input) {
+        (0..self.mux.workers()).for_each(|partition| self.mux.inputs(partition).push(input()));
     }
 
     /// Tells every partition that all the messages which had reached the process by `time` have been handled. Call this on
@@ -144,9 +146,7 @@ impl Dispatcher {
         let cell = topology.leaders_of_follower(self.me);
         let is_permanent = |leader| !self.connects_lazily || cell.contains(&leader);
         self.idle_connections.tick(time, is_permanent, self.mux.connections());
-        for partition in 0..self.mux.workers() {
-            self.mux.inputs(partition).push(Input::ReadThrough(time));
-        }
+        self.tell_partitions(|| Input::ReadThrough(time));
     }
 
     /// Queues a partition's messages for sending. Each partition's outputs must be collected in the order in

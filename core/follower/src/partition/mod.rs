@@ -68,6 +68,8 @@ pub enum Input {
     AcceptsDials(NodeId, bool),
     /// A dial that has just timed out had been accepted in that leader's own region.
     AcceptedFromAfar(NodeId),
+    /// In a large cluster, a dial of that leader has had no answer at all.
+    DialUnanswered(NodeId),
     /// Every message that had reached the process by this time has been passed on.
     ReadThrough(Millis),
 }

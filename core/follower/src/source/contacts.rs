@@ -28,6 +28,8 @@ pub struct Contacts {
     heard_anywhere: BTreeMap<RegionId, Millis>,
     /// The latest period in which each leader is known to have been listening.
     listening: BTreeMap<NodeId, Range<Millis>>,
+    /// The latest period in which dials to each region have kept getting no answer.
+    unanswered: BTreeMap<RegionId, Range<Millis>>,
     /// The leaders whose machines have lately accepted no connection.
     unreachable: BTreeSet<NodeId>,
     /// The number of the period in which each leader was last asked.
@@ -45,11 +47,7 @@ impl Contacts {
 
     /// Notes that a message from the region reached the follower's region at that time.
     pub fn note_heard(&mut self, region: RegionId, at: Millis) {
-        let period = self.heard_here.entry(region).or_insert(at..at);
-        if at > period.end + FALL_BACK_AFTER {
-            period.start = at;
-        }
-        period.end = period.end.max(at);
+        extend(&mut self.heard_here, region, at);
         self.note_heard_anywhere(region, at);
     }
 
@@ -57,6 +55,23 @@ impl Contacts {
     pub fn note_accepted_in(&mut self, region: RegionId, now: Now) {
         self.note_heard(region, now.steady.saturating_sub(HANDSHAKE_TIMEOUT));
         self.note_heard(region, now.steady);
+    }
+
+    /// Notes that a dial to the region has now timed out, with no answer at all.
+    pub fn note_unanswered_in(&mut self, region: RegionId, now: Now) {
+        extend(&mut self.unanswered, region, now.steady.saturating_sub(HANDSHAKE_TIMEOUT));
+        extend(&mut self.unanswered, region, now.steady);
+    }
+
+    /// Whether the region's machines are off or cut off. A leader that is starting would refuse a dial, or accept it.
+    fn drops_dials(&self, region: RegionId, now: Now) -> bool {
+        let recent = self.unanswered.get(&region).filter(|it| now.since(it.end) < FALL_BACK_AFTER);
+        recent.is_some_and(|period| self.was_long_silent(region, period))
+    }
+
+    fn was_long_silent(&self, region: RegionId, period: &Range<Millis>) -> bool {
+        let heard_at = self.heard_anywhere.get(&region).copied().unwrap_or(0);
+        period.end >= period.start.max(heard_at) + FALL_BACK_AFTER
     }
 
     fn note_heard_anywhere(&mut self, region: RegionId, at: Millis) {
@@ -97,11 +112,19 @@ impl Contacts {
     /// if the region has a follower, and if followers stay connected to every leader, since a leader that is opening its
     /// store is silent too.
     fn is_away(&self, region: RegionId, topology: &Topology, now: Now) -> bool {
-        let heard_at = self.heard_anywhere.get(&region).copied().unwrap_or(0);
         let mut recent = self.listening.values().filter(|it| now.since(it.end) < SILENT_AFTER);
-        recent.any(|it| it.end >= it.start.max(heard_at) + FALL_BACK_AFTER)
+        recent.any(|it| self.was_long_silent(region, it))
             && topology.present_in(region, Role::Follower).any(|node| !topology.node(node).seat)
     }
+}
+
+/// Extends the region's period to that time, or begins another after a gap that is long enough for a fallback.
+fn extend(periods: &mut BTreeMap<RegionId, Range<Millis>>, region: RegionId, at: Millis) {
+    let period = periods.entry(region).or_insert(at..at);
+    if at > period.end + FALL_BACK_AFTER {
+        period.start = at;
+    }
+    period.end = period.end.max(at);
 }
 
 impl Source {
@@ -133,7 +156,10 @@ impl Source {
         if self.knows_current_replica(now) {
             return;
         }
-        let is_away = |region| self.keeps_remote_connections && contacts.is_away(region, topology, now);
+        let is_away = |region| match self.keeps_remote_connections {
+            true => contacts.is_away(region, topology, now),
+            false => contacts.drops_dials(region, now),
+        };
         self.is_a_region_away = (0..topology.regions().len() as RegionId).any(is_away);
         // The region is cut off from the shard's majority, whether or not another voter is cut off with it.
         let voters = self.replicas.iter().filter(|replica| replica.is_voter);

@@ -41,8 +41,10 @@ pub enum ConnectionEvent {
 /// How a dial has ended without a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FailedDial {
-    /// It was refused, closed, or not answered at all.
-    NotAccepted,
+    /// It was refused or closed, or could not be made.
+    Refused,
+    /// Nothing at all has come back.
+    Unanswered,
     /// The peer's machine, or a proxy, has completed TCP's handshake, but no greeting has followed.
     Accepted {
         /// The measured round trip to whatever has accepted it.

@@ -198,13 +198,16 @@ impl Transport {
                 HANDSHAKE_TIMEOUT + 2 * environment.topology.distance(self.me, peer)
             };
             if environment.now() - endpoint.heard_at > timeout * MS {
-                let was_accepted = !endpoint.is_established && environment.was_accepted(endpoint.connection);
+                let dial =
+                    (!endpoint.is_established).then(|| match environment.was_accepted(endpoint.connection) {
+                        _ if environment.has_nearby_proxies => FailedDial::Accepted { round_trip: 0 },
+                        true => {
+                            FailedDial::Accepted { round_trip: environment.topology.distance(self.me, peer) }
+                        }
+                        false => FailedDial::Unanswered,
+                    });
                 self.close(peer, environment);
-                if was_accepted {
-                    let acceptor = if environment.has_nearby_proxies { self.me } else { peer };
-                    let round_trip = environment.topology.distance(self.me, acceptor);
-                    self.failed_dials.insert(peer, FailedDial::Accepted { round_trip });
-                }
+                self.failed_dials.extend(dial.map(|dial| (peer, dial)));
             } else if endpoint.is_established && environment.now() - endpoint.sent_at >= PING_AFTER * MS {
                 connections.send(peer, &Message::Ping);
             }
@@ -349,7 +352,7 @@ impl Transport {
             environment.trace(self.me, format_args!("connection to {peer} down"));
             self.events.push((peer, ConnectionEvent::Down));
         } else {
-            self.failed_dials.insert(peer, FailedDial::NotAccepted);
+            self.failed_dials.insert(peer, FailedDial::Refused);
         }
     }
 

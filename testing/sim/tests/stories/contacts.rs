@@ -116,7 +116,11 @@ fn a_follower_that_falls_back_does_not_pass_for_up_to_date() -> Checked {
 
 /// The home and far regions are cut off together. The home replica is newer, but has restarted, and no follower knew it.
 fn beside_an_unproven_replica(stream_policy: StreamPolicy, is_own_leader_down: bool) -> Checked {
-    let (mut cluster, id) = heal_without_a_majority(stream_policy, &[HOME.follower, FAR.follower])?;
+    let (cluster, id) = heal_without_a_majority(stream_policy, &[HOME.follower, FAR.follower])?;
+    cut_off_the_near_region(cluster, id, is_own_leader_down)
+}
+
+fn cut_off_the_near_region(mut cluster: Cluster, id: Id, is_own_leader_down: bool) -> Checked {
     assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
     cluster.world.isolate(&NEAR.nodes());
     assert_eq!(keep_reading(&mut cluster, id, 4 * SECOND)?, ["old"], "the defect: the region refuses");
@@ -140,9 +144,17 @@ fn a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away() -
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn in_a_large_cluster_a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away() -> Checked {
     beside_an_unproven_replica(StreamPolicy::OnDemand { linger: 5000 }, false)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn in_a_large_cluster_behind_proxies_a_newer_replica_holds_no_reads_while_a_region_is_away() -> Checked {
+    let (mut cluster, id) =
+        heal_without_a_majority(StreamPolicy::OnDemand { linger: 5000 }, &[HOME.follower, FAR.follower])?;
+    cluster.world.dial_through_proxies();
+    cut_off_the_near_region(cluster, id, false)
 }
 
 /// The far replica stalls, and the newer one gives no stream. Each gap in the traffic is too short for a fallback.

@@ -189,6 +189,9 @@ impl PartitionState {
             Input::AcceptedFromAfar(leader) => {
                 self.context.contacts.note_accepted_in(view.topology.region_of(leader), now)
             }
+            Input::DialUnanswered(leader) => {
+                self.context.contacts.note_unanswered_in(view.topology.region_of(leader), now)
+            }
             Input::ReadThrough(_) => {}
         }
     }

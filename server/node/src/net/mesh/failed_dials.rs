@@ -21,7 +21,7 @@ impl Mesh {
     /// Judges a dial whose handshake has timed out.
     pub(super) fn note_silent_dial(&mut self, peer: NodeId, socket: &Socket) {
         let is_accepted = socket.peer_address().is_some();
-        self.failed_dials.insert(peer, if is_accepted { accepted(socket) } else { FailedDial::NotAccepted });
+        self.failed_dials.insert(peer, if is_accepted { accepted(socket) } else { FailedDial::Unanswered });
         if !is_accepted && let Some(Ok(probe)) = self.address_to_probe(peer).map(start_probe) {
             self.probes.insert(peer, probe);
         }

@@ -63,7 +63,7 @@ impl Mesh {
         self.dialled_addresses.extend(address.map(|address| (peer, address)));
         match address.map(TcpStream::connect) {
             Some(Ok(stream)) => _ = self.add(stream, Some(peer), now),
-            _ => _ = self.failed_dials.insert(peer, FailedDial::NotAccepted),
+            _ => _ = self.failed_dials.insert(peer, FailedDial::Refused),
         }
     }
 

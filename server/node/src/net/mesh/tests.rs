@@ -134,6 +134,6 @@ fn a_leader_whose_queue_of_connections_is_full_still_counts_as_running() {
         mesh.tick(&mut Connections::new(6), Now { steady: SILENCE_TIMEOUT, ..Now::default() });
         mesh.failed_dials.remove(&0)
     });
-    assert_eq!(verdicts.next(), Some(FailedDial::NotAccepted));
+    assert_eq!(verdicts.next(), Some(FailedDial::Unanswered));
     assert!(matches!(verdicts.next(), Some(FailedDial::Accepted { .. })));
 }

@@ -15,4 +15,17 @@ To answer whatever exists would have needed no search, since a load only adds. B
 
 **Cost.** Such an answer is not cached, and each reads about one chunk of 256 KiB for every doubling of the shard's load. A load fails if such a follower answers when it is asked to confirm the close.
 
-**What is left.** The load's own items are refused, or a Redis Cluster client could see a part of it. If some of the region's replicas have opened again, the follower refuses the other shards whole.
+**What is left.** The load's own items are refused, or a Redis Cluster client could see a part of it.
+
+## While the shards open, and large ranges
+
+**How it showed.** If some of the region's replicas had opened again, the follower held all reads of the others. An independent test of the tools also found that a range of over 1 MiB was refused, since a hedge has no pages.
+
+**Fix.** A new message, `ClosedQuery`, is answered in pages. It may name a load, and the replica then answers only if that very load has closed it. Such an answer is true on both sides of the load, so it counts as one from after it.
+It goes to any leader that knows format 12, so it needs no finalising.
+
+**Tests.** `a_region_that_is_cut_off_while_a_load_opens_answers_for_an_object_that_the_load_leaves_alone` was an expected failure. `a_region_that_is_cut_off_during_a_load_answers_large_ranges_that_the_load_leaves_alone` is new.
+
+**Cost.** A cache partition fetches only one such large answer at a time.
+
+A replica that had not even reached the close cannot tell which items the load brings. Beside one that has opened, its shard is still refused whole.

@@ -17,3 +17,5 @@ The same knowledge spares the unchanged items of a connection whose seen version
 
 **What is left.** A follower that has started since the replica stopped has no such record, and the record's filter fills up after tens of thousands of changed items. Nor can it vouch for a version that only another follower had reached.
 Only an exact record of each client's items in the proxy would help there, and that has no bound.
+
+To begin a detour with a restarted follower's first stream would not help either. `UPTO` demands the item as of a later version than the replica's, and the item may have changed before that stream opened. Nothing in the region shows whether it did.

@@ -46,7 +46,7 @@ impl Misses {
         context: &mut PartitionContext,
     ) {
         if let Some(read) = self.closed_reads.remove(&answer.request) {
-            return read.finish(&answer, view, context);
+            return self.closed_replica_answered(read, &answer, view, context);
         }
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
         hedge.bring_up_to_date(&mut answer);

@@ -48,7 +48,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         SeenInEarlierEra { .. } | Attendance { .. } | ContactRequest { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
-        Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),
+        Fetch { .. } | Query { .. } | Hedge(_) | ClosedQuery { .. } | ReadFeed { .. } => Ok(()),
         // A scan needs a read view, which only an admin can open.
         Scan { .. } => Ok(()),
         // A leader takes these only as a hint that it should ask the other leaders, if the cluster has keys.

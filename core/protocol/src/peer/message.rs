@@ -8,7 +8,7 @@
 //! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
 //! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
-//! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
+//! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra`, `FollowerAnswer` | `Seals`, `FurthestSeen`, `FollowerQuestion` |
 //! | Scans | `Scan` | `Scanned` |
@@ -24,6 +24,7 @@ use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery, PageStamps};
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::incarnation::Mark;
+use liana_model::list::List;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::seal::SealedPosition;
@@ -377,6 +378,14 @@ pub enum Message {
         /// Each region that the leader has heard from since it started, and how long ago it last did.
         silences: Vec<(RegionId, Millis)>,
     },
+    /// A hedge to the follower's own source, which a bulk load may have closed, if that leader knows [`Format::STRICT`]. The
+    /// answer [may be truncated](may_be_truncated).
+    ClosedQuery {
+        /// What to read.
+        hedge: Box<Hedge>,
+        /// If this is set, the replica refuses unless that very load has closed it.
+        load: Option<u64>,
+    },
 }
 
 impl Message {
@@ -398,6 +407,7 @@ impl Message {
             Message::ContactRequest { .. } | Message::Contacts { .. } => Format::STRICT,
             Message::Group { message: GroupMessage::Successor { .. }, .. } => Format::STRICT,
             Message::Stream { event: StreamEvent::Ending, .. } => Format::STRICT,
+            Message::ClosedQuery { .. } => Format::STRICT,
             _ => Format::FLEET,
         }
     }
@@ -461,6 +471,16 @@ pub struct Hedge {
     pub queries: Vec<Query>,
     /// The follower's position. A replica that has not reached it refuses.
     pub from: ShardPosition,
+}
+
+impl Hedge {
+    /// A larger answer is refused, or truncated for a [`Message::ClosedQuery`].
+    pub const MAX_BYTES: usize = 1 << 20;
+}
+
+/// The store stops reading an answer once its links take more than `max_bytes`, so such an answer may be incomplete.
+pub fn may_be_truncated(states: &[Bytes], max_bytes: usize) -> bool {
+    states.iter().map(|state| List::decode(state).links.0.len()).sum::<usize>() > max_bytes
 }
 
 /// The reply to a [`Hedge`]. It is not part of a stream, so the follower must not cache it.

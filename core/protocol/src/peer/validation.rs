@@ -24,6 +24,7 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
         Message::Propose(proposal) => is_valid_proposal(proposal, topology),
         Message::ProposeAsAdmin(request) => is_valid_proposal(&request.proposal, topology),
         Message::Query { queries, .. } => are_valid_queries(queries),
+        Message::ClosedQuery { hedge, .. } => are_valid_queries(&hedge.queries),
         Message::Hedge(hedge) => are_valid_queries(&hedge.queries),
         Message::Subscribe { shard, subscriptions, .. } => {
             subscriptions.is_valid(|slot| is_slot_of(slot, *shard, topology))

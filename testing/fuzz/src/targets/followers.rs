@@ -114,6 +114,7 @@ fn other_message(random: &mut SmallRng, reports_positions: bool) -> Message {
             | Message::SeenInEarlierEra { .. }
             | Message::Subscribe { .. }
             | Message::Hedge(_)
+            | Message::ClosedQuery { .. }
                 if !reports_positions => {}
             message => return message,
         }

@@ -8,7 +8,7 @@ use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId, ShardId};
 use liana_protocol::peer::Message;
 use liana_protocol::peer::raft::GroupMessage;
-use liana_sim::clients::{Read, Reply, TAG};
+use liana_sim::clients::{Read, ReadQuery, Reply, TAG};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, Loader, MS, Round, SECOND};
 
@@ -332,7 +332,6 @@ fn a_region_that_is_cut_off_during_a_load_refuses_exactly_the_items_of_the_load(
 
 /// Shard 0 opens last.
 #[test]
-#[ignore = "a known issue"]
 fn a_region_that_is_cut_off_while_a_load_opens_answers_for_an_object_that_the_load_leaves_alone() -> Checked {
     let (mut cluster, other) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(other, "before"))?;
@@ -346,6 +345,52 @@ fn a_region_that_is_cut_off_while_a_load_opens_answers_for_an_object_that_the_lo
     cluster.run_for(10 * SECOND)?;
     let answer = data_or_error(cluster.read(FAR.follower, get(other))?);
     assert_eq!(answer, "before", "the defect: the region refuses the shard that is still closed");
+
+    // No item of the load may look absent beside those of the open shards, in one command or on one connection.
+    let (client, mut refused) = (cluster.connect(FAR.follower), 0);
+    let items = (0..FIRST_ID + 20).flat_map(|id| get(id).items).collect();
+    let read = Read { items, ..get(other) };
+    let (expected, command_id) =
+        (cluster.read(HOME.follower, read.clone())?, cluster.send_read(client, read));
+    for (id, (reply, expected)) in (0..).zip(cluster.reply(command_id)?.parts().iter().zip(expected.parts()))
+    {
+        let is_loaded =
+            id != other && cluster.model.items.states(Key::object(id)).iter().any(|it| it.version > 0);
+        let is_right = if is_loaded { data_or_error(reply.clone()) != "nil" } else { reply == expected };
+        assert!(is_right, "{id}: {reply:?}");
+        refused += usize::from(reply.code().is_some());
+    }
+    assert!(refused > 0);
+    Ok(())
+}
+
+#[test]
+fn a_region_that_is_cut_off_during_a_load_answers_large_ranges_that_the_load_leaves_alone() -> Checked {
+    let (mut cluster, id1) = start_cluster(three_regions())?;
+    for id2 in 0..60 {
+        let edit = LinkEdit::Add { time: Some(id2), data: vec![b'x'; 50_000].into() };
+        save(&mut cluster, HOME.follower, Operation::Link { id1, kind: TAG, id2, edit })?;
+    }
+    let mut loader = Loader::new(1, FIRST_ID, 5, &mut cluster);
+    loader.avoided = Some(FAR.follower);
+    run_until(Round::Check, &mut loader, &mut cluster)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.isolate(&FAR.nodes());
+    run_until(Round::Done, &mut loader, &mut cluster)?;
+    cluster.run_for(5 * SECOND)?;
+
+    let range = |offset| (Key::list(id1, TAG.id), ReadQuery::Range { offset, limit: 100 });
+    let read = Read { items: vec![range(0), range(30)], ..get(id1) };
+    let expected = cluster.read(HOME.follower, read.clone())?;
+    assert_eq!(expected.parts()[0].parts()[2].parts().len(), 60);
+    let commands = [(); 3].map(|()| {
+        let client = cluster.connect(FAR.follower);
+        let command_id = cluster.send_read(client, read.clone());
+        cluster.keep_reply(command_id)
+    });
+    for command_id in commands {
+        assert!(cluster.reply(command_id)? == expected);
+    }
     Ok(())
 }
 

@@ -16,6 +16,9 @@ Each peer adds about one connection a second to a queue of 4,096, so a hundred p
 
 **Tests.** `a_leader_whose_queue_of_connections_is_full_still_counts_as_running`, and the script, which now gets only `OVERLOADED`.
 
-**Cost.** While a remote leader is out of reach, a follower sends it twice as many SYNs.
+**A regression.** At first an answered probe also counted as hearing that region. An independent test of the fix cut a region off with a firewall on the peer port alone, and every read got `OVERLOADED`.
+A probe now shows only that the machine runs. `blocked_peer_port_refuses_reads.py` tests that.
+
+**Cost.** While a remote leader is out of reach, a follower sends it twice as many SYNs. A voter whose peer port alone is blocked counts as slow, while the rest of its region is heard.
 
 **What cannot be told.** If the HTTP address has another host, or a firewall drops it between regions, nothing comes back from that machine, as from one that is off.

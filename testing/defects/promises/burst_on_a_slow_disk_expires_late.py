@@ -4,7 +4,7 @@ None may be read over five seconds after its TTL, whether or not a follower has 
 import os
 import time
 
-from cluster import healthy, must, start
+from cluster import must, start
 from harness import C, Err, enc, verdict
 
 COUNT, MS = int(os.environ.get("COUNT", 50_000)), int(os.environ.get("MS", 50))
@@ -31,4 +31,6 @@ while (late := time.time() - due) < 20:
     latest = late if any(isinstance(reply, list) for reply in replies) else latest
     refused += sum(isinstance(reply, Err) for reply in replies)
     time.sleep(0.1)
-verdict(latest > 5, f"the last sample was read {latest:.1f} s after its TTL, and {refused} reads were refused")
+verdict(
+    latest > 5, f"the last sample was read {latest:.1f} s after its TTL, and {refused} reads were refused"
+)

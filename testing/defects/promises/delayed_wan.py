@@ -19,6 +19,8 @@ from harness import BIN, TMP, C, Err, liana, verdict
 CLONE_NEWNET, TUNSETIFF, BARE_TUN, DELAY = 0x40000000, 0x400454CA, 0x1001, 0.02
 HOSTS = {"a": "10.9.0.1", "b": "10.9.0.2", "c": "10.9.0.3"}
 libc, is_cut, nodes = ctypes.CDLL(None), threading.Event(), {}
+# If this has any ports, a cut drops only their packets.
+blocked_ports = set()
 atexit.register(lambda: [(node.kill(), node.wait()) for node in nodes.values()])
 
 
@@ -37,7 +39,8 @@ def carry(first, second):
         wait = max(0, packets[0][0] - time.monotonic()) if packets else None
         for tun in select.select([first, second], [], [], wait)[0]:
             packet = os.read(tun, 2048)
-            if not is_cut.is_set():
+            is_spared = blocked_ports and blocked_ports.isdisjoint(struct.unpack("!HH", packet[20:24]))
+            if is_spared or not is_cut.is_set():
                 packets.append((time.monotonic() + DELAY, second if tun == first else first, packet))
         while packets and packets[0][0] <= time.monotonic():
             os.write(*packets.popleft()[1:])
@@ -54,8 +57,8 @@ def save(client, value):
     assert any(not isinstance(client("OBJ.PUT", 1, "t", value), Err) or time.sleep(0.5) for _ in range(60))
 
 
-def hang_remote_leaders(c_leader=BIN):
-    "Region c is cut off, and misses a write. The other regions' leaders then stop. Returns a client of c."
+def cut_off_c(c_leader=BIN):
+    "Region c is cut off, and misses a write. Returns a client of c."
     (far, far_tun), (near, near_tun) = new_namespace("c"), new_namespace("ab")
     threading.Thread(target=carry, args=(far_tun, near_tun), daemon=True).start()
     os.chdir(TMP)
@@ -82,6 +85,11 @@ def hang_remote_leaders(c_leader=BIN):
     is_cut.set()
     time.sleep(6)
     save(writer, "new")
+    return reader
+
+
+def hang_remote_leaders(c_leader=BIN):
+    reader = cut_off_c(c_leader)
     assert reader("OBJ.GET", 1)[2] == b"old", "the control failed"
     for region in "ab":
         nodes[f"{region}-leader-1"].send_signal(signal.SIGSTOP)

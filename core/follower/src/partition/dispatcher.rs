@@ -121,7 +121,7 @@ impl Dispatcher {
         } else if dial == FailedDial::Unanswered && self.connects_lazily {
             self.tell_partitions(|| Input::DialUnanswered(leader));
         }
-        let was_accepted = matches!(dial, FailedDial::Accepted { .. });
+        let was_accepted = matches!(dial, FailedDial::Accepted { .. } | FailedDial::OtherPortOpen);
         let is_unreachable =
             |refusals: Option<&Range<Millis>>| refusals.is_some_and(|it| it.end >= it.start + SILENT_AFTER);
         let was_unreachable = is_unreachable(self.refusals.get(&leader));

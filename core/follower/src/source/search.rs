@@ -2,7 +2,6 @@
 
 use std::sync::Mutex;
 
-use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 

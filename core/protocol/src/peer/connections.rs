@@ -45,6 +45,9 @@ pub enum FailedDial {
     Refused,
     /// Nothing at all has come back.
     Unanswered,
+    /// Nor has anything for this dial, but the machine has then answered on another port. A firewall may be the cause, so
+    /// that does not show that its region is within reach.
+    OtherPortOpen,
     /// The peer's machine, or a proxy, has completed TCP's handshake, but no greeting has followed.
     Accepted {
         /// The measured round trip to whatever has accepted it.

@@ -20,9 +20,12 @@ use crate::net::socket::Socket;
 impl Mesh {
     /// Judges a dial whose handshake has timed out.
     pub(super) fn note_silent_dial(&mut self, peer: NodeId, socket: &Socket) {
-        let is_accepted = socket.peer_address().is_some();
-        self.failed_dials.insert(peer, if is_accepted { accepted(socket) } else { FailedDial::Unanswered });
-        if !is_accepted && let Some(Ok(probe)) = self.address_to_probe(peer).map(start_probe) {
+        if socket.peer_address().is_some() {
+            self.failed_dials.insert(peer, FailedDial::Accepted { round_trip: measured_round_trip(socket) });
+            return;
+        }
+        self.failed_dials.insert(peer, FailedDial::Unanswered);
+        if let Some(Ok(probe)) = self.address_to_probe(peer).map(start_probe) {
             self.probes.insert(peer, probe);
         }
     }
@@ -40,7 +43,7 @@ impl Mesh {
     pub(super) fn collect_probes(&mut self) {
         self.probes.retain(|&peer, probe| {
             let is_accepted = probe.peer_addr().is_ok();
-            self.failed_dials.extend(is_accepted.then(|| (peer, accepted(probe))));
+            self.failed_dials.extend(is_accepted.then_some((peer, FailedDial::OtherPortOpen)));
             !is_accepted
         });
     }
@@ -59,11 +62,7 @@ fn start_probe(address: SocketAddr) -> io::Result<socket2::Socket> {
     }
 }
 
-fn accepted(socket: &impl AsFd) -> FailedDial {
-    FailedDial::Accepted { round_trip: measured_round_trip(socket) }
-}
-
-/// The round trip as the kernel has measured it, so that it includes no wait of this process.
+/// The shortest round trip that the kernel has measured, so that it includes no wait at either end.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn measured_round_trip(socket: &impl AsFd) -> Millis {
@@ -75,7 +74,7 @@ fn measured_round_trip(socket: &impl AsFd) -> Millis {
         libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
         info
     };
-    Millis::from(info.tcpi_rtt / 1000)
+    Millis::from(info.tcpi_min_rtt / 1000)
 }
 
 #[cfg(not(target_os = "linux"))]

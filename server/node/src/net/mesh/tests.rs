@@ -135,5 +135,5 @@ fn a_leader_whose_queue_of_connections_is_full_still_counts_as_running() {
         mesh.failed_dials.remove(&0)
     });
     assert_eq!(verdicts.next(), Some(FailedDial::Unanswered));
-    assert!(matches!(verdicts.next(), Some(FailedDial::Accepted { .. })));
+    assert_eq!(verdicts.next(), Some(FailedDial::OtherPortOpen));
 }

@@ -4,11 +4,9 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- On a disk whose reads take tens of milliseconds, a burst of uncached objects [may still expire late](bugs/burst-on-many-shards-expires-late.md). Only the simulator has shown it.
 
 ## Refusals and delays
 
-- A region that is cut off during a bulk load refuses a range of over 1 MiB. An independent test of the tools showed that.
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
@@ -32,7 +30,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in twelve runs at a11d24e7 and later, of which seven kept filling the disk and four kept pausing leaders. The script now prints the logs if it does.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
-- With [one of a region's two followers killed](../docs/benchmarks.md#a-killed-follower), 92% to 94% of renders are on time, where older builds kept 99% or more at similar rates. The builds have not been compared on one machine.
 
 ## Scripts that fail on contended cores
 

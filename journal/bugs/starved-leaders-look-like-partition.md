@@ -19,7 +19,7 @@ The script holds with pauses of 2.6, 4 and 8 s. `slowly_opening_leaders_leave_st
 
 **Cost.** While a remote voter hangs and the shard has no current replica, reads get `OVERLOADED` from the third second on, even if the follower lacks nothing. It cannot tell. Behind a TCP proxy, so they do for a voter that alone is cut off.
 
-**What cannot be told.** If every process of a region stops for over 2.4 s, followers included, a region that reaches it through a nearby proxy receives what it would in a partition, and promise 7 demands an answer.
+**What cannot be told.** If every process of a region stops for over 2.4 s, followers included, the other regions receive what they would in a partition behind a proxy, and promise 7 demands an answer.
 
 ## During an upgrade
 
@@ -30,7 +30,8 @@ This needs no message and no format. The same run then gave only `OVERLOADED`, a
 
 **Test.** `a_follower_beside_a_leader_of_the_last_release_refuses_while_remote_leaders_hang` was an expected failure.
 
-**Cost.** A region all of whose processes hang now counts as slow too. After a cut, a hold can last for one handshake's timeout longer.
+**Cost.** Beside such a leader, a region all of whose processes hang counts as slow too, and so does one whose path passes only TCP's handshakes. After a cut, a hold can last for one handshake's timeout longer.
+At first the rule applied beside every leader. An independent test showed both refusals on a cluster of one release, so it was narrowed. `a_region_all_of_whose_processes_hang_holds_no_reads_elsewhere` tests that.
 
 **No fix is possible for the rest.**
 

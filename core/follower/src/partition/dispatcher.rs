@@ -116,7 +116,7 @@ impl Dispatcher {
     /// Must be called whenever a dial ends without a connection. One refusal shows nothing, because a leader that has been
     /// without the CPU drops the dials that waited.
     pub fn dial_failed(&mut self, leader: NodeId, dial: FailedDial, now: Millis) {
-        if has_crossed(dial, self.mux.topology().distance(self.me, leader)) {
+        if has_crossed(dial, self.mux.topology().distance(self.me, leader)) && self.has_old_leader() {
             self.tell_partitions(|| Input::AcceptedFromAfar(leader));
         } else if dial == FailedDial::Unanswered && self.connects_lazily {
             self.tell_partitions(|| Input::DialUnanswered(leader));
@@ -132,6 +132,14 @@ impl Dispatcher {
         if is_unreachable(self.refusals.get(&leader)) != was_unreachable {
             self.tell_partitions(|| Input::AcceptsDials(leader, was_accepted));
         }
+    }
+
+    /// Such a leader cannot report whom it hears. An accepted dial is weaker evidence, since a path may pass nothing else.
+    fn has_old_leader(&mut self) -> bool {
+        let (topology, connections) = (self.mux.topology().clone(), self.mux.connections());
+        let is_old =
+            |&leader: &NodeId| connections.is_up(leader) && !connections.knows(leader, Format::STRICT);
+        topology.leaders_of_follower(self.me).iter().any(is_old)
     }
 
     fn tell_partitions(&mut self, input: impl Fn() -> Input) {

@@ -3,8 +3,8 @@
 //! Heartbeats stop in both cases. But a region that is cut off must answer from its own copies (promise 7), and one whose
 //! peers lack CPU or bandwidth must not (promise 4). So while a shard has no current replica, the follower asks the
 //! leaders within reach when they last heard from each region. Their network threads answer, and any message counts. The
-//! followers of a region whose leaders hang turn to the other regions, so that region is still heard. So is one whose
-//! machines accept the follower's own dials, if the time that this takes rules out a proxy on this side.
+//! followers of a region whose leaders hang turn to the other regions, so that region is still heard. A leader of the last
+//! release gives no answer. Beside one, a region counts as heard if it accepts dials too slowly for a proxy on this side.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

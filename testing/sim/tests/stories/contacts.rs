@@ -85,6 +85,16 @@ fn remote_leaders_that_are_dead_hold_no_reads_although_their_regions_are_heard()
 }
 
 #[test]
+fn a_region_all_of_whose_processes_hang_holds_no_reads_elsewhere() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "latest"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.others(&FAR.nodes()).into_iter().for_each(|node| cluster.world.pause(node));
+    assert_eq!(keep_reading(&mut cluster, id, 10 * SECOND)?, ["latest"]);
+    Ok(())
+}
+
+#[test]
 fn repeated_gaps_on_a_link_earn_a_stale_follower_no_further_time() -> Checked {
     let (mut cluster, id) = remote_leaders_hang()?;
     for _ in 0..3 {

@@ -62,12 +62,38 @@ def windows(edits, event):
     return [(edits[:i], edits[i:j], edits[j:]) for i, j in pairs]
 
 
+def kept_for_later_links(early, inside, late, listed):
+    """The objects whose earlier TTL would purge a link that was set since, if the undo has listed them."""
+    ids = {item[1] for e in late for item, it in effects(e).items() if it and item[0] == "LINK"}
+    has_ttl = {
+        tuple(item): "TTL" in words
+        for e in early
+        for item, words in zip(e["items"], e["words"], strict=False)
+    }
+    return {
+        item: state
+        for item, state in state_after(inside + late).items()
+        if has_ttl.get(item) and item[1] in ids and f"object {item[1]}" in listed
+    }
+
+
 @check("C6")
 def an_undo_takes_back_its_window_and_nothing_else(h):
     for event in h.of["undone"]:
         edits = edits_of(h, event["editor"])
         others = {item: it for item, it in state_after(edits).items() if not is_of_type(item, event["type"])}
-        yield one_of(event, [state_after(early + late) | others for early, _, late in windows(edits, event)])
+        listed, found = (
+            next(it["listed"] for it in h.of["undo"] if it["phase"] == event["phase"]),
+            held(event),
+        )
+        states = []
+        for early, inside, late in windows(edits, event):
+            # The link may have been set only after another run had undone the object.
+            kept = {
+                i: it for i, it in kept_for_later_links(early, inside, late, listed).items() if it == found[i]
+            }
+            states.append(state_after(early + late) | kept | others)
+        yield one_of(event, states)
 
 
 @lie(an_undo_takes_back_its_window_and_nothing_else)

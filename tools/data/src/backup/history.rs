@@ -46,7 +46,7 @@ pub struct History {
     paces: Vec<Pace>,
     /// The changes have been read until this time was covered.
     until: Time,
-    /// By part, the last round before its next gap.
+    /// By part, the last round before its next gap, if any part has one.
     last_rounds: Vec<Time>,
     /// The bytes in which all threads together replay. A shard with too many changes is replayed in slices.
     pub memory: u64,
@@ -72,7 +72,11 @@ impl History {
             runs: Spill::new(folder, "changes", usize::from(manifest.shards) + 1),
             paces: full.chains().iter().map(|_| Pace::default()).collect(),
             until: time,
-            last_rounds: reach.ends.iter().map(|end| end.delivered).collect(),
+            last_rounds: reach
+                .ends
+                .iter()
+                .map(|end| if reach.is_current { Time::END } else { end.delivered })
+                .collect(),
             memory: DEFAULT_MEMORY,
             manifest,
         };
@@ -139,10 +143,12 @@ impl History {
     /// A recovered shard uses its lost log indexes again, and only its own part has a gap there. The other parts' segments can
     /// reach across that gap at either end, so their origins beyond it are put before, or after, every entry.
     fn index_of_origin(&self, shard: Shard, event: &Event) -> u64 {
+        let part = self.part_of(event.origin.shard);
         if self.is_in_base(shard, event) {
             0
-        } else if event.made > self.until
-            && event.decided() > self.last_rounds[self.part_of(event.origin.shard)]
+        } else if part != self.part_of(shard)
+            && event.made > self.until
+            && event.decided() > self.last_rounds[part]
         {
             u64::MAX
         } else {

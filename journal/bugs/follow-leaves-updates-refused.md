@@ -12,5 +12,13 @@
 
 **The cost.** One more session.
 
-**What is left.** The refusals last for that second, and for as long as the command is not running. The publication must stay meanwhile, or changes would be lost. Only code inside PostgreSQL could act sooner: an event trigger, which takes a superuser, and
-would run in each of the database's schema changes. We have not built that. [It is a known issue](../../docs/known-issues.md).
+**What is left.** The refusals last for that second, and for as long as the command is not running. [It is a known issue](../../docs/known-issues.md).
+PostgreSQL's own plugin, `pgoutput`, sends an update only if a publication had the table's updates when it was made, and that is the very condition under which PostgreSQL refuses it. We tried each way around that on PostgreSQL 15:
+
+| Attempt | Result |
+|---|---|
+| Publish only inserts while the command is stopped | The updates of that time are never sent, even once they are published again. |
+| Stream without a publication | `pgoutput` refuses to start. |
+| A trigger before each update, which changes the publication | The update is still refused. |
+| An event trigger, which acts in the schema change itself | Only a superuser may create one, and the manual's user is none. |
+| The plugin `test_decoding` | It gets the updates with no publication. But it is an optional sample, and its text does not say which columns identify a row, which the stream must check. We did not rebuild the command on it. |

@@ -379,3 +379,11 @@ fn a_file_that_cannot_be_read_starts_a_full_backup_and_a_restore_passes_over_it(
     let (_restored, mut db) = restored_at(&env, "place", None);
     assert_eq!(db.data(1).as_deref(), Some("ann"));
 }
+
+#[test]
+fn a_backup_whose_port_for_metrics_is_in_use_makes_no_place() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    env.run_failing(&format!("backup place --continuous --metrics {0} --connect {0}", env.address()));
+    assert!(!env.path("place").exists());
+}

@@ -56,9 +56,9 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
         {
             return Err(error.context("the cluster cannot be backed up continuously"));
         }
+        let metrics = Metrics::serve(address, connect).await?;
         let store = place.create()?;
         archive::claim(&store, &cluster.id).await.with_context(|| format!("cannot use {place}"))?;
-        let metrics = Metrics::serve(address, connect).await?;
         let findings = Findings::default();
         let mut inventory = Inventory::new(&store, findings.clone());
         let fulls = inventory.readable_fulls().await?;

@@ -12,13 +12,14 @@
 Only one of the cases contradicts both the acknowledged writes and the named list: the ordering side has lost writes, and the command names the other. If the named list has lost them, the answer is the one that a cluster without the loss would give, or agrees with that list.
 
 **Fix.** `liana recover` [records in the cluster config](../../core/model/src/cluster/aftermath.rs) which shards may lose writes, before it orders anything. A recovered catalog begins with that record. Followers refuse these commands in that one case, also in blocks, until `liana check --repair` has matched every link and cleared the record.
-A copy that has all that any node has seen is not recorded, if every leader has answered.
+A first version left out a copy that had all that any node had seen. An independent test of it showed a loss that had no witness, after a power cut, so every recovered shard is now recorded.
 
 **Test.** `a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_repair`, with and without the catalog's loss. It fails with the program of 6c20c262.
 
 **Cost.** Between a recovery and the end of the repair, which scans the whole graph, about half of these commands are refused where the inverse is on such a shard. Nearly all of them would have been judged rightly. `liana check --repair` now needs the catalog to take writes.
 
 **What is left.** A config of format 11 has no room for the record. And a recovery must work while the catalog is down or the follower is cut off, so it then goes on with a warning. A later recovery of the catalog makes the record after all. A follower that has not yet got the config does not refuse.
+That test also showed that the record can take the epoch of a silent leader's config, and strand that leader, so a catalog that is recovered beside one makes none. And the repair sees no lists of a lost type, but clears the record.
 
 | Considered, and not built | Why |
 |---|---|

@@ -18,10 +18,12 @@ A silent leader's config may be the only one that knows where a shard has moved,
 
 If that leader does return with a lost config, the config spreads, and is then ahead of the catalog's own. The catalog took only the epoch after its own, so every later change was a conflict, for ever. We found that by reading. It now takes such a change, and records that the skip is due.
 
-A follower whose lost config has added a node or finalised an upgrade cannot take one that lacks that. It now stops when it sees the skipped epoch, and says what to do. So does a follower that only the lost config had added.
+A follower whose lost config has added a node or finalised an upgrade cannot take one that lacks that. It now stops when it sees the skipped epoch, and says what to do. So does a follower that only the lost config had added. The recovery knows nothing of that one, and so may skip nothing, as an independent test showed. So a leader also tells any stranger that its recovered shards are lost (`a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data`).
 
 **Tests.** `a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery`, `the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_spread_a_lost_one` and `followers_stop_if_their_lost_config_has_added_a_node`. Each fails with the program of 6c20c262. The lost finalising has none.
 
 **Cost.** One more field in format 12's config. A leader that neither returns nor is excused or removed holds up the skip.
 
 **What is left.** In format 11 the config has no room for the record, and the previous release's replicas take no other epoch than the next.
+
+In any format, a silent leader's lost config can have added a node, and the recovered one can reach its epoch before it returns. That leader then takes no later config, and after a reboot it waits for a node that the cluster does not know.

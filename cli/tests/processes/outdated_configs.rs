@@ -329,6 +329,30 @@ fn followers_stop_if_their_lost_config_has_added_a_node() {
     cluster.await_health();
 }
 
+#[test]
+fn a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data() {
+    let env = TestEnv::new();
+    let mut client = None;
+    let mut cluster = lose_config(&env, 12, |cluster| {
+        cluster.add("a-follower-3", "");
+        let client = client.insert(cluster.client("a-follower-3"));
+        client.write_with_retries("OBJ.PUT 1 note lost");
+        assert_eq!(client.data(1).unwrap(), "lost");
+        cluster.signal("a-follower-3", Signal::STOP);
+    });
+    cluster.serve("a-follower-2", "cluster.toml");
+    cluster.replace_machine("a-follower-2");
+    cluster.client("a-follower-2");
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    cluster.signal("a-follower-3", Signal::CONT);
+    let mut client = client.unwrap();
+    eventually("the follower refuses", || client.try_call::<()>("OBJ.GET 1").is_err());
+    for _ in 0..25 {
+        std::thread::sleep(Duration::from_millis(200));
+        assert!(client.try_call::<()>("OBJ.GET 1").is_err());
+    }
+}
+
 fn remove_follower_that_has_lost_config(format: u32, is_a_leader_silent: bool) {
     let env = TestEnv::new();
     let mut cluster = lose_config(&env, format, |cluster| change_config(cluster, 10..30));

@@ -122,11 +122,13 @@ pub struct ConfigRemedies {
 impl ConfigRemedies {
     /// The config with which the new history begins, unless that is `latest` itself.
     pub fn apply(&self, latest: &Topology) -> Option<Topology> {
-        let next = latest.after_loss(&self.unrepaired, self.is_a_follower_silent);
-        if self.is_a_follower_silent && !self.is_a_leader_silent {
-            return next.as_ref().unwrap_or(latest).above_lost_configs();
+        // A new epoch might be that of the silent leader's config, which would then never spread. Only a follower that could
+        // serve stale data for good is worth that risk.
+        if self.is_a_leader_silent {
+            return latest.after_loss(&self.unrepaired, true).filter(|_| self.is_a_follower_silent);
         }
-        next
+        let next = latest.after_loss(&self.unrepaired, false);
+        if self.is_a_follower_silent { next.as_ref().unwrap_or(latest).above_lost_configs() } else { next }
     }
 }
 

@@ -7,7 +7,7 @@
 //! - A node that was removed is sent the config that removed it, and stops.
 //! - A *stranger*, which the config does not name, is asked for its later config, if it proves that it is a leader.
 //! - A stranger that a lost config has added is sent the present one. If it is a follower, it stops.
-//! - Any other stranger is told which shards are lost, so that a new follower does not serve them.
+//! - Any other stranger is told which shards are lost or were, so that a new follower does not serve them.
 //!
 //! The visitor sees an ordinary connection and ordinary [gossip](super::gossip), so it may run any release. The
 //! leader's workers never hear of it.

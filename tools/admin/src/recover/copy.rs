@@ -32,11 +32,6 @@ pub struct Witness {
 }
 
 impl ShardCopy {
-    /// Whether it has all of its rows, and all writes that any witness has seen.
-    pub fn is_whole(&self) -> bool {
-        self.missing_writes.is_none() && self.report.unreadable.is_empty() && !self.is_empty()
-    }
-
     /// Whether the copy can be read, and holds no entry.
     pub fn is_empty(&self) -> bool {
         self.report.position.version == 0 && self.report.unapplied == 0 && self.report.unreadable.is_empty()

@@ -135,9 +135,7 @@ impl Args {
             is_a_follower_silent: is_silent(Role::Follower),
             is_a_leader_silent: is_silent(Role::Leader),
         };
-        if !config.unrepaired.is_empty() && steps.iter().all(|it| it.shard() != assessment.catalog_shard) {
-            unrepaired::record(&config.unrepaired, assessment, &self.connect).await;
-        }
+        unrepaired::record(&config, steps, assessment, &self.connect).await;
         let (last, first) = steps.iter().partition(|step| step.doubts_bookkeeping());
         send_orders(nodes, survey, first, &[], &config).await?;
         let skipped = backlogs::save(nodes, steps, assessment, self.request.ignore_unreachable).await?;

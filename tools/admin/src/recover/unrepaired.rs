@@ -10,6 +10,7 @@ use liana_client::Client;
 use liana_health::name_shards;
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
+use liana_model::recovery::ConfigRemedies;
 
 use super::assessment::Assessment;
 use super::plan::Step;
@@ -38,27 +39,31 @@ impl LinkRepair {
     }
 }
 
-/// The shards that the steps may leave without their sides of some links. A lost catalog may also lack the record of any
-/// shard that has been recovered since its own history began.
+/// The shards that the steps may leave without their sides of some links. No copy is known to lack no write. A lost catalog
+/// may also lack the record of any shard that has been recovered since its own history began.
 pub(super) fn shards_of(steps: &[Step], assessment: &Assessment, survey: &Survey) -> Vec<ShardId> {
-    let lacks_witness = !assessment.unreachable_leaders().is_empty();
     let mut shards = BTreeSet::new();
     for step in steps.iter().filter(|step| step.recovers()) {
         if step.shard() == assessment.catalog_shard {
             let copies = survey.answered.iter().flat_map(|node| &node.inventory.copies);
             let later = copies.filter(|it| it.position.history > step.copy.report.position.history);
             shards.extend(later.map(|it| it.shard));
-        } else if lacks_witness || !step.copy.is_whole() {
+        } else {
             shards.insert(step.shard());
         }
     }
     Vec::from_iter(shards)
 }
 
-/// Records the shards in a catalog that is not being recovered. A recovery is the last resort, so it does not depend on that.
-pub(super) async fn record(shards: &[ShardId], assessment: &Assessment, follower: &str) {
+/// Records the shards, unless a recovered catalog will begin with that record. A recovery is the last resort, so it goes on
+/// if neither is possible.
+pub(super) async fn record(config: &ConfigRemedies, steps: &[Step], assessment: &Assessment, follower: &str) {
+    let (shards, catalog) = (&config.unrepaired, assessment.catalog_shard);
+    if shards.is_empty() || (!config.is_a_leader_silent && steps.iter().any(|it| it.shard() == catalog)) {
+        return;
+    }
     let attempt = async {
-        if assessment.lost.iter().any(|lost| lost.shard == assessment.catalog_shard) {
+        if assessment.lost.iter().any(|lost| lost.shard == catalog) {
             bail!("the catalog is lost");
         }
         let client = ConnectArgs::from_environment(follower).connect_from(0).await?;

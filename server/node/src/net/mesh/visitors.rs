@@ -52,9 +52,10 @@ impl Mesh {
     pub(super) fn hear_visitor(&mut self, key: usize) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let Some(visitor) = &connection.visitor else { return Ok(()) };
+        // A stranger gets no stream, so it would never learn that a recovery has ended the history in its cache.
         let lost_shards = LazyCell::new(|| -> Vec<ShardId> {
             let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
-            replicas.filter(|replica| replica.loss().is_some()).map(|replica| replica.shard).collect()
+            replicas.filter(|it| it.loss().is_some() || it.is_recovered).map(|it| it.shard).collect()
         });
         // By a recovery, an operator has chosen this branch.
         let unrecovered = LazyCell::new(|| -> Vec<ShardId> {

@@ -8,7 +8,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Refusals and delays
 
 - After a restore, an expired object's links often outlived it by about 10 s. The first `PurgeDelete` may name too low a version.
-- A leader that was silent in the catalog's recovery [can keep a lost config](bugs/recovered-catalog-reuses-epochs.md#with-a-silent-leader) that has added a node.
+- A leader that was silent in the catalog's recovery [can keep a lost config](bugs/recovered-catalog-reuses-epochs.md#with-a-silent-leader) that has added a node. So can a follower, if the same disks are restored and recovered twice.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
 - Through a proxy, [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.

@@ -7,9 +7,14 @@ So did nearly all of the 320 blocks that followed, with or without `KEEP`, unles
 
 **Cause.** Each such add deletes 16 links, and every third searches for the list's end, so a block takes about a second. The follower's write window counts it as one write, and the shard by its 50 KB. So the shard logged far more than it could apply in time.
 
-**Fix.** A shard with 2,000 undecided adds with `KEEP` in blocks refuses further such blocks and parts, and takes every other write. The follower sends them again, or answers `OVERLOADED`.
-In the same load, 55 of the 64 then got `OVERLOADED`, and all of the next blocks of increments succeeded. Six still ended in `UNKNOWN`: the load is ten times what the shard can carry, and a block may be admitted with only 1.4 s left.
+**Fix.** Once a shard has 2,000 undecided adds with `KEEP` in blocks, it looks at the lists that recur in a further block or part. It turns that away if one has over 1,000 links too many. The follower sends it again, or answers `OVERLOADED`.
+In the same load, 53 of the 64 then got `OVERLOADED` and two `UNKNOWN`, and 62 of 64 later blocks of increments succeeded.
 
-**Test.** `a_shard_with_thousands_of_undecided_caps_refuses_only_further_caps`.
+**Test.** `a_shard_with_thousands_of_undecided_caps_refuses_only_those_on_far_too_long_lists`.
 
-**Cost.** A shard takes about 2,000 such adds in the time of one commit, also if their lists are short.
+**Cost.** At that limit, the worker reads a few lists' heads for each such block.
+
+**What is left.** The load is ten times what the shard can carry, and each admitted block still stalls its worker. In a second such burst, 34 of 64 blocks got `UNKNOWN` where `OVERLOADED` would be right. Blocks that shorten hundreds of different long lists are not limited, and were not tried.
+
+**Failed attempts.** The first fix refused all such blocks and parts at the limit. An independent test of the write path showed that 24 blocks a second on short lists then ended in `UNKNOWN`, with other clients' links behind them.
+The second looked only at lists that the store had in memory, and the hang came back.

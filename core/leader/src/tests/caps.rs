@@ -6,24 +6,30 @@ use liana_model::command::{LinkEdit, Operation, Outcome, Refusal};
 use super::cluster::*;
 
 #[test]
-fn a_shard_with_thousands_of_undecided_caps_refuses_only_further_caps() {
+fn a_shard_with_thousands_of_undecided_caps_refuses_only_those_on_far_too_long_lists() {
     let mut cluster = Cluster::three_regions();
     let [own, other] = [0, 1].map(|shard| cluster.ids_on(shard).next().unwrap());
+    let long = cluster.ids_on(0).nth(1).unwrap();
+    for id2s in [0..1000, 1000..1100] {
+        let adds = id2s.filter_map(|id2| BlockWrite::new(add_link(long, LIKES, id2)));
+        cluster.propose(FOLLOWER, LEADER, Operation::Block(Block(adds.collect())));
+        assert!(matches!(cluster.take_outcome(FOLLOWER), Some(Outcome::BlockDone(_))));
+    }
     let caps = |id1| {
         let edit = LinkEdit::AddWith { time: None, data: "".into(), if_absent: false, keep: Some(5) };
         let adds = (0..700).map(|id2| BlockWrite::Link { id1, kind: LIKES, id2, edit: edit.clone() });
         Operation::Block(Block(BlockWrite::new(put(own, "first")).into_iter().chain(adds).collect()))
     };
     cluster.loses = |_| true;
-    for operation in [caps(own), caps(own), caps(own), caps(other), put(own, "plain")] {
+    for operation in [caps(long), caps(own), caps(own), caps(own), caps(other), put(own, "plain")] {
         cluster.propose(FOLLOWER, LEADER, operation);
         assert_eq!(cluster.take_outcome(FOLLOWER), None);
     }
-    cluster.propose(FOLLOWER, LEADER, caps(own));
+    cluster.propose(FOLLOWER, LEADER, caps(long));
     assert_eq!(cluster.take_outcome(FOLLOWER), Some(Outcome::Refused(Refusal::Overloaded)));
 
     cluster.loses = |_| false;
     cluster.wait(3000);
-    cluster.propose(OTHER_FOLLOWER, LEADER, caps(own));
+    cluster.propose(OTHER_FOLLOWER, LEADER, caps(long));
     assert!(matches!(cluster.take_outcome(OTHER_FOLLOWER), Some(Outcome::BlockDone(_))));
 }

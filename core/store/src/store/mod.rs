@@ -280,7 +280,7 @@ impl Store {
             return Err(Refusal::Overloaded);
         }
         let replica = self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?;
-        let is_held = replica.propose(term, reply_to, command, self.holds_proposals);
+        let is_held = replica.propose(term, reply_to, command, self.holds_proposals, &self.batch);
         match is_held {
             Ok(true) => _ = self.holding.insert(shard),
             // A replica that is pacing its new ids reads the clock only in a flush.

@@ -13,6 +13,7 @@
 //! unknown.
 
 mod apply;
+mod caps;
 mod feed_ends;
 mod forwarded;
 mod id_pace;

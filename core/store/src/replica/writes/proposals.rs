@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 
-use liana_model::ShardId;
-use liana_model::block::BlockWrite;
-use liana_model::cluster::{LogPosition, Topology};
-use liana_model::command::{Command, LinkEdit, Operation, OutboxPayload, OutboxWrite, RETYPES_PER_BATCH};
+use liana_model::cluster::LogPosition;
+use liana_model::command::{Command, RETYPES_PER_BATCH};
 
 use crate::event::ReplyAddress;
 
@@ -18,26 +16,6 @@ const MAX_UNDECIDED_BYTES: usize = 8 << 20;
 /// A replica with this many undecided [retypes](liana_model::access::Cost::retypes) refuses further writes, since it may need a second to
 /// apply those. A refusal is a clearer answer than a timeout.
 const MAX_UNDECIDED_RETYPES: usize = 2000;
-/// The same for [caps](caps_in_blocks), but it refuses only the commands that have more of them.
-const MAX_UNDECIDED_CAPS: usize = 2000;
-
-/// How many adds with `KEEP` the command's blocks make on this shard. On a long list each deletes 16 links and searches for more, and
-/// a follower's write window counts a block of a thousand as one write.
-pub fn caps_in_blocks(command: &Command, shard: ShardId, topology: &Topology) -> usize {
-    let is_cap = |write: &&BlockWrite| {
-        matches!(write, BlockWrite::Link { edit: LinkEdit::AddWith { keep: Some(_), .. }, .. })
-            && write.shards(topology).0 == shard
-    };
-    let in_row = |row: &OutboxWrite| match &row.payload {
-        OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write).filter(is_cap).count(),
-        _ => 0,
-    };
-    match (command, command.as_write().map(|write| &write.operation)) {
-        (Command::Delivery { writes, .. }, _) => writes.iter().map(in_row).sum(),
-        (_, Some(Operation::Block(block))) => block.0.iter().filter(is_cap).count(),
-        _ => 0,
-    }
-}
 
 /// The commands of one entry.
 #[derive(Default)]
@@ -95,8 +73,9 @@ impl Proposals {
             && (self.retypes < MAX_UNDECIDED_RETYPES || command.as_write().is_none())
     }
 
-    pub fn has_room_for_caps(&self, caps: usize) -> bool {
-        caps == 0 || self.caps < MAX_UNDECIDED_CAPS
+    /// How many [caps](super::caps) the undecided commands have.
+    pub fn caps(&self) -> usize {
+        self.caps
     }
 
     /// Counts the caps of the command that has just been pushed.
@@ -206,7 +185,7 @@ impl Proposals {
 #[cfg(test)]
 mod tests {
     use liana_model::catalog::LinkType;
-    use liana_model::command::Write;
+    use liana_model::command::{LinkEdit, Operation, Write};
 
     use super::*;
 

@@ -2,13 +2,13 @@
 
 use liana_consensus::EntryHeader;
 use liana_consensus::election::handover::Workload;
-use liana_engine::Result;
+use liana_engine::{Result, WriteBatch};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::feed::FeedRetention;
 use liana_model::format::Format;
 use liana_state::EntryPayload;
 
-use super::proposals::{ProposalBatch, caps_in_blocks};
+use super::proposals::ProposalBatch;
 use crate::event::{Applied, Event, ReplyAddress};
 use crate::replica::{Context, Replica};
 
@@ -21,6 +21,7 @@ impl Replica {
         reply_to: Option<ReplyAddress>,
         command: Command,
         may_hold: bool,
+        batch: &WriteBatch,
     ) -> std::result::Result<bool, Refusal> {
         let Some(own_term) = self.term_for_commands() else { return Err(Refusal::NoPrimary) };
         if term.is_some_and(|term| term != own_term) {
@@ -36,9 +37,9 @@ impl Replica {
         }
         let source = if let Command::Delivery { from, .. } = command { Some(from) } else { None };
         let slots = self.node.topology.slots_of(self.shard).len();
-        let caps = caps_in_blocks(&command, self.shard, &self.node.topology);
+        let caps = self.caps_of(&command);
         if !self.writes.proposals.has_room_for(&command)
-            || !self.writes.proposals.has_room_for_caps(caps)
+            || !self.has_room_for_caps(&caps, batch)
             || !self.writes.id_pace.admit(command.cost().new_ids, slots, source)
         {
             return Err(Refusal::Overloaded);
@@ -48,7 +49,7 @@ impl Replica {
             proposals.hold_next_entry();
         }
         proposals.push(own_term, reply_to, command);
-        proposals.count_caps(caps);
+        proposals.count_caps(caps.len());
         Ok(proposals.is_held())
     }
 

@@ -14,4 +14,6 @@ Later writes have then gone ahead, so the follower answers `OVERLOADED` and neve
 
 **Cost.** Such a merge takes one more commit. If its shard fails just then, it ends in `UNKNOWN` like any relayed write, where it used to be refused.
 
+**Failed attempt.** The follower at first trusted the size of a put that had a condition. An independent test of the write path showed that merges behind a refused one were then shed.
+
 **Not built.** The shard could stop a delivery at a costly merge. That would hold up every other client's rows in the outbox.

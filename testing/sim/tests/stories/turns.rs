@@ -154,11 +154,12 @@ fn merges_into_a_large_object_wait_for_the_block_before_them() -> Checked {
     let mut cluster = start_with_round_trips(20.0)?;
     let [home, near, _] = ids_in_each_region(&cluster);
     let first = block([put(home, "first"), put(near, format!(r#"{{"pad":"{}"}}"#, "x".repeat(900_000)))]);
-    save_pipeline(
-        &mut cluster,
-        [put(near, "before"), first].into_iter().chain((0..22).map(|n| merge(near, n))),
-        false,
-    )
+    let refused = Operation::Object { id: near, if_version: Some(0), edit: ObjectEdit::Update("{}".into()) };
+    let writes = [put(near, "before"), first, refused].into_iter().chain((0..22).map(|n| merge(near, n)));
+    let writes = register(&mut cluster, writes, false);
+    let commands = send(&mut cluster, HOME.follower, &writes);
+    assert_eq!(codes(&mut cluster, commands)?[3..], ["ok"; 22]);
+    Ok(())
 }
 
 fn assert_count(cluster: &mut Cluster, list: Key, count: u64) -> Checked {

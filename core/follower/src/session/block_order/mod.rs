@@ -78,7 +78,7 @@ struct UnansweredWrite {
     held: Option<Box<Held>>,
     /// When the write has started, plus its round trips.
     due_at: Millis,
-    /// The most that an object is expected to hold after this write, or `None` if the write merges into data that has not been seen.
+    /// The most that an object is expected to hold after this write, or `None` if it may keep data that has not been seen.
     object_bytes: Option<usize>,
 }
 
@@ -125,10 +125,11 @@ impl BlockOrder {
         self.resume(job, cluster).pop().map(|released| released.job)
     }
 
+    /// A merge adds to the earlier data, and any other conditional write may leave it there.
     fn object_bytes(&self, access: Access, earlier: &[Predecessor]) -> Option<usize> {
         let cost = access.cost();
         match (access, earlier) {
-            _ if cost.merges == 0 => Some(cost.bytes),
+            _ if !access.writes().any(|write| write.is_conditional) => Some(cost.bytes),
             (Access::Single(_), [last]) => Some(self.writes[&last.reply_id].object_bytes? + cost.bytes),
             _ => None,
         }

@@ -108,6 +108,7 @@ A later review asked whether either could be removed under default settings.
 
 **A purged key can be confirmed by a guess.** The guard is not what shows it. A list's version must rise through deletes, so the id's emptied list of records keeps a version above 0, and any reader who can compute the id can see that.
 Clients compute ids without a read, so whatever secret the hash has is one that every reader is given.
+The guard also goes into backups and exports. But anything that lets a purged key return while it refuses that key's twin tells the two apart, and so confirms a guess. Deleting the guard would give a stranger the links that outlive a purge.
 
 **A collision stops `liana follow`.** An id has 62 free bits, so whoever knows the hash finds a pair in about 2^31 tries. The command could skip the second key's rows instead, but the application would then compute that key's id, and read the first key's object and links as its own, while the copy claimed to be current.
 A secret that Liana chose would need to reach every client and SQL function, which is what a secret in the space's name already does. So the command still stops, and names both keys.

@@ -1,21 +1,23 @@
 # Two powers that a follower's key keeps
 
-A thief with a follower's key can read, change and purge the whole graph, because a follower does that for its clients. We tried to design two further powers away, and built neither design. Each has an expected failure in `hostile_follower.rs`.
+A thief with a follower's key can read, change and purge the whole graph, because a follower does that for its clients. We tried to design two further powers away. What is left of each has an expected failure in `hostile_follower.rs`.
 
 ## It sees the passwords of those who log in there
 
 That takes a running follower, or a place on the network between an admin and a follower. The key alone gives no password.
 
-The contract has stock clients log in with `AUTH`, which sends the password itself, and has them send `LINK.DEFINE`, an admin's command, to a follower. So no change in Liana keeps an admin's password from a follower that `redis-cli` talks to.
-Liana's own commands could do better:
-
-| Design | Why it is not enough |
+| Design for Liana's own commands | Verdict |
 |---|---|
 | Log in with a proof that is bound to the TLS connection, as SCRAM does. | The follower must still convince a leader that an admin is behind a command. Whatever it can show for one command, it can show for a command of its own. |
-| Sign each command with a key that is derived from the password, and let the leader check that. | This closes the hole for Liana's commands. But `users.toml` has only digests, so every admin needs a new password, and the leader must parse the signed text again. One login by a stock client or a browser undoes it. |
 | Demand `ca.key` for `recover` and `reconfigure`. | It breaks every documented procedure, and spreads the cluster's most powerful key. |
+| Sign every command, and let the leader check that. | The leader would have to parse the signed text again, each chunk of a load would travel twice, and stopping replays would make admins depend on their clocks. |
+| **Sign only what controls the cluster: a new config, and an order to a leader.** | [Built](bugs/follower-learns-admins-password.md). A config is already bytes that name their cluster and epoch, and orders do not pass through followers. |
 
-The second is the one to build, together with a role between `write` and `admin` for `LINK.DEFINE`. We closed only the part that needs neither: [posing as a leader](bugs/followers-key-poses-as-leader.md).
+Three things are left:
+
+- **A stock client or a browser sends the password itself.** That is inherent: the contract has them log in at a follower with `AUTH`. So do the client libraries.
+- **What a follower does see allows an admin's other commands:** defining types, pausing shards, reserving ids and bulk loads. Those harm the graph and its availability, as the follower's own key can.
+- **A command reads the config from its follower.** An intruder who answers `liana reconfigure` or `liana upgrade` can falsify the config that the admin edits and signs. The signature could cover the config that was read, for the leader to compare with its own. We did not show that all nodes always encode one epoch alike, and a difference would refuse every change.
 
 ## It can stop a shard with a false report
 
@@ -30,3 +32,6 @@ So the second can go on only if the honest report carries something that a follo
 
 A leader that accepts such evidence accepts the thief's, which need only claim to be of that kind. One that refuses it can serve an old copy in silence. Signatures would make that gap narrow, at the price of a new format for every message with a position.
 We kept the side that loses nothing: a false report stops a shard whose copies are intact, and [a recovery undoes it](bugs/follower-makes-shard-unrecoverable.md).
+
+Only a gap of nothing would let us refuse unsigned reports without missing a real loss, and rotation rules that out. Retiring an authority or revoking a leader means that its signatures must stop counting, while an honest follower that has been away may hold no others.
+Nor would signatures keep shards up against this thief, who may write for any client, and so can fill every disk or purge every object.

@@ -77,7 +77,11 @@ fn order_bootstrap(env: &TestEnv, credentials: &Credentials, boot_nonce: u64) ->
 
 fn post_order(env: &TestEnv, credentials: &Credentials, boot_nonce: u64, action: &str) -> String {
     let body = format!(r#"{{"boot_nonce":{boot_nonce},"action":{action}}}"#);
-    let login = credentials.bearer().map_or(String::new(), |bearer| format!("Authorization: {bearer}\r\n"));
+    let purpose = liana_protocol::resp::Purpose::Post { node: LEADER, path: "/v1/admin/orders" };
+    let signed = credentials.admin_key.as_ref().map(|key| format!("Bearer {}", key.sign(purpose)));
+    let login = signed
+        .or(credentials.bearer())
+        .map_or(String::new(), |bearer| format!("Authorization: {bearer}\r\n"));
     let head = format!("{login}Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
     let mut stream = credentials.wrap(TcpStream::connect(("127.0.0.1", env.port + 3)).unwrap()).unwrap();
     write!(stream, "POST /v1/admin/orders HTTP/1.0\r\n{head}\r\n{body}").unwrap();

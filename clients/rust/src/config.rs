@@ -1,6 +1,11 @@
 //! How to reach a cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
+
+use redis::Cmd;
+
+pub(crate) type PasswordOfCommand = Arc<dyn Fn(&Cmd) -> Option<String> + Send + Sync>;
 
 const DEFAULT_RETRY_TIME: Duration = Duration::from_secs(10);
 const MAX_RETRY_TIME: Duration = Duration::from_secs(240);
@@ -12,6 +17,7 @@ pub struct Config {
     pub(crate) seeds: Vec<String>,
     pub(crate) user: Option<String>,
     pub(crate) password: Option<String>,
+    pub(crate) password_of_command: PasswordOfCommand,
     pub(crate) authority: Option<Vec<u8>>,
     pub(crate) revocations: Option<Vec<u8>>,
     pub(crate) name: Option<String>,
@@ -30,6 +36,7 @@ impl Config {
             seeds,
             user: None,
             password: None,
+            password_of_command: Arc::new(|_| None),
             authority: None,
             revocations: None,
             name: None,
@@ -47,6 +54,12 @@ impl Config {
     /// Logs in with this password, overriding any password in the address.
     pub fn password(self, password: impl Into<String>) -> Config {
         Config { password: Some(password.into()), ..self }
+    }
+
+    /// Lets Liana's own commands sign: [`Client::call`](crate::Client::call) first logs in with any password that this gives.
+    #[doc(hidden)]
+    pub fn password_of_command(self, of: impl Fn(&Cmd) -> Option<String> + Send + Sync + 'static) -> Config {
+        Config { password_of_command: Arc::new(of), ..self }
     }
 
     /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's. A cluster's `ca.pem` also lists

@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use liana_health::admin::CONFIG_PATH;
-use liana_protocol::resp::{Access, Code, Error, Login, Password, User, Users, failed_login_delay};
+use liana_protocol::resp::{Access, Code, Error, Login, Password, Purpose, User, Users, failed_login_delay};
 use liana_security::Keyring;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -25,6 +25,8 @@ use crate::origin_check::required_access;
 
 /// These probes need no password, because load balancers send none. They reveal only yes or no.
 const PUBLIC_PATHS: [&str; 3] = ["/health", "/ready", "/serving"];
+/// Holds a signed password. A node of the previous release would refuse it as the bearer token.
+pub(crate) const SIGNATURE_HEADER: &str = "liana-signature";
 
 /// A request extension that holds the role given by the connection's client certificate. A node's certificate may
 /// read, and an operator's may do everything.
@@ -112,8 +114,7 @@ async fn middleware(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let users = guard.keys.as_ref().map(|keys| keys.current().users.clone());
-    let Err(error) = check(users.as_deref(), &caller, &mut request) else {
+    let Err(error) = check(guard.keys.as_deref(), &caller, &mut request) else {
         return next.run(request).await;
     };
     let (code, earlier_failures) = (error.code, caller.failed_logins.load(Relaxed));
@@ -162,13 +163,13 @@ pub fn given_login<'r>(request: &'r Request, pair: &'r mut Vec<u8>) -> Option<Lo
     }
 }
 
-fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Result<(), Error> {
+fn check(keys: Option<&Keyring>, caller: &Caller, request: &mut Request) -> Result<(), Error> {
     let path = request.uri().path();
     // `OPTIONS /` is the same probe as `/serving`.
     if PUBLIC_PATHS.contains(&path) || (path == "/" && request.method() == "OPTIONS") {
         return Ok(());
     }
-    let access = users.map_or(Ok(Access::Admin), |users| access(users, caller, request))?;
+    let access = keys.map_or(Ok(Access::Admin), |keys| access(keys, caller, request))?;
     caller.set_known()?;
     let may_post_config =
         request.extensions().get().is_some_and(|role: &CertificateRole| role.may_post_config);
@@ -178,15 +179,22 @@ fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Resul
     access.allows(required_access(request))
 }
 
-fn access(users: &Users, caller: &Caller, request: &mut Request) -> Result<Access, Error> {
+fn access(keys: &Keyring, caller: &Caller, request: &mut Request) -> Result<Access, Error> {
     let mut pair = Vec::new();
     let Some(login) = given_login(request, &mut pair) else {
         return request.extensions().get().map(|role: &CertificateRole| role.access).ok_or_else(no_password);
     };
-    let access = caller.user().insert(users.authenticate(login)?.clone()).role;
+    let password = request.headers().get(SIGNATURE_HEADER).map_or(login.password, HeaderValue::as_bytes);
+    let access =
+        caller.user().insert(keys.current().users.authenticate(Login { password, ..login })?.clone()).role;
     if access == Access::Admin {
+        let path = request.uri().path();
+        let purpose = Purpose::Post { node: keys.node(), path };
+        if path.starts_with("/v1/admin/") && !request.method().is_safe() && !purpose.is_allowed_by(password) {
+            return Err(Code::NoPerm.because("this takes an admin's own password, or its signature"));
+        }
         // A route that sends an admin's command must pass the password on, for the leader to check.
-        let password = Password::new(login.password);
+        let password = Password::new(password);
         request.extensions_mut().insert(password);
     }
     Ok(access)

@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use liana_protocol::resp::CommandBuilder;
+use liana_model::cluster::Topology;
+use liana_model::format::Format;
+use liana_protocol::resp::{AdminKey, CommandBuilder, Purpose};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
@@ -28,6 +30,8 @@ pub struct Credentials {
     pub tls: Option<Arc<ClientConfig>>,
     /// Sent with `AUTH` to a follower, and as a bearer token over HTTP.
     pub password: Option<String>,
+    /// Set if an admin's password was given. `password` is then only its command password.
+    pub admin_key: Option<AdminKey>,
 }
 
 /// A blocking connection, with or without TLS.
@@ -46,7 +50,7 @@ impl Credentials {
     pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Credentials> {
         match authority {
             Some(authority) => Credentials::trusting(&Trust::load(authority)?, password),
-            None => Ok(Credentials { tls: None, password }),
+            None => Ok(Credentials::plain(password)),
         }
     }
 
@@ -56,7 +60,25 @@ impl Credentials {
     }
 
     fn trusting(trust: &Trust, password: Option<String>) -> Result<Credentials> {
-        Ok(Credentials { tls: Some(Arc::new(trust.client_config()?.with_no_client_auth())), password })
+        Ok(Credentials {
+            tls: Some(Arc::new(trust.client_config()?.with_no_client_auth())),
+            ..Credentials::plain(password)
+        })
+    }
+
+    fn plain(password: Option<String>) -> Credentials {
+        let admin_key = password.as_ref().and_then(|password| AdminKey::of(password.as_bytes()));
+        Credentials {
+            tls: None,
+            password: admin_key.as_ref().map(AdminKey::command_password).or(password),
+            admin_key,
+        }
+    }
+
+    /// The password with which to propose this cluster config, if that takes another one.
+    pub fn sign_config(&self, config: &[u8]) -> Option<String> {
+        let is_understood = Topology::decode(config).ok()?.format() >= Format::STRICT;
+        self.admin_key.as_ref().filter(|_| is_understood).map(|key| key.sign(Purpose::Config(config)))
     }
 
     /// Reads `LIANA_CA` and `LIANA_PASSWORD`. There is no flag for the password, because everyone on the machine can

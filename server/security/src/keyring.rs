@@ -31,6 +31,11 @@ impl Keyring {
         Ok(Arc::new(Keyring { folder: folder.clone(), node: node.into(), clock, current }))
     }
 
+    /// The name in the node's certificate.
+    pub fn node(&self) -> &str {
+        &self.node
+    }
+
     /// The identity that was loaded last.
     pub fn current(&self) -> Arc<Identity> {
         self.current.borrow().clone()

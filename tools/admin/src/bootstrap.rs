@@ -70,7 +70,10 @@ impl Args {
         if keys.has_authority_key() {
             keys.operator()
         } else if self.keys.is_some() || keys.authority().exists() {
-            Credentials::new(Some(&keys.authority()), from_environment.password.clone())
+            Ok(Credentials {
+                tls: Credentials::new(Some(&keys.authority()), None)?.tls,
+                ..from_environment.clone()
+            })
         } else {
             Ok(from_environment.clone())
         }

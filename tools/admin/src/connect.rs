@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use liana_client::{Client, Config};
 use liana_model::cluster::{ClusterSpec, is_loopback};
 use liana_security::Credentials;
-use redis::{ConnectionAddr, IntoConnectionInfo};
+use redis::{Arg, ConnectionAddr, IntoConnectionInfo};
 
 use crate::Nodes;
 
@@ -120,7 +120,7 @@ impl ConnectArgs {
             seed.into_connection_info().is_ok_and(|it| matches!(it.addr(), ConnectionAddr::TcpTls { .. }))
         };
         let info = url.into_connection_info()?;
-        let password = password().or_else(|| info.redis_settings().password().map(str::to_owned));
+        let password = self.any_password();
         let credentials = if self.ca.is_none() && self.connect.split(',').any(is_tls_url) {
             Credentials::with_system_authorities(password)
         } else {
@@ -129,12 +129,29 @@ impl ConnectArgs {
         Ok((info.addr().to_string(), credentials?))
     }
 
+    fn any_password(&self) -> Option<String> {
+        let of_url = |seed: &str| Some(seed.into_connection_info().ok()?.redis_settings().password()?.into());
+        password().or_else(|| {
+            self.connect
+                .split(',')
+                .find_map(|seed| of_url(seed).or_else(|| of_url(&format!("redis://{seed}"))))
+        })
+    }
+
     fn client_config(&self, addresses: &str) -> Result<Config> {
         let mut config = Config::new(addresses).retry_for(RETRY_FOR);
         if let Some(user) = &self.user {
             config = config.user(user);
         }
-        if let Some(password) = password() {
+        let credentials = Credentials::new(None, self.any_password())?;
+        if let Some(key) = &credentials.admin_key {
+            config = config.password(key.command_password()).password_of_command(move |command| {
+                match Vec::from_iter(command.args_iter())[..] {
+                    [Arg::Simple(b"CONFIG.SET"), Arg::Simple(next)] => credentials.sign_config(next),
+                    _ => None,
+                }
+            });
+        } else if let Some(password) = password() {
             config = config.password(password);
         }
         if let Some(path) = &self.ca {

@@ -204,3 +204,16 @@ fn a_saved_write_is_acknowledged_although_its_reply_is_behind_a_timeout() {
     let lines = lines_until_closed(proxy.send(&format!("LOCATE 1\n{block}\nOBJ.PUT {near} post y\nQUIT\n")));
     assert_eq!(lines.iter().filter(|line| line.starts_with("-UN")).count(), 1, "{lines:?}");
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_blocks_command_with_an_undefined_type_gets_its_error_at_once_as_at_a_follower() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let [direct, proxied] = [cluster.client("a"), proxy.client()].map(|mut client| {
+        client.call::<()>("MULTI");
+        client.try_call::<String>("LINK.ADD 1 undefined 2")
+    });
+    assert!(direct.is_err());
+    assert!(proxied.is_err(), "the defect: {proxied:?}");
+}

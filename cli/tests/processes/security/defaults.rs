@@ -38,3 +38,18 @@ fn a_server_without_keys_refuses_foreign_host_names_on_every_address() {
         assert!(read_until_closed(socket).contains(status), "{host}");
     }
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_reader_cannot_tell_a_purged_key_from_one_that_never_was() {
+    use crate::import_keys::{import_user, purge};
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (mut db, id) =
+        (crate::harness::Client::connect(&env.address()), |key| liana_client::key_id("user", key));
+    env.run(&import_user(&env, &env.address(), "mina"));
+    purge(&mut db, id("mina"));
+    let guards =
+        ["mina", "nobody"].map(|key| crate::backup::count(&mut db, id(key) - (1 << 62), "liana_key"));
+    assert_eq!(guards[0], guards[1], "the defect");
+}

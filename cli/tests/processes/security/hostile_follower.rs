@@ -10,7 +10,7 @@ use liana_protocol::peer::raft::{
     GroupMessage, HeartbeatStep, RaftMessage, RaftMessageKind, SharedHeartbeat, SnapshotOrder,
 };
 use liana_protocol::peer::{AdminProposal, Message, Proposal};
-use liana_protocol::resp::Password;
+use liana_protocol::resp::{AdminKey, Password, Purpose};
 use liana_security::{Identity, KeyFolder};
 use rustix::process::Signal;
 
@@ -346,13 +346,76 @@ fn a_followers_key_cannot_pose_as_a_leader_to_get_an_admins_password() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_followers_key_does_not_get_the_password_of_an_admin_who_logs_in_at_its_address() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env);
     cluster.nodes[1].stop(Signal::KILL);
     let heard = overheard(&cluster, super::CLIENT_PORT, &format!("status --connect {}", env.address()));
     assert!(!heard.contains(&cluster.passwords[2]), "the defect: the thief has the password");
+}
+
+#[test]
+fn what_a_follower_sees_of_an_admins_commands_neither_changes_the_config_nor_gives_a_leader_orders() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let key = AdminKey::of(cluster.passwords[2].as_bytes()).unwrap();
+    for command in ["status", "recover", "backup saved", "reconfigure file", "proxy --port 0"] {
+        let heard =
+            overheard(&cluster, super::CLIENT_PORT, &format!("{command} --connect {}", env.address()));
+        assert!(
+            heard.contains(&key.command_password()) && !heard.contains(&cluster.passwords[2]),
+            "{command}: {heard}"
+        );
+    }
+    let config = cluster.topology();
+    let (forged, path) = (with_another_follower(&config).encode(), "/v1/admin/orders");
+    let reconfigure =
+        proposal(config.catalog_shard(), Operation::Reconfigure { config: forged.clone().into() });
+    let post = |path, password| {
+        cluster.status(LEADER_HTTP_PORT, &format!("POST {path}"), &format!("Bearer {password}"))
+    };
+    let mut thief = connect(&cluster, &keys);
+    for seen in [
+        key.command_password(),
+        key.sign(Purpose::Config(&config.encode())),
+        key.sign(Purpose::Post { node: "a-follower-1", path }),
+    ] {
+        let outcome = propose(&mut thief, &reconfigure, Some(&seen));
+        assert!(matches!(&outcome, Outcome::Invalid(why) if why.contains("admin")), "{outcome:?}");
+        assert_eq!([path, "/v1/admin/config"].map(|path| post(path, seen.clone())), [403; 2]);
+    }
+    let outcome = propose(&mut thief, &reconfigure, Some(&key.sign(Purpose::Config(&forged))));
+    assert!(matches!(outcome, Outcome::Done(_)), "{outcome:?}");
+    assert_eq!(post(path, key.sign(Purpose::Post { node: "a-leader-1", path })), 415, "it lacks only a body");
+}
+
+#[test]
+fn a_command_signs_the_config_that_it_proposes_wherever_it_was_given_the_password() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let add = |offset| {
+        let [address, http] = [offset, offset + 1].map(|offset| format!("127.0.0.1:{}", env.port + offset));
+        format!("reconfigure add f{offset} --role follower --region a --address {address} --http {http}")
+    };
+    let (is_added, output) = cluster.run_as_admin(&add(10));
+    assert!(is_added, "{output}");
+    let url = format!("rediss://admin:{}@{}", cluster.passwords[2], env.address());
+    env.run(&format!("{} --connect {url} --ca cluster.keys/ca.pem", add(20)));
+    let config: Vec<u8> = cluster.client(&cluster.passwords[2]).call("CONFIG.GET");
+    assert_eq!(Topology::decode(&config).unwrap().spec().nodes.len(), 4);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn what_a_follower_sees_of_an_admins_commands_gives_no_command_for_a_shard() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let heard = overheard(&cluster, super::CLIENT_PORT, &format!("status --connect {}", env.address()));
+    let reserve = Operation::AdminCommand { shard: 0, admin_command: AdminCommand::ReserveIds(1 << 40) };
+    let outcome = propose(&mut connect(&cluster, &keys), &proposal(0, reserve), heard.lines().last());
+    assert!(matches!(outcome, Outcome::Invalid(_)), "the defect: {outcome:?}");
 }
 
 #[test]

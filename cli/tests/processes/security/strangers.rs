@@ -102,11 +102,11 @@ fn a_chain_of_certificates_and_a_long_handshake_are_refused() {
         config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(chain.clone()));
         Arc::new(config)
     };
-    let as_openssl_sends = Credentials { tls: Some(with_one_more()), password: None };
+    let as_openssl_sends = Credentials { tls: Some(with_one_more()), password: None, admin_key: None };
     as_openssl_sends.get(cluster.socket(LEADER_HTTP_PORT), "/metrics").unwrap();
     let with_chain = with_one_more();
     assert!(!cluster.is_accepted_as_the_follower(with_chain.clone()));
-    let credentials = Credentials { tls: Some(with_chain), password: None };
+    let credentials = Credentials { tls: Some(with_chain), password: None, admin_key: None };
     assert!(credentials.get(cluster.socket(LEADER_HTTP_PORT), "/metrics").is_err());
 
     eventually("the leader refuses a long handshake", || {

@@ -13,7 +13,7 @@ fn the_metrics_of_a_proxy_and_a_backup_need_their_own_password() {
     let cluster = Cluster::start(&env);
     let (admin, http) = (&*cluster.passwords[2], format!("127.0.0.1:{}", env.port + 20));
     let get = |path, password: Option<&str>| {
-        let credentials = Credentials { tls: None, password: password.map(Into::into) };
+        let credentials = Credentials { tls: None, password: password.map(Into::into), admin_key: None };
         credentials.get(TcpStream::connect(&http).unwrap(), path).unwrap_or_else(|error| error.to_string())
     };
     for tool in

@@ -38,7 +38,7 @@ pub use self::stopwatch::Stopwatch;
 use self::timeouts::{
     ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, LAST_RETRY_WITHIN, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
 };
-use crate::config::Config;
+use crate::config::{Config, PasswordOfCommand};
 use crate::error::{Error, Result};
 use crate::graph::Id;
 use crate::hedging::{Budget, Counts, Versions};
@@ -72,6 +72,7 @@ pub struct Pool {
     region: RwLock<Arc<Region>>,
     seeds: Vec<Dialer>,
     retry_for: Duration,
+    password_of_command: PasswordOfCommand,
     /// Chooses this client's follower among those of a hot id. To alternate would cost many retries, since one of them
     /// is nearly always slightly behind. `None` turns spreading off.
     spread_seed: Option<usize>,
@@ -139,6 +140,7 @@ impl Pool {
             region,
             seeds,
             retry_for: config.retry_for,
+            password_of_command: config.password_of_command,
             spread_seed: config.spread_hot_ids.then(|| rand::random::<u32>() as usize),
             gathering_origin,
             batches: Arc::default(),
@@ -264,8 +266,11 @@ impl Pool {
     pub async fn call(&self, command: &Cmd) -> Result<Answer> {
         let last_called = || self.last_called.lock().expect("nothing panics while holding it");
         let first = last_called().and_then(|number| self.index_of(number));
-        let answer =
-            self.send_idempotent(ConnectionKind::Writes, Target { first, ..0.into() }, command).await?;
+        let with_login = (self.password_of_command)(command)
+            .map(|password| redis::pipe().cmd("AUTH").arg(password).add_command(command.clone()).clone());
+        let command = with_login.as_ref().map_or(command.into(), Command::Block);
+        let sent = self.send(ConnectionKind::Writes, Target { first, ..0.into() }, command).await;
+        let answer = sent.map_err(|failure| unknown_to_unavailable(failure.error))?;
         *last_called() = Some(answer.follower);
         Ok(answer)
     }

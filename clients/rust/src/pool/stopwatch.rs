@@ -59,6 +59,7 @@ pub mod tests {
         let pool = Pool {
             region: Arc::new(region).into(),
             seeds,
+            password_of_command: std::sync::Arc::new(|_| None),
             retry_for: Duration::from_secs(240),
             spread_seed: None,
             gathering_origin: None,

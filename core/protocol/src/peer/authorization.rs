@@ -3,7 +3,8 @@
 //! Followers face the clients, so their keys are the likeliest to be stolen. A follower may read and write the graph,
 //! because it does so for its clients. It takes no part in Raft. It may pass on an admin's command only together with
 //! that admin's password, which the leader checks for itself. A follower's files hold only the digests of passwords, so
-//! a thief who has those files cannot make such a command.
+//! a thief who has those files cannot make such a command. Nor can one who sees a `liana` command log in
+//! [change the cluster config](crate::resp::AdminKey).
 //!
 //! The matches below name every variant, so whoever adds a message or an operation must decide who may send it.
 
@@ -11,11 +12,12 @@ use std::fmt;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::command::Command;
+use liana_model::command::{Command, Operation};
+use liana_model::format::Format;
 
 use super::message::{AdminProposal, Message, Proposal};
 use super::validation;
-use crate::resp::{Access, Login, Users};
+use crate::resp::{Access, Login, Purpose, Users};
 
 /// Why a leader does not act on a follower's message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,12 +38,17 @@ pub fn authorize_follower(
     topology: &Topology,
     users: Option<&Users>,
 ) -> Result<(), Forbidden> {
-    authorize_kind(from, message, users)?;
+    authorize_kind(from, message, topology, users)?;
     if validation::is_valid(message, topology) { Ok(()) } else { Err(Forbidden::Invalid) }
 }
 
 #[inline]
-fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
+fn authorize_kind(
+    from: NodeId,
+    message: &Message,
+    topology: &Topology,
+    users: Option<&Users>,
+) -> Result<(), Forbidden> {
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
@@ -54,7 +61,9 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         // A leader takes these only as a hint that it should ask the other leaders, if the cluster has keys.
         Epoch(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
-        ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),
+        ProposeAsAdmin(request) => {
+            authorize_proposal(from, &request.proposal, || is_admin(request, topology, users))
+        }
         Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)
         }
@@ -102,9 +111,17 @@ fn authorize_proposal(
     }
 }
 
-fn is_admin(request: &AdminProposal, users: Option<&Users>) -> bool {
-    let login = Login { user: None, password: request.password.as_bytes() };
-    users.is_none_or(|users| users.authenticate(login).is_ok_and(|user| user.role == Access::Admin))
+fn is_admin(request: &AdminProposal, topology: &Topology, users: Option<&Users>) -> bool {
+    let Some(users) = users else { return true };
+    let password = request.password.as_bytes();
+    users.authenticate(Login { user: None, password }).is_ok_and(|user| user.role == Access::Admin)
+        && match request.proposal.command.as_write().map(|write| &write.operation) {
+            // A node of the previous release would take a signed password for a wrong one.
+            Some(Operation::Reconfigure { config }) if topology.format() >= Format::STRICT => {
+                Purpose::Config(config).is_allowed_by(password)
+            }
+            _ => true,
+        }
 }
 
 impl fmt::Display for Forbidden {

@@ -5,6 +5,7 @@ use liana_model::Millis;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::admin_key::identity_of;
 use super::error::{Code, Error};
 
 const FIRST_LOGIN_DELAY: Millis = 250;
@@ -84,7 +85,7 @@ impl Access {
 impl User {
     /// Creates a user, and keeps only a hash of the password.
     pub fn new(name: &str, role: Access, password: &str) -> User {
-        User { name: name.into(), role, sha256: Sha256::digest(password).into() }
+        User { name: name.into(), role, sha256: Sha256::digest(identity_of(password.as_bytes())).into() }
     }
 }
 
@@ -94,7 +95,7 @@ impl Users {
     pub fn authenticate(&self, Login { user, password }: Login) -> Result<&User, Error> {
         // Stock clients that were given no name send `default`.
         let name = user.filter(|name| !matches!(*name, b"" | b"default"));
-        let digest: [u8; 32] = Sha256::digest(password).into();
+        let digest: [u8; 32] = Sha256::digest(identity_of(password)).into();
         let is_match =
             |user: &&User| user.sha256 == digest && name.is_none_or(|name| name == user.name.as_bytes());
         self.all

@@ -13,6 +13,7 @@
 
 mod access;
 mod admin;
+mod admin_key;
 mod arguments;
 mod block;
 mod client;
@@ -35,6 +36,7 @@ mod write;
 
 pub use access::{Access, Login, MAX_LOGIN_DELAY, Password, User, Users, failed_login_delay, no_auth};
 pub use admin::ScanRequest;
+pub use admin_key::{AdminKey, Purpose};
 pub use arguments::{PRIORITIES, Priority};
 pub use block::{BlockBuilder, InvalidBlock};
 pub use client::{CommandBuilder, Header, Value};

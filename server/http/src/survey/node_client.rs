@@ -10,9 +10,12 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use liana_health::Member;
 use liana_model::cluster::{NodeSpec, Role};
+use liana_protocol::resp::Purpose;
 use liana_security::{Credentials, Keyring};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::login::SIGNATURE_HEADER;
 
 /// Long enough to connect and ask across the world, and short enough for a live console.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -93,8 +96,12 @@ impl NodeClient {
         body: &impl Serialize,
     ) -> Result<T, String> {
         let body = serde_json::to_vec(body).map_err(|error| error.to_string())?;
-        let request = Request::post(path).header(header::CONTENT_TYPE, "application/json");
-        self.send(timeout, node.into(), request, body.into()).await
+        let mut request = Request::post(path).header(header::CONTENT_TYPE, "application/json");
+        let endpoint = node.into();
+        if let (Some(key), Some(node)) = ((self.credentials)().admin_key, &endpoint.leader) {
+            request = request.header(SIGNATURE_HEADER, key.sign(Purpose::Post { node, path }));
+        }
+        self.send(timeout, endpoint, request, body.into()).await
     }
 
     async fn send<T: DeserializeOwned>(

@@ -117,7 +117,7 @@ impl KeyFolder {
         let chain = vec![certificate.signed_by(&key, &self.signing_authority()?.issuer)?.into()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
         let config = Trust::load(&self.authority())?.client_config()?.with_client_auth_cert(chain, key)?;
-        Ok(Credentials { tls: Some(Arc::new(config)), password: None })
+        Ok(Credentials { tls: Some(Arc::new(config)), ..Credentials::default() })
     }
 
     /// Writes `ca.pem`, and `ca.crl` with one list for each authority.

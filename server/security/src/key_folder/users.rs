@@ -1,7 +1,7 @@
 //! Adds and removes users, and rotates their passwords.
 
 use anyhow::{Context, Result, anyhow, ensure};
-use liana_protocol::resp::{Access, User, Users};
+use liana_protocol::resp::{Access, AdminKey, User, Users};
 
 use super::{KeyFolder, USERS};
 
@@ -51,7 +51,10 @@ impl KeyFolder {
     }
 
     fn save_with_new_password(&self, mut users: Users, name: &str, role: Access) -> Result<String> {
-        let password = hex::encode(rand::random::<[u8; PASSWORD_BYTES]>());
+        let password = match role {
+            Access::Admin => AdminKey::password_of(rand::random()),
+            Access::Read | Access::Write => hex::encode(rand::random::<[u8; PASSWORD_BYTES]>()),
+        };
         users.all.push(User::new(name, role, &password));
         self.save_users(&users)?;
         Ok(password)

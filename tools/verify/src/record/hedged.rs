@@ -41,7 +41,7 @@ async fn connect(address: &str) -> anyhow::Result<liana_client::Client> {
     if let Some(authority) = variable("LIANA_CA") {
         config = config.authority(std::fs::read(authority)?);
     }
-    if let Some(password) = variable("LIANA_PASSWORD") {
+    if let Some(password) = &liana_security::Credentials::from_environment()?.password {
         config = config.password(password);
     }
     Ok(liana_client::Client::connect(config).await?)

@@ -26,8 +26,6 @@ struct Store {
     getter: Getter,
     options: Options,
     folder: TempDir,
-    /// How many lookups were found, absent and undecided.
-    counts: [AtomicUsize; 3],
 }
 
 /// Keys sort as their numbers do. They have many lengths, and some are prefixes of others.
@@ -75,7 +73,7 @@ impl Store {
         let db = DB::open_cf_with_opts(&options, folder.path(), [("default", options.clone())]).unwrap();
         let getter = Getter::default();
         getter.set_enabled(true);
-        Store { db, getter, options, folder, counts: Default::default() }
+        Store { db, getter, options, folder }
     }
 
     /// A store whose one table has the even keys.
@@ -94,14 +92,20 @@ impl Store {
 
     /// Returns how many keys were undecided.
     fn compare(&self, snapshot: Option<&Snapshot>, numbers: impl Iterator<Item = u32>) -> usize {
+        self.checked_lookups(snapshot, numbers).iter().filter(|lookup| **lookup == Lookup::Undecided).count()
+    }
+
+    fn checked_lookups(
+        &self,
+        snapshot: Option<&Snapshot>,
+        numbers: impl Iterator<Item = u32>,
+    ) -> Vec<Lookup> {
         let keys: Vec<_> = numbers.map(key).collect();
         let mut options = ReadOptions::default();
         snapshot.inspect(|snapshot| options.set_snapshot(snapshot));
         let lookups = self.get(snapshot, &keys, usize::MAX);
         for (key, lookup) in keys.iter().zip(&lookups) {
-            let answer = lookup.clone().decided();
-            self.counts[answer.as_ref().map_or(2, |it| usize::from(it.is_none()))].fetch_add(1, Relaxed);
-            if let Some(answer) = answer {
+            if let Some(answer) = lookup.clone().decided() {
                 assert_eq!(answer.as_deref(), self.db.get_opt(key, &options).unwrap().as_deref(), "{key:?}");
             }
         }
@@ -118,11 +122,11 @@ impl Store {
             );
             visited.iter().for_each(|(at, value)| assert_eq!(*value, self.db.get(&keys[*at]).unwrap()));
         }
-        lookups.iter().filter(|lookup| **lookup == Lookup::Undecided).count()
+        lookups
     }
 
-    fn compare_some(&self, snapshot: Option<&Snapshot>, random: &mut StdRng) {
-        self.compare(snapshot, (0..random.random_range(1..40)).map(|_| uneven(random)));
+    fn compare_some(&self, snapshot: Option<&Snapshot>, random: &mut StdRng) -> Vec<Lookup> {
+        self.checked_lookups(snapshot, (0..random.random_range(1..40)).map(|_| uneven(random)))
     }
 
     fn change(&self, random: &mut StdRng) {
@@ -216,12 +220,24 @@ fn a_get_from_memory_loads_no_summary_visits_each_key_once_and_stops_when_it_is_
 fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
     for seed in 0..std::env::var("LIANA_GETTER_SEEDS").map_or(2, |seeds| seeds.parse().unwrap()) {
         let store = Store::new(seed % 2 == 0);
-        let is_done = AtomicBool::new(false);
+        let (is_done, is_new_round) = (AtomicBool::new(false), AtomicBool::new(false));
+        // An old snapshot leaves far more undecided, because of the range tombstones that are newer.
+        let mut decided_in_old = 0;
+        let counts = <[AtomicUsize; 3]>::default();
+        let count = |lookups: Vec<Lookup>| {
+            for answer in lookups.into_iter().map(Lookup::decided) {
+                counts[answer.map_or(2, |it| usize::from(it.is_none()))].fetch_add(1, Relaxed);
+            }
+        };
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 let mut random = StdRng::seed_from_u64(!seed);
                 while !is_done.load(Relaxed) {
-                    store.compare_some(Some(&store.db.snapshot()), &mut random);
+                    let lookups = store.compare_some(Some(&store.db.snapshot()), &mut random);
+                    // A state in which the writer waits for a slow disk must not outweigh the others.
+                    if is_new_round.swap(false, Relaxed) {
+                        count(lookups);
+                    }
                 }
             });
             let _done = SetOnDrop(&is_done);
@@ -229,14 +245,17 @@ fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
             let mut snapshots: Vec<_> = (0..6).map(|_| store.db.snapshot()).collect();
             for _ in 0..1_000 {
                 (0..30).for_each(|_| store.change(&mut random));
-                store.compare_some(None, &mut random);
-                store.compare_some(snapshots.choose(&mut random), &mut random);
+                is_new_round.store(true, Relaxed);
+                count(store.compare_some(None, &mut random));
+                let old = store.compare_some(snapshots.choose(&mut random), &mut random);
+                decided_in_old += old.into_iter().filter_map(Lookup::decided).count();
                 if random.random_ratio(1, 30) {
                     *snapshots.choose_mut(&mut random).unwrap() = store.db.snapshot();
                 }
             }
         });
-        let [found, absent, undecided] = store.counts.each_ref().map(|count| count.load(Relaxed));
+        let [found, absent, undecided] = counts.map(AtomicUsize::into_inner);
+        assert!(decided_in_old > 4_000, "seed {seed}: {decided_in_old}");
         assert!(found.min(absent) > 2 * undecided, "seed {seed}: {found}, {absent}, {undecided}");
     }
 }

@@ -13,3 +13,6 @@ The rest is right, because the MANIFEST's other tables and the log have every sy
 
 **Cost and limits.** The start takes the time and room of a salvage, and writes the range once more. It still salvages everything if the space has no table left, or if the table is one of the Raft logs'.
 Those tables span all busy shards anyway, and a recovery lists the entries of a salvaged log, but not those in an unreadable range.
+That is a known issue.
+
+**Review.** An independent test of the store found no loss. But in five runs of five on a small standalone server, every shard still refused, because the lost table was new and spanned them all. The fix helps only where tables are narrower, as in a large store.

@@ -16,3 +16,13 @@ The renumbering also read each row from the disk during the pause. The step befo
 That helps only where reads are slow. With 142,000 waiting inverses in the page cache, on busy cores, the leader's oldest report was 1.1 s old before the change and 1.6 s after it, in one run each. Reports come every 0.5 s.
 
 To renumber before the pause too, the first number must be chosen before the history's id is. Two recoveries that knew nothing of each other could then have their ids and their numbers in opposite orders. We did not risk that for a second's pause.
+
+We later weighed three more designs, and built none. Each must also serve a live copy, which is the usual case, and which may change until the last step.
+
+| Design | Why not |
+|---|---|
+| Write the renumbered rows in slices, before the promotion | A recovery may still be declined, or crash. The copy would then serve, and be sent in snapshots, with rows under numbers that it has yet to use. |
+| Close the replica, and promote it while the workers run | Its node would meanwhile answer other shards' inquiries without that copy's cursors, and a change of config would open an empty replica in its place. |
+| Leave the rows where they are, and move only the last of each backlog, from which the others' numbers follow | It would work, but every trim and delivery would translate numbers. After damage to that one row, a salvage would take the whole backlog for delivered, and drop it. |
+
+The listing of other shards' backlogs, before a recovery with doubtful cursors, pauses the workers in the same way.

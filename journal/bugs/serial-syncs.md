@@ -80,4 +80,7 @@ So it waits for nearly 2 S, and from S = 2.5 it cannot be answered in five secon
 The other three follow from the protocol. A shard may deliver only what it has committed, or the other side could keep half of a write that is lost. To send writes through a stream that stands still would turn `UNAVAILABLE` into `UNKNOWN` whenever a primary is really lost.
 A vote must be durable before it counts.
 
-A commit still takes up to 3 S when there is no copy: in format 11, if about 4 MiB were written during one sync, and for the one sync after an ingestion or a new file of the log. RocksDB's first sync of a new file also syncs the old one and the folder, one after the other.
+A commit still takes up to 3 S when there is no copy: in format 11, if about 4 MiB were written during one sync, and after an ingestion.
+
+**A flush costs more, and that limit is not physical.** It begins a new file of the log. `strace` showed five syncs in a row: the flush syncs the old file and the folder while the log's sync waits, that then syncs the new file and the folder, and the position follows.
+With 20 writers of 50 KB objects, writes failed around each flush from S = 0.8, as they did at S = 1 before this change. `writes_fail_at_each_flush_on_slow_disks.py` shows it. To overlap the first four would take syncs behind RocksDB's back, which we did not try.

@@ -294,6 +294,19 @@ fn the_output_of_its_own_interrupted_compaction_does_not_add_to_the_cost_of_a_mi
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn the_output_of_an_interrupted_compaction_does_not_add_to_the_cost_of_a_raft_logs_table() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, 3, 3);
+    rocks.flush();
+    drop(rocks);
+    let [.., missing, _] = &disk.files(".sst")[..] else { panic!("too few tables") };
+    fs::rename(missing, disk.path("store/009999.sst")).unwrap();
+    assert_eq!(reported_damage(&disk.open()), None, "the defect: one shard's log has cost every shard");
+}
+
+#[test]
 fn a_recovery_gets_the_rows_that_only_the_output_of_an_interrupted_compaction_has() {
     let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();

@@ -86,4 +86,7 @@ Nor does a slow voter, if most voters are in such regions. Each leader says how 
 There a region is away once the follower's dials to it have had no answer at all for 2.4 s, and nobody has heard it meanwhile. A leader binds its port before it opens its store, so one that is only slow accepts them.
 `in_a_large_cluster_a_newer_replica_that_may_not_answer_holds_no_reads_while_a_region_is_away` was an expected failure. It was not staged on real processes.
 
+In seed 410019923, on a draft, such a follower held its reads for a position that its own replica had once heard of, and that nobody within reach had. That hold now ends too while a region is away.
+The seed can no longer be replayed, so only `a_position_that_was_only_heard_of_holds_no_reads_while_a_region_drops_every_dial` tests it.
+
 **What is left.** A TCP proxy on the follower's side accepts every dial, so behind one the refusal remains in a large cluster.

@@ -134,10 +134,12 @@ impl Source {
         !has_report && awaiting_turn.iter().any(is_unknown)
     }
 
-    /// When the follower was last behind a position that it has heard of, unless it has since reached all of those.
+    /// When the follower was last behind a position that it has heard of, unless it has since reached all of those. While
+    /// a region is away, nobody within reach need have that position, and promise 4 sets no bound.
     pub(super) fn behind_heard_at(&self) -> Option<Millis> {
         fail::fail_point!("first-stream-leaves-reads-held", |_| self.behind_heard_at);
-        self.behind_heard_at.filter(|_| !reaches(&self.position, &self.furthest_heard))
+        self.behind_heard_at
+            .filter(|_| !self.is_a_region_away && !reaches(&self.position, &self.furthest_heard))
     }
 }
 
@@ -152,9 +154,11 @@ mod tests {
     use std::collections::BTreeSet;
 
     use liana_model::cluster::{ClusterSpec, Survive, Topology};
+    use liana_model::history::ShardPosition;
     use liana_protocol::peer::Primary;
 
     use super::*;
+    use crate::source::Contacts;
     use crate::timeouts::{HOLD_READS_AFTER, SCOUT_TURN, TICK};
 
     /// A follower with a source for each of 60 shards, none of whose replicas answers.
@@ -219,5 +223,27 @@ mod tests {
         assert!(is_held(&fixture));
         fixture.run_for(FALL_BACK_AFTER);
         assert!(!is_held(&fixture));
+    }
+
+    #[test]
+    fn a_position_that_was_only_heard_of_holds_no_reads_while_a_region_drops_every_dial() {
+        let topology = Topology::new(ClusterSpec::uniform(3, 20, 1, Survive::Region)).unwrap();
+        let (mut fixture, mut contacts) = (Fixture::new(), Contacts::default());
+        let mut is_held_after = |seconds, drops_dials| {
+            for _ in 0..seconds {
+                let heard = ShardPosition { version: 1, ..ShardPosition::default() };
+                fixture.sources[59].on_peers_position(heard, fixture.now);
+                fixture.run_for(1000);
+                if drops_dials {
+                    contacts.note_unanswered_in(2, fixture.now);
+                }
+                fixture.sources[59].review_contacts(&contacts, &topology, fixture.now);
+            }
+            fixture.sources[59].reads_held().contains(&fixture.now.steady)
+        };
+        assert_eq!(
+            [is_held_after(4, false), is_held_after(3, true), is_held_after(3, false)],
+            [true, false, true]
+        );
     }
 }

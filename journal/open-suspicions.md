@@ -16,8 +16,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
 - For 2.3 s after a stream opens, reads that time out on a busy leader [get `UNAVAILABLE`](bugs/timed-out-miss-says-overloaded.md), and not `OVERLOADED`.
-- A region that is cut off refuses some items once [its kept changes exceed their limit](bugs/cut-region-refuses-http-after-missed-change.md), or if [a list is hot or its answer takes several pages](bugs/cut-region-refuses-inverse-lists.md). Without a detour, so it does once [a connection has seen millions](bugs/cut-region-refuses-after-many-reads.md).
-- In seed 410019923, on a draft, two regions were cut off together, and a follower with lazy connections held its reads for a position that its own replica had once heard of, and that nobody within reach had.
+- A region that is cut off refuses some items once [its kept changes exceed their limit](bugs/cut-region-refuses-http-after-missed-change.md), or if [a list is hot or its answer takes several pages](bugs/cut-region-refuses-inverse-lists.md). Without a detour, so it does once [a connection has seen millions](bugs/cut-region-refuses-after-many-reads.md). An independent check had 11 of 1,634 reads through a proxy refused after a detour, which were not traced to these.
 - In seed 174047616, at c1588989 and in format 10, a region that was cut off refused a list that the connection had written just before. The follower had dropped a subscription while the write was in flight.
   A [detour](bugs/cut-region-refuses-http-after-missed-change.md) now brings that change unless the whole slot is dropped. The seed can no longer be replayed.
 - In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.

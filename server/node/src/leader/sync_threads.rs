@@ -1,5 +1,5 @@
 //! The two threads that make a leader's writes durable. One syncs the log, and the other the
-//! [synced position](crate::disk::synced_position). A request is answered after both.
+//! synced position. A request is answered after both.
 //!
 //! On a quick disk, the position's sync overlaps the log's next one. A request then waits for up to three syncs, of which
 //! the first was in progress when it came. On a slow disk, the position is saved during the same sync, which leaves two:

@@ -11,3 +11,5 @@
 **The test.** `a_queue_accounts_for_all_that_it_has_allocated`, and `proxy_bursts_of_small_writes.py`.
 
 **The cost.** Connections are closed somewhat sooner.
+
+**It came back.** At 6c20c262 the script failed in three of three runs, at about 420 MiB. Since [writes spread over several links](proxy-lost-shard-stalls-others.md), it has held in eight, at 273 to 328 MiB. The doubling of one link's large buffers is the likely cause, which we did not trace. Each link's table of unanswered writes had also gone uncounted, and now counts.

@@ -285,12 +285,17 @@ impl Link {
     /// Frees what a burst has left behind.
     pub(super) fn shrink(&mut self) {
         self.port.shrink();
+        self.write_load.shrink();
         self.expected.shrink_to(KEPT_REPLIES.max(2 * self.expected.len()));
     }
 
     pub fn bytes(&self) -> usize {
         let held: usize = self.held.iter().map(Vec::capacity).sum();
-        self.port.bytes() + held + self.tickets.bytes() + self.expected.capacity() * size_of::<Expected>()
+        self.port.bytes()
+            + held
+            + self.tickets.bytes()
+            + self.write_load.bytes()
+            + self.expected.capacity() * size_of::<Expected>()
     }
 
     /// Takes replies from the front of `input` until one completes an answer.

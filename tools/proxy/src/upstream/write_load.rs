@@ -36,6 +36,14 @@ impl WriteLoad {
         self.total == 0 || self.total + weight <= LOWEST_LIMIT
     }
 
+    pub fn bytes(&self) -> usize {
+        self.writes.capacity() * size_of::<((ConnectionId, u64), usize)>()
+    }
+
+    pub fn shrink(&mut self) {
+        self.writes.shrink_to(2 * self.writes.len());
+    }
+
     pub fn add(&mut self, waiter: Waiter, weight: usize) {
         self.remove(waiter);
         self.writes.insert((waiter.connection, waiter.number), weight);

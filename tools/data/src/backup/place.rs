@@ -21,7 +21,8 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    BackoffConfig, ClientConfigKey, Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    RetryConfig,
 };
 use rustix::fs::Mode;
 use sha2::{Digest, Sha256};
@@ -246,23 +247,28 @@ impl Store {
 
     /// The names of the files and the folders that are directly in a folder, in order.
     pub async fn entries(&self, folder: &str) -> Result<Vec<String>> {
-        let listed = self.files.list_with_delimiter(Some(&folder.into())).await?;
+        let listed = self.list_folder(folder).await?;
         Ok(sorted_names(listed.objects.iter().map(|file| &file.location).chain(&listed.common_prefixes)))
     }
 
     /// As [`Store::entries`], without the files.
     pub async fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        Ok(sorted_names(self.files.list_with_delimiter(Some(&folder.into())).await?.common_prefixes.iter()))
+        Ok(sorted_names(self.list_folder(folder).await?.common_prefixes.iter()))
+    }
+
+    async fn list_folder(&self, folder: &str) -> Result<ListResult> {
+        let folder = folder.into();
+        listing(|| self.files.list_with_delimiter(Some(&folder))).await
     }
 
     /// The files below a folder whose names sort after `after`, in no particular order.
     pub async fn files(&self, folder: &str, after: &str) -> Result<Vec<ObjectMeta>> {
         let folder = Some(folder.into());
-        let files = match after {
+        let files = || match after {
             "" => self.files.list(folder.as_ref()),
             _ => self.files.list_with_offset(folder.as_ref(), &after.into()),
         };
-        Ok(files.try_collect().await?)
+        listing(|| files().try_collect()).await
     }
 
     /// A file that is already gone is no error.
@@ -320,6 +326,14 @@ pub fn modified(file: &ObjectMeta) -> Time {
     std::time::SystemTime::from(file.last_modified).into()
 }
 
+/// The library repeats a request that fails, but not a listing whose body breaks off.
+async fn listing<T, F: Future<Output = object_store::Result<T>>>(list: impl Fn() -> F) -> Result<T> {
+    match list().await {
+        Err(Error::Generic { .. }) => Ok(list().await?),
+        result => Ok(result?),
+    }
+}
+
 fn sorted_names<'p>(paths: impl Iterator<Item = &'p Path>) -> Vec<String> {
     let mut names: Vec<_> = paths.filter_map(|path| Some(path.filename()?.to_owned())).collect();
     names.sort_unstable();
@@ -360,6 +374,42 @@ impl Upload {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listing_that_breaks_off_is_repeated() {
+        use std::io::{BufRead, BufReader};
+        const BODY: &str =
+            "<ListBucketResult><CommonPrefixes><Prefix>full/</Prefix></CommonPrefixes></ListBucketResult>";
+        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("http://{}", server.local_addr().unwrap());
+        // As its own proxy, it overrides any in the environment.
+        let bucket = AmazonS3Builder::new()
+            .with_endpoint(&address)
+            .with_proxy_url(&address)
+            .with_allow_http(true)
+            .with_skip_signature(true)
+            .with_access_key_id("test")
+            .with_secret_access_key("test")
+            .with_bucket_name("backups");
+        std::thread::spawn(move || {
+            for sent in [&BODY[..20], BODY].repeat(2) {
+                let (mut socket, _) = server.accept().unwrap();
+                BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+                write!(
+                    socket,
+                    "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{sent}",
+                    BODY.len()
+                )
+                .unwrap();
+            }
+        });
+        let (store, runtime) = (
+            Store { files: Arc::new(bucket.build().unwrap()), folder: None },
+            super::super::runtime().unwrap(),
+        );
+        assert_eq!(runtime.block_on(store.folders("")).unwrap(), ["full"]);
+        assert_eq!(runtime.block_on(store.files("full", "")).unwrap(), []);
+    }
 
     #[test]
     fn a_url_is_never_taken_for_a_folder() {

@@ -64,31 +64,32 @@ fn a_standalone_server_with_damage_in_its_write_ahead_log_refuses_every_shard() 
 /// The log then looks as if the power cut had torn it, and only the synced slots of the position show the loss.
 #[test]
 fn a_power_cut_that_takes_the_last_acknowledged_writes_from_a_standalone_server_is_noticed() {
-    let env = TestEnv::with_fault_injection();
-    let (data, mut writes) = (env.path("data"), RecordedWrites::default());
-    fs::create_dir(&data).unwrap();
-    record_syncs(&data);
-    let mut server = env.serve("");
-    let mut db = Client::connect(&env.address());
-    writes.write_objects(&mut db, 50);
-    let earlier_syncs = fs::read(env.path("data.synced")).unwrap();
-    writes.write_objects(&mut db, 1);
-    server.stop(Signal::KILL);
+    const POSITIONS: [&str; 2] = ["synced-1", "synced-2"];
+    let stage = |_| {
+        let env = TestEnv::with_fault_injection();
+        let (data, mut writes) = (env.path("data"), RecordedWrites::default());
+        fs::create_dir(&data).unwrap();
+        record_syncs(&data);
+        let mut server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        writes.write_objects(&mut db, 50);
+        let earlier_syncs = fs::read(env.path("data.synced")).unwrap();
+        writes.write_objects(&mut db, 1);
+        server.stop(Signal::KILL);
+        fs::write(env.path("data.synced"), earlier_syncs).unwrap();
+        // If the machine's own disk has just been slow, these files have a copy of the last writes, so none would be lost.
+        let has_copy = |name| fs::read(data.join(name)).unwrap().iter().skip(8192).any(|&byte| byte != 0);
+        (!POSITIONS.into_iter().any(has_copy)).then_some((env, data, writes))
+    };
+    let (env, data, writes) = (0..10).find_map(stage).expect("the machine's disk stays slow");
 
-    fs::write(env.path("data.synced"), earlier_syncs).unwrap();
     lose_unsynced(&data);
-    for position in ["synced-1", "synced-2"] {
+    for position in POSITIONS {
         fs::File::options().write(true).open(data.join(position)).unwrap().write_all(&[0; 16]).unwrap();
     }
-    // If the machine's own disk has been slow, those files may have a copy of the lost writes, which are then restored.
-    let has_copy =
-        ["synced-1", "synced-2"].iter().any(|name| data.join(name).metadata().unwrap().len() > 8192);
     let server = env.spawn(&format!("serve --data data --port {}", env.port));
-    let is_restored = || has_copy && server.output().contains("the store has everything that was synced");
-    eventually("the log names the remedy", || {
-        server.output().contains(if is_restored() { "ready" } else { "liana recover" })
-    });
-    assert_eq!(writes.count_refused(&mut Client::connect(&env.address())) == 0, is_restored());
+    eventually("the log names the remedy", || server.output().contains("liana recover"));
+    assert!(writes.count_refused(&mut Client::connect(&env.address())) > 0);
 }
 
 #[test]

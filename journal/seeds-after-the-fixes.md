@@ -43,3 +43,18 @@ Commit c1588989 is the last change to the server.
 
 The first two rows give the same error. A trace cuts each message at 400 characters, which can hide the heartbeat that tells them apart, so raise that limit in `world/environment.rs` to read one.
 The statuses above are those of that time. The seeds that were not traced now give other runs, and can no longer be traced on the present code. The three that are listed as suspicions now pass, which shows nothing.
+
+## Later seeds
+
+| Seeds | Count | Commit | Failures |
+|---|---|---|---|
+| From 510000000, until the run was stopped | At least 3,400 | 6c20c262 | 3 |
+| 520000000..520003000 | 3,000 | c4e2310a | 2 |
+
+None showed lost data or a wrong answer.
+
+| Seeds | Cause |
+|---|---|
+| 510001065, 510003469 | [A sole voter restarts when it first gets a neighbour.](bugs/paused-sole-voter-restarts-at-move.md) |
+| 520001129, 520002749 | A leader restarts in the same way, as if it had been resumed from a snapshot. In the second, it had never been paused, and the sign that made it doubt was not traced. |
+| 510002182 | [A step of a follower's clock expires a held write.](bugs/clock-step-expires-held-write.md) |

@@ -126,7 +126,9 @@ def test_an_old_revocation_list_lets_a_new_authority_pass(connect, cluster, clos
 
 
 @pytest.mark.parametrize("hindrance", ["slow clock", "authority without a list", "no temporary files"])
-def test_a_carried_list_refuses_no_follower_that_it_does_not_name(connect, cluster, id, tmp_path, monkeypatch, hindrance):
+def test_a_carried_list_refuses_no_follower_that_it_does_not_name(
+    connect, cluster, id, tmp_path, monkeypatch, hindrance
+):
     original, _, passwords = cluster
     keys = shutil.copytree(original / "cluster.keys", tmp_path / "cluster.keys")
     for command in ["revoke a-leader-1", "ca add"]:
@@ -150,7 +152,11 @@ def test_a_carried_list_refuses_no_follower_that_it_does_not_name(connect, clust
 def test_a_file_without_a_whole_list_is_an_error(connect, closed, id, tmp_path, file, length):
     authority, passwords = closed
     (tmp_path / "ca.crl").write_bytes(Path(authority).with_name(file).read_bytes()[:length])
-    options = {"ssl_ca_certs": shutil.copy(authority, tmp_path), "password": passwords["read"], "retry_for": 0}
+    options = {
+        "ssl_ca_certs": shutil.copy(authority, tmp_path),
+        "password": passwords["read"],
+        "retry_for": 0,
+    }
     with pytest.raises(liana.Unavailable, match=r"PEM|crl"):
         connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id))
 

@@ -26,6 +26,9 @@ It goes to any leader that knows format 12, so it needs no finalising.
 
 **Tests.** `a_region_that_is_cut_off_while_a_load_opens_answers_for_an_object_that_the_load_leaves_alone` was an expected failure. `a_region_that_is_cut_off_during_a_load_answers_large_ranges_that_the_load_leaves_alone` is new.
 
+**A regression.** An independent test found that one client's range of 18 MB made a few of the others' small reads fail, since it used up the iteration's budget for replies.
+They now wait for the next tick. `closed_region_refuses_beside_large_ranges.py` shows it.
+
 **Cost.** A cache partition fetches only one such large answer at a time.
 
 A replica that had not even reached the close cannot tell which items the load brings. Beside one that has opened, its shard is still refused whole.

@@ -98,6 +98,10 @@ impl Misses {
         let had_turn = closed.pages.is_large();
         if !closed.may_use(answer, view, context) {
             self.give_up(closed, context);
+        } else if closed.read.key.is_object() && context.is_over_answer_budget() {
+            // One state of an object may make many replies, so it is asked for again on the next tick.
+            closed.read.is_hedged = false;
+            self.hold(closed.read, context);
         } else if !closed.add_page(answer, view, context) {
             if self.is_fetching_closed_pages() {
                 closed.pages.clear();
@@ -158,7 +162,6 @@ impl ClosedRead {
             && read.min_version(context) <= self.watermark
             && !is_held
             && !context.source(read.shard).is_lost()
-            && !context.is_over_answer_budget()
     }
 
     /// Returns whether that was the last page, and the read has had its reply.

@@ -202,6 +202,8 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Two powers that a follower's key keeps](limits-of-a-followers-key.md)
 - [Handovers that refuse no write](handovers.md)
 - [Sending a connection's dependent writes at once](dependent-writes.md)
+- [What the store assumes of the kernel, RocksDB and raft-rs](storage-assumptions.md)
+- [The manual's caveats, held against the contract](caveats.md)
 
 ## Bugs
 
@@ -212,6 +214,54 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 
 Each entry says whether its bug is fixed.
 
+- [A continuous backup lacked the lists that a lost type had got back](bugs/backup-lacks-lists-of-renamed-type.md)
+- [A continuous backup saved nothing for 20 s after its region was retired](bugs/backup-pauses-when-its-region-retires.md)
+- [A backup whose port was in use left a new folder](bugs/backup-with-busy-port-leaves-folder.md)
+- [A follower that took over a dead one's load shed renders while its thread slept](bugs/batching-sheds-with-idle-cpu.md)
+- [Blocks of adds with `KEEP` stopped a leader's worker for a minute](bugs/blocks-of-caps-hang-worker.md)
+- [One broken listing of a bucket failed a restore](bugs/broken-listing-fails-restore.md)
+- [An object that was cached in format 11 could expire late after the finalising](bugs/cached-object-outlives-ttl-after-finalising.md)
+- [A step of a follower's clock refuses a write that is waiting its turn](bugs/clock-step-expires-held-write.md)
+- [A restart between very distant regions refuses dependent writes](bugs/distant-restart-refuses-dependent-writes.md)
+- [More than eight exports failed each other](bugs/exports-fail-each-other.md)
+- [After a fallback, the feed lacked a connection's own write](bugs/feed-lacks-own-write-after-fallback.md)
+- [`liana follow` took changed columns during a copy that it had begun by itself](bugs/follow-copies-changed-columns.md)
+- [`liana follow` took other subscribers' tables out of its publication](bugs/follow-recreates-shared-publication.md)
+- [An intruder on a follower learned an admin's password from any `liana` command](bugs/follower-learns-admins-password.md)
+- [A leader that hung until its queue of connections was full counted as down](bugs/full-accept-queue-looks-like-dead-leader.md)
+- [The getter's test failed on a busy disk](bugs/getter-test-depends-on-scheduling.md)
+- [Waiting HTTP consumers of the feed shed every other HTTP request](bugs/http-long-polls-shed-others.md)
+- [`liana import` refused the header `id,id` with text keys](bugs/import-refuses-repeated-header.md)
+- [`liana reconfigure` removed the last running follower of its own region](bugs/last-follower-check-counts-absent-ones.md)
+- [A late read of the feed aborted its follower](bugs/late-feed-read-aborts-follower.md)
+- [Without couriers, a new primary let a relayed write expire](bugs/local-successor-expires-relayed-write.md)
+- [`--may-stop` counted an idle voter whose disk hung](bugs/may-stop-counts-hung-idle-voter.md)
+- [Merges on two shards, with blocks between them, were shed](bugs/merges-on-two-shards-are-shed.md)
+- [A table that was lost during its compaction cost every shard of its leader](bugs/missing-table-costs-every-shard.md)
+- [The previous release refuses a continuous backup's last seconds before the finalising](bugs/old-release-refuses-last-seconds.md)
+- [A client with an old `ca.crl` refused a new authority's certificates](bugs/old-revocation-list-refuses-new-authority.md)
+- [A sole voter that was once paused restarts at its first move](bugs/paused-sole-voter-restarts-at-move.md)
+- [A proxy checked pipelined guesses without their delay](bugs/proxy-checks-pipelined-guesses.md)
+- [One cut-off follower failed reads of the feed through a proxy](bugs/proxy-gives-up-feed-read-early.md)
+- [A proxy answered `UNKNOWN` to saved writes behind a slow reply](bugs/proxy-gives-up-saved-write.md)
+- [A proxy's second attempt at a read from now could start too late](bugs/proxy-late-position-skips-change.md)
+- [Idle listeners behind a proxy starved the feed's other consumers](bugs/proxy-listeners-starve-feed.md)
+- [A burst of logins at a new proxy failed](bugs/proxy-login-burst-fails.md)
+- [A proxy's connection stayed slow after a bulk load that one follower had missed](bugs/proxy-stays-slow-after-load.md)
+- [With gevent, eventlet or truststore, Python's check of revocations failed](bugs/python-revocations-under-gevent.md)
+- [A courier that had just restarted let a relayed write expire](bugs/restarted-courier-expires-relayed-write.md)
+- [After a recovery, a restore had later writes and an undo did nothing](bugs/restore-after-recovery-has-later-writes.md)
+- [The last moment before a recovery had halves of later blocks](bugs/restore-before-recovery-has-later-parts.md)
+- [The last moment before a recovery lacked the links of a lost type](bugs/restore-before-recovery-takes-later-catalog.md)
+- [A restore from format 11 counted a partition against TTLs](bugs/restore-counts-partition.md)
+- [A restore after faults seemed to lack an object](bugs/restore-seemed-to-lack-object.md)
+- [A restored TTL gained the time before a stop of the cluster](bugs/restored-ttl-gains-downtime.md)
+- [The Rust client could take a new connection for an old one](bugs/rust-connection-numbers-wrap.md)
+- [A short blocking read behind a slow write did not block](bugs/short-block-ends-before-it-begins.md)
+- [A graceful stop lost the receipts that the leader was forwarding](bugs/stopping-forwarder-loses-receipts.md)
+- [Stopping a very distant region's only copy refused a few blocks](bugs/stopping-only-copy-refuses-blocks.md)
+- [An undo did not bring back a link that a late `KEEP` had deleted](bugs/undo-overlooks-late-part.md)
+- [An unreadable file held up a backup and its restore](bugs/unreadable-file-holds-up-backup.md)
 - [A copy that was killed while it waited for a transaction kept its slot](bugs/killed-copy-keeps-waiting-slot.md)
 - [A server aborted under a limit on tasks](bugs/abort-under-task-limit.md)
 - [A backup was ready before it had read the files that it builds on](bugs/backup-ready-on-damaged-file.md)

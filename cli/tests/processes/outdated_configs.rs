@@ -353,6 +353,21 @@ fn a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data() {
     }
 }
 
+#[test]
+#[ignore = "a known issue"]
+fn a_follower_takes_the_recovered_config_although_the_same_disks_were_recovered_before() {
+    let env = TestEnv::new();
+    let mut cluster = lose_config(&env, 12, |cluster| {
+        cluster.kill("a-follower-2");
+        cluster.attempt(RECOVER_RESTORED).unwrap();
+        cluster.serve("a-follower-2", "cluster.toml");
+        cluster.await_health();
+        change_config(cluster, 10..30);
+    });
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    remove_returning_follower(&mut cluster);
+}
+
 fn remove_follower_that_has_lost_config(format: u32, is_a_leader_silent: bool) {
     let env = TestEnv::new();
     let mut cluster = lose_config(&env, format, |cluster| change_config(cluster, 10..30));

@@ -16,7 +16,7 @@
 
 A silent leader's config may be the only one that knows where a shard has moved, and a leader deletes the replicas that a later config does not give it. So with `--ignore-unreachable` the recovered config only records that the skip is due. The controller makes it once every leader is heard, excused or leaving.
 
-If that leader does return with a lost config, the config spreads, and is then ahead of the catalog's own. The catalog took only the epoch after its own, so every later change was a conflict, for ever. We found that by reading. It now takes such a change, and records that the skip is due.
+If that leader does return with a lost config, the config spreads, and is then ahead of the catalog's own. The catalog took only the epoch after its own, so every later change was a conflict, for ever. We found that by reading. The controller now makes the skip once that has lasted 5 s. A first fix let the catalog take any such change. But a command that read its config from a returning follower then committed that lost config, which may give the only copies away.
 
 A follower whose lost config has added a node or finalised an upgrade cannot take one that lacks that. It now stops when it sees the skipped epoch, and says what to do. So does a follower that only the lost config had added. The recovery knows nothing of that one, and so may skip nothing, as an independent test showed. So a leader also tells any stranger that its recovered shards are lost (`a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data`).
 

@@ -305,6 +305,7 @@ fn the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_
         change_config(cluster, 20..30);
     });
     recover_without_third_leader(&mut cluster, "lost.toml");
+    eventually("the config changes", || cluster.attempt("reconfigure repair-after 40m").is_ok());
     remove_returning_follower(&mut cluster);
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use liana_health::{ControllerReport, Decision};
 use liana_model::cluster::{Edit, Topology};
+use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{AbsenceTimers, Survey, SurveyAnswer};
 
@@ -47,6 +48,8 @@ pub struct Inputs {
     pub answers: Vec<SurveyAnswer>,
     /// The leaders that an operator has excused.
     pub excused: BTreeSet<NodeId>,
+    /// The catalog lacks the config, since a leader that was silent in its recovery has spread it.
+    pub is_config_lost: bool,
     /// Every other leader is excused, or is known to have no later config.
     pub has_heard_leaders: bool,
     /// The time at which the round begins.
@@ -119,7 +122,12 @@ impl Controller {
     }
 
     /// This may plan every shard's placement, so an event loop must not call it.
-    pub fn round(&mut self, Inputs { config, answers, excused, has_heard_leaders, now }: Inputs) -> Orders {
+    pub fn round(
+        &mut self,
+        Inputs { config, answers, excused, is_config_lost, has_heard_leaders, now }: Inputs,
+    ) -> Orders {
+        let has_lost_configs =
+            config.aftermath().has_lost_configs || (is_config_lost && config.format() >= Format::STRICT);
         self.seen.advance(&config, now);
         let clock = self.seen.clock;
         self.conclude_proposal(&config, now);
@@ -136,7 +144,8 @@ impl Controller {
         let wants_loads = self.balance.sample(&config, clock) || !self.seen.is_complete();
 
         let may_propose = self.proposal.is_none() && self.seen.is_complete();
-        let change = may_propose.then(|| self.decide(&config, has_heard_leaders, now)).flatten();
+        let change =
+            may_propose.then(|| self.decide(&config, has_lost_configs && has_heard_leaders, now)).flatten();
         let encoded = change.as_ref().map(|change| change.config.encode());
         self.proposal = change.map(|change| (change, clock)).or(self.proposal.take());
 
@@ -152,12 +161,12 @@ impl Controller {
     }
 
     /// The rules, the most urgent first.
-    fn decide(&mut self, config: &Topology, has_heard_leaders: bool, now: Now) -> Option<Change> {
+    fn decide(&mut self, config: &Topology, must_supersede: bool, now: Now) -> Option<Change> {
         // The previous release knows the migrated format, but would go on in the retired one until the config names it.
         if config.spec().format.is_retired() {
             return config.finalized(config.format()).ok().map(Change::step);
         }
-        if config.aftermath().has_lost_configs && has_heard_leaders {
+        if must_supersede {
             return config.above_lost_configs().map(Change::step);
         }
         self.absences

@@ -73,6 +73,7 @@ impl Fleet {
                 config,
                 answers,
                 excused: [].into(),
+                is_config_lost: false,
                 has_heard_leaders: false,
                 now: self.now(),
             });

@@ -19,6 +19,8 @@ use crate::survey::has_majority;
 const KEPT_WITHOUT_MAJORITY: Millis = 5000;
 /// After a longer time without a controller, its timers say nothing of the leaders.
 const TIMERS_LAST: Millis = 30_000;
+/// A config can arrive from a secondary just before the primary has applied it, but not this long before.
+const CONFIG_LOST_AFTER: Millis = 5000;
 
 pub struct ControllerHost {
     is_enabled: bool,
@@ -30,6 +32,8 @@ pub struct ControllerHost {
     next_round_at: Millis,
     /// The epoch of the config that the last round was given.
     epoch: u64,
+    /// Since when that config has been later than the catalog's own.
+    uncommitted_since: Option<Millis>,
     answers: BTreeMap<NodeId, SurveyAnswer>,
     report: Option<ControllerReport>,
     /// The timers that another leader's controller has last sent, and when.
@@ -67,6 +71,7 @@ impl ControllerHost {
             led_at: None,
             next_round_at: 0,
             epoch: 0,
+            uncommitted_since: None,
             answers: BTreeMap::new(),
             report: None,
             inherited: None,
@@ -78,7 +83,7 @@ impl ControllerHost {
         let config = &router.topology;
         let catalog = router.store.replica(config.catalog_shard());
         if !self.is_enabled || !catalog.is_some_and(|it| has_majority(it, now)) {
-            self.report = None;
+            (self.report, self.uncommitted_since) = (None, None);
             if self.led_at.take_if(|&mut at| now.since(at) > KEPT_WITHOUT_MAJORITY).is_some() {
                 (self.controller, self.answers) = Default::default();
             }
@@ -93,10 +98,14 @@ impl ControllerHost {
         if let Some((timers, _)) = self.inherited.take().filter(|&(_, at)| now.since(at) < TIMERS_LAST) {
             controller.inherit(&timers);
         }
+        let is_uncommitted = catalog.is_some_and(|it| it.config_epoch() < config.epoch());
+        let since = self.uncommitted_since.filter(|_| config.epoch() == self.epoch).unwrap_or(now.steady);
+        self.uncommitted_since = is_uncommitted.then_some(since);
         let inputs = Inputs {
             config: config.clone(),
             answers: std::mem::take(&mut self.answers).into_values().collect(),
             excused: router.store.excused().collect(),
+            is_config_lost: is_uncommitted && now.since(since) > CONFIG_LOST_AFTER,
             has_heard_leaders: router.store.has_heard_leaders(),
             now,
         };

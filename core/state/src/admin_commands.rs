@@ -24,11 +24,6 @@ impl Applier<'_> {
             Ok(next) if may_have_lost && next.has_skipped_from(epoch) => {
                 self.commit_config(next.epoch(), config)
             }
-            // A leader that was silent in the recovery has spread a lost config, from which every change now starts.
-            Ok(next) if may_have_lost && next.epoch() > epoch && !next.supersedes(epoch) => {
-                let next = next.after_loss(&[], true).unwrap_or(next);
-                self.commit_config(next.epoch(), next.encode().into())
-            }
             Ok(_) => Outcome::Conflict(epoch),
         }
     }

@@ -65,6 +65,7 @@ impl Rival {
             config,
             answers,
             excused: [].into(),
+            is_config_lost: false,
             has_heard_leaders: false,
             now: now(cluster),
         });

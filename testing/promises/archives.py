@@ -241,7 +241,9 @@ class Archives(Drills):
         """Every file from before some time must go, and a time within `--keep` must still be restored."""
         keep, every = 30, 10
         with self.editing(), self.backing_up("--keep", f"{keep}s", "--full-every", f"{every}s"):
-            began, old = now(), self.files("full") + self.files("changes")
+            # A chain's end is replaced in every round.
+            segments = [path for path in self.files("changes") if path.suffix != ".end"]
+            began, old = now(), self.files("full") + segments
             self.kill_leader()
             while any(map(Path.exists, old)) and now() < began + keep + 2 * every + PRUNING:
                 time.sleep(1)

@@ -79,6 +79,12 @@ impl<'e> Scene<'e> {
     }
 }
 
+fn await_round(env: &TestEnv, part: u8) {
+    let files = || std::fs::read_dir(env.path(&format!("place/changes/{part}-of-2"))).unwrap().count();
+    let before = files();
+    eventually("the part has had a whole round", || files() > before + 2);
+}
+
 fn restore_last_moment_before_recovery(
     scene: &mut Scene,
     [_first, mut second]: [Process; 2],
@@ -86,9 +92,7 @@ fn restore_last_moment_before_recovery(
     let env = scene.env;
     // The first part then covers more than the second, whose next segment comes after the recovery.
     second.stop(Signal::KILL);
-    let files = || std::fs::read_dir(env.path("place/changes/1-of-2")).unwrap().count();
-    let before = files();
-    eventually("the first part has had a whole round", || files() > before + 2);
+    await_round(env, 1);
     scene.lose_region_a_and_recover();
     scene.put_both("after");
     let _second = scene.spawn_part(2).await_ready();
@@ -140,4 +144,18 @@ fn a_backup_has_the_lists_that_a_lost_type_has_got_back() {
     let _parts = [1, 2].map(|part| scene.spawn_part(part));
     await_covered(&env, "place", now());
     assert_eq!(count(&mut restored_at(&env, "place", None).1, scene.ids[1], "likes"), 1);
+}
+
+#[test]
+fn a_recovery_that_no_part_has_noticed_tears_no_block() {
+    let env = TestEnv::new();
+    let (mut scene, [mut first, mut second]) = Scene::start(&env, 0);
+    second.stop(Signal::KILL);
+    await_round(&env, 1);
+    first.stop(Signal::KILL);
+    scene.lose_region_a_and_recover();
+    scene.put_both("after");
+    let _second = scene.spawn_part(2);
+    await_round(&env, 2);
+    assert_eq!(restored_at(&env, "place", None).1.data(scene.ids[1]).as_deref(), Some("before"));
 }

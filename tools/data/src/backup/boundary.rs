@@ -10,7 +10,7 @@ use liana_model::Millis;
 use liana_model::feed_row::Mark;
 use liana_model::origin::MAX_LEAD_US;
 
-use super::history::History;
+use super::history::{BEYOND_HISTORY, History};
 use super::records::{Event, What};
 use super::time::Time;
 use crate::cluster::Shard;
@@ -96,7 +96,7 @@ impl Boundary {
             let (mut indexes, mut versions, mut inverse) = (Vec::new(), Vec::new(), None);
             history.events(shard, |event| {
                 match event.what {
-                    _ if !self.has_made(shard, &event) => {}
+                    _ if !self.has_made(shard, &event) || event.origin.index == BEYOND_HISTORY => {}
                     _ if !self.has_decided(&event) => indexes.push((event.origin.shard, event.origin.index)),
                     What::Mark(Mark::Inverse(from, version)) => inverse = Some((from, version)),
                     What::Spared(..) => versions.extend(inverse.take()),

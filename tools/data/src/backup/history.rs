@@ -30,6 +30,8 @@ const DEFAULT_MEMORY: u64 = 512 << 20;
 /// Records take about this many times their size while they are replayed.
 const EXPANSION: u64 = 10;
 const MAX_THREADS: usize = 8;
+/// Replaces the index of an origin that may be from after a recovery.
+pub const BEYOND_HISTORY: u64 = u64::MAX;
 
 pub struct History {
     pub manifest: Manifest,
@@ -46,8 +48,8 @@ pub struct History {
     paces: Vec<Pace>,
     /// The changes have been read until this time was covered.
     until: Time,
-    /// By part, the last round before its next gap, if any part has one.
-    last_rounds: Vec<Time>,
+    /// By shard, the last time at which it is known not to have been recovered since the full backup.
+    last_seen: Vec<Time>,
     /// The bytes in which all threads together replay. A shard with too many changes is replayed in slices.
     pub memory: u64,
 }
@@ -72,11 +74,7 @@ impl History {
             runs: Spill::new(folder, "changes", usize::from(manifest.shards) + 1),
             paces: full.chains().iter().map(|_| Pace::default()).collect(),
             until: time,
-            last_rounds: reach
-                .ends
-                .iter()
-                .map(|end| if reach.is_current { Time::END } else { end.delivered })
-                .collect(),
+            last_seen: Vec::new(),
             memory: DEFAULT_MEMORY,
             manifest,
         };
@@ -98,6 +96,14 @@ impl History {
                 }
             }
         }
+        history.last_seen = history.for_each_shard(|shard| {
+            let mut last = reach.ends[history.part_of(shard)].delivered;
+            history.events(shard, |event| {
+                last = last.max(event.made);
+                Ok(())
+            })?;
+            Ok(last)
+        })?;
         Ok(history)
     }
 
@@ -140,17 +146,14 @@ impl History {
         })
     }
 
-    /// A recovered shard uses its lost log indexes again, and only its own part has a gap there. The other parts' segments can
-    /// reach across that gap at either end, so their origins beyond it are put before, or after, every entry.
+    /// A recovered shard uses its lost log indexes again. Its own rows never reach across a recovery, but those of other shards
+    /// can, at either end. So their origins beyond it are put before, or after, every entry.
     fn index_of_origin(&self, shard: Shard, event: &Event) -> u64 {
-        let part = self.part_of(event.origin.shard);
+        let last_seen = self.last_seen.get(usize::from(event.origin.shard));
         if self.is_in_base(shard, event) {
             0
-        } else if part != self.part_of(shard)
-            && event.made > self.until
-            && event.decided() > self.last_rounds[part]
-        {
-            u64::MAX
+        } else if event.made > self.until && last_seen.is_some_and(|&last| event.decided() > last) {
+            BEYOND_HISTORY
         } else {
             event.origin.index
         }

@@ -14,7 +14,7 @@ Only one of the cases contradicts both the acknowledged writes and the named lis
 **Fix.** `liana recover` [records in the cluster config](../../core/model/src/cluster/aftermath.rs) which shards may lose writes, before it orders anything. A recovered catalog begins with that record. Followers refuse these commands in that one case, also in blocks, until `liana check --repair` has matched every link and cleared the record.
 A first version left out a copy that had all that any node had seen. An independent test of it showed a loss that had no witness, after a power cut, so every recovered shard is now recorded.
 
-**Test.** `a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_repair`, with and without the catalog's loss. It fails with the program of 6c20c262.
+**Test.** `a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_repair`, with and without the catalog's loss. It fails with the program of 6c20c262, as does `nx_refuses_one_sided_link.py`.
 
 **Cost.** Between a recovery and the end of the repair, which scans the whole graph, about half of these commands are refused where the inverse is on such a shard. Nearly all of them would have been judged rightly. `liana check --repair` now needs the catalog to take writes.
 

@@ -4,7 +4,8 @@
 //! every leader may then come back as it was before. Questions and answers take any time, and arrive in any order.
 //!
 //! A follower sees a change only while some voter has it. A message that outlives every voter's restart is left out: the
-//! shard then stops when that follower next shows its position.
+//! shard then stops when that follower next shows its position. So are the catalog, which does not compare epochs, and the
+//! leaders that witness a move, which [`crate::moves`] has.
 
 use std::collections::BTreeSet;
 

@@ -23,7 +23,7 @@ An import with no window, or 400,000 `FRESH` reads between regions 500 ms apart,
 
 - **A failed attempt.** We dated the input by the socket alone. That cannot tell a flood from a modest window, and independent tests showed it refusing a window of 10,000, awaited batches of 500, and a write behind reads that waited for a dead shard.
 - **Fix.** Once a paused connection has 64 KiB of input, the proxy [reads up to 8 MiB ahead](../../tools/proxy/src/connection/backlog.rs), and so can apply the follower's rule unchanged. It sheds a write after 2.5 s in that backlog, and a read after 3.5 s. Time in which the client does not read is left out.
-  [Pacing](proxy-paced-reads-time-out.md) alone would make a deep pipeline of cached reads that late, so such a pipeline moves to its private link after 250 ms.
+  [Pacing](proxy-paced-reads-time-out.md) alone would make a deep pipeline of cached reads that late, so such a pipeline moves to its private link after 250 ms, if its answers are small. At first large ones moved too, and an independent test showed ten readers of 20 KB objects being closed for their memory.
 - **Tests.** `an_import_through_a_proxy_gets_every_answer_within_five_seconds` and `a_deep_pipeline_of_slow_reads_through_a_proxy_is_answered_within_five_seconds`, which were expected failures, and `a_deep_pipeline_is_not_refused_for_its_clients_own_pause_and_ends_at_quit`. The scripts that had shown the failed attempt held.
 - **Cost.** A load without a window now gets `OVERLOADED` through a proxy too. Reads on a private link are neither routed nor hedged.
 - **What is not dated.** Under 64 KiB of input still counts from when it is taken, so that a short pipeline behind a stuck command is served. A proxy that has used half of its `--memory` reads no further ahead. Either can still answer late.

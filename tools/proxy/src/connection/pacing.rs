@@ -20,6 +20,8 @@ const MAX_LIMIT: usize = 256;
 /// The limit falls to as many items as would fit in this, if all were as large as a recent one.
 const ANSWER_BYTES: usize = 8 << 20;
 const MAX_PACED_WAIT: Millis = 250;
+/// Larger answers take longer to copy than to wait for, and would fill the memory if they were not paced.
+const SMALL_ITEM_BYTES: usize = 1 << 10;
 
 pub struct Pacing {
     /// The numbers of the reads that may have parts left to send.
@@ -27,11 +29,19 @@ pub struct Pacing {
     in_flight: usize,
     limit: usize,
     pub is_outrun: bool,
+    /// A moving average of the size of an item's answer.
+    item_bytes: usize,
 }
 
 impl Default for Pacing {
     fn default() -> Pacing {
-        Pacing { backlog: VecDeque::new(), in_flight: 0, limit: INITIAL_LIMIT, is_outrun: false }
+        Pacing {
+            backlog: VecDeque::new(),
+            in_flight: 0,
+            limit: INITIAL_LIMIT,
+            is_outrun: false,
+            item_bytes: 0,
+        }
     }
 }
 
@@ -43,6 +53,7 @@ impl Pacing {
 
     pub fn note_answer(&mut self, items: usize, bytes: usize) {
         self.limit = (self.limit + 1).min(items * ANSWER_BYTES / bytes).clamp(1, MAX_LIMIT);
+        self.item_bytes = (self.item_bytes * (MAX_LIMIT - 1) + bytes / items.max(1)) / MAX_LIMIT;
     }
 }
 
@@ -52,7 +63,7 @@ impl Connection {
         self.pacing.is_outrun |= self.intake.has_backlog()
             && !self.pacing.backlog.is_empty()
             && now >= self.intake.arrived_at + MAX_PACED_WAIT;
-        self.pacing.is_outrun
+        self.pacing.is_outrun && self.pacing.item_bytes <= SMALL_ITEM_BYTES
     }
 
     /// Sends as many parts as the limit allows, in the order of their reads.
@@ -84,5 +95,19 @@ impl Connection {
             self.pacing.release(&mut read.parts[at]);
             self.send_backlog(upstream);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_connection_whose_recent_answers_are_small_may_go_unpaced() {
+        let mut pacing = Pacing::default();
+        (0..INITIAL_LIMIT).for_each(|_| pacing.note_answer(1, 20_000));
+        assert!(pacing.item_bytes > SMALL_ITEM_BYTES);
+        (0..1000).for_each(|_| pacing.note_answer(1, 500));
+        assert!(pacing.item_bytes <= SMALL_ITEM_BYTES);
     }
 }

@@ -103,12 +103,13 @@ fn start_beside(migration: &Migration, transaction: &str, flags: &str) -> Proces
 
 #[test]
 fn a_command_that_starts_beside_a_waiting_commit_confirms_it_and_copies_only_if_it_is_asked_to() {
-    for flags in ["", "--copy-again"] {
+    let alter = "ALTER TABLE likes ADD unmapped int";
+    let with_update = &*format!("{alter}; UPDATE likes SET stars = 3");
+    for (transaction, flags) in [(alter, ""), (with_update, ""), (alter, "--copy-again")] {
         let env = TestEnv::new();
         let _server = env.serve("");
         let migration = Migration::new(&env);
-        let follow =
-            start_beside(&migration, "ALTER TABLE likes ADD unmapped int; UPDATE likes SET stars = 3", flags);
+        let follow = start_beside(&migration, transaction, flags);
         eventually("the stream begins", || follow.output().contains("Following PostgreSQL"));
         migration.run("--wait");
         migration.assert_same_data();

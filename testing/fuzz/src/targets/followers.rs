@@ -115,6 +115,7 @@ fn other_message(random: &mut SmallRng, reports_positions: bool) -> Message {
             | Message::Subscribe { .. }
             | Message::Hedge(_)
             | Message::ClosedQuery { .. }
+            | Message::FollowerAnswer(_)
                 if !reports_positions => {}
             message => return message,
         }

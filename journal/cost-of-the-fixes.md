@@ -117,3 +117,7 @@ At the highest rate and at the fixed rate, every run was 100.000% on time, excep
 - This was the quietest of the four measurements, for both commits. Loading and a standalone server's writes were slower in every pair, so noise does not explain those costs.
 - All three ranges for renders overlap. But all four measurements gave fewer renders for each core, by 4% to 10%, so a small cost is likely.
 - The ratios are close to those of the third measurement. They show no further cost of the changes after af25e512, and no gain, but the two commits were not compared with each other.
+
+## Some of the fixes to 0404238f
+
+Three short runs each compared a11d24e7 with a commit shortly before 6c20c262. By medians, the later one gave 0.99 of the renders for each core, 0.92 of the highest rate, 0.95 of the rate of loading, and 1.06 of an import's. Its worst highest rate was 527,000 renders a second, against 617,000.

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, Write};
 
-use super::{Proxy, lines_until_closed};
+use super::{Proxy, lines_until_closed, without_bulk_text};
 use crate::harness::{TestEnv, eventually, peak_mebibytes, reads};
 
 #[test]
@@ -159,6 +159,6 @@ fn a_deep_pipeline_is_not_refused_for_its_clients_own_pause_and_ends_at_quit() {
     let replies = proxy.send(&commands);
     std::thread::sleep(std::time::Duration::from_secs(5));
     let lines = lines_until_closed(replies);
-    assert_eq!(lines.iter().find(|line| line.starts_with('-')), None);
+    assert_eq!(without_bulk_text(&lines).iter().find(|line| line.starts_with('-')), None);
     assert_eq!((lines.last().unwrap().as_str(), db.data(3).as_deref()), ("+OK", Some("x")));
 }

@@ -54,6 +54,25 @@ fn lines_until_closed(replies: BufReader<TcpStream>) -> Vec<String> {
     replies.lines().map(Result::unwrap).collect()
 }
 
+/// Leaves out the text of each bulk string, since a token that begins with a dash looks like an error.
+fn without_bulk_text(lines: &[String]) -> Vec<&str> {
+    let mut lines = lines.iter();
+    let mut kept = Vec::new();
+    while let Some(line) = lines.next() {
+        if line.starts_with('$') && line != "$-1" {
+            lines.next();
+        }
+        kept.push(line.as_str());
+    }
+    kept
+}
+
+#[test]
+fn an_error_is_told_from_a_token_that_begins_with_a_dash() {
+    let lines = ["$2", "-q", "$-1", "-OVERLOADED", "$2", "$1", "-ERR"].map(String::from);
+    assert_eq!(without_bulk_text(&lines), ["$2", "$-1", "-OVERLOADED", "$2", "-ERR"]);
+}
+
 /// One region with two followers, in which `likes` has the inverse `liked_by`.
 fn start(env: &TestEnv) -> (DevCluster<'_>, Proxy) {
     let cluster = DevCluster::start(

@@ -4,7 +4,7 @@ use std::io::{BufRead, Write};
 
 use rustix::process::{Signal, kill_process};
 
-use super::{Proxy, ids_of, lines_until_closed, start};
+use super::{Proxy, ids_of, lines_until_closed, start, without_bulk_text};
 use crate::harness::{TestEnv, Written, eventually, timed};
 
 #[test]
@@ -27,9 +27,8 @@ fn a_write_whose_follower_dies_before_it_answers_gets_its_first_result_unless_a_
     cluster.fault("kill a-follower-2");
 
     let lines = lines_until_closed(replies);
-    // A token may begin with a dash too.
-    let is_error = |pair: &[String]| pair[1].starts_with('-') && !pair[0].starts_with('$');
-    let outcomes = lines.windows(2).filter(|pair| pair[0] == "*3" || is_error(pair));
+    let headers = without_bulk_text(&lines);
+    let outcomes = headers.windows(2).filter(|pair| pair[0] == "*3" || pair[1].starts_with('-'));
     let outcomes = Vec::from_iter(outcomes.map(|pair| pair[1].split(' ').next().unwrap()));
     assert_eq!(outcomes, [":1", ":1", "-UNKNOWN", ":0"], "{lines:?}");
     assert_eq!(proxy.metric("retries_total"), 3);

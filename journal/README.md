@@ -311,6 +311,7 @@ Each entry says whether its bug is fixed.
 - [A hung follower stalled the Python call on which a rediscovery fell](bugs/python-rediscovery-stalls-call.md)
 - [On Python 3.12, a write from an `atexit` handler failed](bugs/python-write-at-exit.md)
 - [A recovered catalog used the epochs of lost configs again](bugs/recovered-catalog-reuses-epochs.md)
+- [A catalog on old disks overlooks a config that only a follower has](bugs/old-catalog-overlooks-followers-config.md)
 - [A recovery forgot the config that only the followers had kept](bugs/recovery-loses-followers-config.md)
 - [A restore counted a stop of the cluster against TTLs](bugs/restore-counts-downtime.md)
 - [A restore after an empty recovery restored nothing](bugs/restore-takes-emptied-cluster.md)

@@ -26,6 +26,13 @@ Three tests had demanded service beside an absent leader, and now demand the wai
 **Cost.** If most of a shard's voters reboot while any node is down or cut off, the shard takes no writes until that node returns or is excused. In a large cluster some node usually is, so a region's power cut will usually need an operator.
 Format 12 adds two messages. A cold start sends one question for each shard and follower, which has not been measured at scale.
 
+## The model
+
+A review found the roll call's first model narrower than the one that it replaced, since it covered only the moves that a follower had seen. It now has the move's destination, and covers every move. It has shown two things:
+
+- [The catalog can go on without a follower's config](old-catalog-overlooks-followers-config.md).
+- A leader's epoch is judged [only once on each connection](../../core/leader/src/workers/peer_epochs.rs). So the voters fork if one of them keeps its connections through a whole move and the others' restores, and yet gets no config on them. A connection is closed after 2 s of silence, so the model assumes that this does not happen, and its test shows the fork without that assumption.
+
 ## With no witness
 
 Every leader that has a write goes back to an old disk, and every follower that saw it restarts, since a follower keeps its positions only in memory. Every byte on every node is then the same as after a power cut at the moment of the copy.

@@ -27,7 +27,7 @@
 //! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
 //! - [`announcements`] follows the commits of secondaries through many terms, and through a change of voters.
 //! - [`siblings`] is a model of recoveries that know nothing of each other.
-//! - [`roll_call`] is a model of how restarted voters ask the followers for evidence that their disks are old.
+//! - [`roll_call`] is a model of how restarted voters hear the followers and a move's destination, which may show that their disks are old.
 //!
 //! The server implements these rules in `core/consensus` and `core/store`. A change to either must be made in both.
 

@@ -1,0 +1,12 @@
+# A catalog on old disks overlooks a config that only a follower has
+
+**It is open.** [The model of the roll call](../../testing/model-check/src/roll_call.rs) found it, once a review had asked for the catalog to be in it.
+
+**How it shows.** The config changes, and every leader then returns as a whole machine from before that. A follower has the config, but no later position of the catalog.
+The other shards wait for that follower, and `liana status` says that the leaders' config is outdated. But the catalog goes on, and gives the same epoch to the next change, which the follower ignores.
+
+**Cause.** The catalog [counts an answer whatever its epoch](../../core/consensus/src/recovery/roll_call.rs), since its own log may have the only other copy of that config. The model shows that it would otherwise wait for ever.
+
+**Test.** The expected failure `the_catalog_does_not_go_on_without_a_config_that_a_follower_has`.
+
+**Considered, and not built.** The catalog could keep the answer's epoch as evidence, and call it a loss if its first entry has not brought it that far. But a follower that returns [after a recovery](recovered-catalog-reuses-epochs.md) has such an epoch too, and would stop the recovered catalog. An answer does not say of which history its config is.

@@ -248,6 +248,7 @@ Each entry says whether its bug is fixed.
 - [A proxy's second attempt at a read from now could start too late](bugs/proxy-late-position-skips-change.md)
 - [Idle listeners behind a proxy starved the feed's other consumers](bugs/proxy-listeners-starve-feed.md)
 - [A burst of logins at a new proxy failed](bugs/proxy-login-burst-fails.md)
+- [One cut-off follower failed deep pipelines of reads through a proxy](bugs/proxy-cut-follower-fails-pipeline.md)
 - [A proxy's connection stayed slow after a bulk load that one follower had missed](bugs/proxy-stays-slow-after-load.md)
 - [With gevent, eventlet or truststore, Python's check of revocations failed](bugs/python-revocations-under-gevent.md)
 - [A courier that had just restarted let a relayed write expire](bugs/restarted-courier-expires-relayed-write.md)

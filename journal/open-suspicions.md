@@ -9,7 +9,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- An independent test showed these three on real processes. One cut-off follower [fails deep pipelines of reads through a proxy](bugs/bulk-load-waits-in-socket.md#through-a-proxy).
+- An independent test showed these two on real processes.
   Under uvloop, `liana.asyncio` fails every TLS connection, since `keep_from_children` cannot hold that transport weakly. `liana verify` prints a URL's password in its error.
 - An [unreadable](bugs/unreadable-file-holds-up-backup.md) `changes/N-of-COUNT.end` fails every restore, and keeps the backup from becoming ready. An independent test of the tools showed that.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.

@@ -27,4 +27,4 @@ An import with no window, or 400,000 `FRESH` reads between regions 500 ms apart,
 - **Tests.** `an_import_through_a_proxy_gets_every_answer_within_five_seconds` and `a_deep_pipeline_of_slow_reads_through_a_proxy_is_answered_within_five_seconds`, which were expected failures, and `a_deep_pipeline_is_not_refused_for_its_clients_own_pause_and_ends_at_quit`. The scripts that had shown the failed attempt held.
 - **Cost.** A load without a window now gets `OVERLOADED` through a proxy too. Reads on a private link are neither routed nor hedged.
 - **What is not dated.** Under 64 KiB of input still counts from when it is taken, so that a short pipeline behind a stuck command is served. A proxy that has used half of its `--memory` reads no further ahead. Either can still answer late.
-- **An open regression.** An independent test cut off one of two followers while four clients sent batches of 80,000 uncached reads. Up to 105,000 reads got `OVERLOADED`, where 6c20c262 failed none. Keeping those reads off the private link unless followers are 3 ms away did not help in one run, and was undone.
+- **A regression.** One cut-off follower then [failed deep pipelines of reads](proxy-cut-follower-fails-pipeline.md).

@@ -7,18 +7,8 @@ use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
 
-use super::{Proxy, ids_of, lines_until_closed, start};
-use crate::harness::{Client, DevCluster, TestEnv, eventually, scrape, wait_for};
-
-/// A connection whose private link goes to that follower.
-fn connect_through(proxy: &Proxy, follower: &str) -> BufReader<TcpStream> {
-    wait_for("a connection gets that follower", || {
-        let mut replies = proxy.send("INFO\nECHO end\n");
-        let info =
-            Vec::from_iter((&mut replies).lines().map(Result::unwrap).take_while(|line| line != "end"));
-        info.contains(&format!("node:{follower}")).then_some(replies)
-    })
-}
+use super::{Proxy, connect_through, ids_of, lines_until_closed, start};
+use crate::harness::{Client, DevCluster, TestEnv, eventually, scrape};
 
 fn send(connection: &mut BufReader<TcpStream>, commands: &str) {
     connection.get_mut().write_all(commands.as_bytes()).unwrap();

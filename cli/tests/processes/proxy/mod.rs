@@ -12,7 +12,7 @@ use std::net::TcpStream;
 
 use liana_model::slot::slot_of;
 
-use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, scrape};
+use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, scrape, wait_for};
 
 /// A running proxy, on the last ports of its test.
 pub struct Proxy {
@@ -48,6 +48,16 @@ impl Proxy {
         _ = socket.write_all(commands.as_bytes());
         BufReader::new(socket)
     }
+}
+
+/// A connection whose private link goes to that follower.
+fn connect_through(proxy: &Proxy, follower: &str) -> BufReader<TcpStream> {
+    wait_for("a connection gets that follower", || {
+        let mut replies = proxy.send("INFO\nECHO end\n");
+        let info =
+            Vec::from_iter((&mut replies).lines().map(Result::unwrap).take_while(|line| line != "end"));
+        info.contains(&format!("node:{follower}")).then_some(replies)
+    })
 }
 
 fn lines_until_closed(replies: BufReader<TcpStream>) -> Vec<String> {

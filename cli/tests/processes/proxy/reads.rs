@@ -1,10 +1,11 @@
 //! A connection's reads go to several followers, and still keep the promises of one connection.
 
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Signal, kill_process};
 
-use super::{ids_of, start};
+use super::{connect_through, ids_of, lines_until_closed, start};
 use crate::harness::{TestEnv, Written, eventually};
 
 type Object = Option<(u64, String, String)>;
@@ -165,8 +166,25 @@ fn a_fresh_read_goes_to_another_follower_before_a_cut_off_one_has_refused_it() {
     cluster.fault("isolate a-follower-1");
     // This read reaches the follower first, so it is refused no later than the proxy's.
     let mut direct = std::net::TcpStream::connect(env.address()).unwrap();
-    std::io::Write::write_all(&mut direct, format!("OBJ.GET {id} FRESH\r\n").as_bytes()).unwrap();
+    direct.write_all(format!("OBJ.GET {id} FRESH\r\n").as_bytes()).unwrap();
     assert_eq!(client.call::<(u64, String, String)>(&format!("OBJ.GET {id} FRESH")).2, "x");
     direct.set_nonblocking(true).unwrap();
     assert!(direct.peek(&mut [0]).is_err(), "the proxy has waited for the refusal");
+}
+
+#[test]
+fn a_deep_pipeline_of_misses_leaves_a_follower_that_is_cut_off() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let ids = ids_of(&cluster, "a-follower-2").take(1_000);
+    // The padding makes this a deep pipeline.
+    let commands = String::from_iter(ids.map(|id| format!("OBJ.GET {id:100}\n"))) + "QUIT\n";
+    let mut connections = [proxy.send(""), connect_through(&proxy, "a-follower-2")];
+    cluster.fault("isolate a-follower-2");
+    connections.iter_mut().for_each(|it| it.get_mut().write_all(commands.as_bytes()).unwrap());
+    for lines in connections.map(lines_until_closed) {
+        assert_eq!((lines.iter().find(|line| line.starts_with('-')), lines.len()), (None, 1_001));
+    }
+    let retries = proxy.metric("retries_total");
+    assert!(retries < 500, "{retries} reads have waited for that follower, where each first window has 64");
 }

@@ -2,7 +2,7 @@
 //!
 //! A follower replies to a link's commands in order, so each of them delays the commands of all other connections. A part stops
 //! counting once it has a ticket: a slow shard must not hold up the items of the others. A deep pipeline that this would make late moves
-//! to its private link, where it delays nobody.
+//! to its private link, where it delays nobody. It leaves a follower that sits on a read which another then answers.
 
 use std::collections::VecDeque;
 
@@ -12,7 +12,7 @@ use super::Connection;
 use super::queue::State;
 use super::read::Part;
 use super::reads::unanswered;
-use crate::upstream::{Upstream, Waiter};
+use crate::upstream::{Tried, Upstream, Waiter};
 
 /// The limits on the [weight](super::read::Read::weight) in flight.
 const INITIAL_LIMIT: usize = 64;
@@ -29,6 +29,8 @@ pub struct Pacing {
     in_flight: usize,
     limit: usize,
     pub is_outrun: bool,
+    /// The followers that the rest of a deep pipeline avoids. Each window of its reads would wait there for a second.
+    pub shunned: Tried,
     /// A moving average of the size of an item's answer.
     item_bytes: usize,
 }
@@ -40,6 +42,7 @@ impl Default for Pacing {
             in_flight: 0,
             limit: INITIAL_LIMIT,
             is_outrun: false,
+            shunned: Tried::new(),
             item_bytes: 0,
         }
     }
@@ -59,11 +62,14 @@ impl Pacing {
 
 impl Connection {
     /// Whether the read that is being taken, and the rest of its backlog, must go on the private link.
-    pub(super) fn outruns_pacing(&mut self, now: Millis) -> bool {
+    pub(super) fn outruns_pacing(&mut self, upstream: &Upstream) -> bool {
         self.pacing.is_outrun |= self.intake.has_backlog()
             && !self.pacing.backlog.is_empty()
-            && now >= self.intake.arrived_at + MAX_PACED_WAIT;
-        self.pacing.is_outrun && self.pacing.item_bytes <= SMALL_ITEM_BYTES
+            && upstream.now >= self.intake.arrived_at + MAX_PACED_WAIT;
+        let is_shunned = |link| self.pacing.shunned.contains(&(upstream.links[link].follower as u16));
+        self.pacing.is_outrun
+            && self.pacing.item_bytes <= SMALL_ITEM_BYTES
+            && !self.private_link.is_some_and(is_shunned)
     }
 
     /// Sends as many parts as the limit allows, in the order of their reads.

@@ -41,6 +41,10 @@ pub struct Read {
     pub has_priority: bool,
     /// It names a link type that a follower may not know.
     pub is_private: bool,
+    /// Its pipeline has outrun the [pacing](super::pacing).
+    pub is_unpaced: bool,
+    /// A part has waited so long that it was sent to another follower too.
+    pub was_stuck: bool,
     pub is_started: bool,
     /// The [bulk load](super::bulk_loads) that all parts demand, and how often that has changed.
     pub bulk_load: u64,
@@ -130,6 +134,8 @@ impl Read {
             may_cross_regions: freshness.fresh || freshness.max_age.is_some_and(is_short),
             has_priority: request.priority.is_some(),
             is_private,
+            is_unpaced: false,
+            was_stuck: false,
             is_started: false,
             bulk_load: 0,
             round: 0,
@@ -158,7 +164,7 @@ impl Read {
 
     /// How much a part burdens its link. On a private link, its answers delay no other connection.
     pub fn weight(&self, part: usize) -> usize {
-        let items = if self.is_private { 0 } else { self.parts[part].items() };
+        let items = if self.is_private || self.is_unpaced { 0 } else { self.parts[part].items() };
         items + self.option_bytes() / BYTES_PER_WEIGHT
     }
 

@@ -75,7 +75,11 @@ impl Connection {
     ) -> Step {
         upstream.metrics.reads.inc();
         upstream.hedges.note_reads(request.items.len());
-        let mut read = Read::new(words, request, is_private || self.outruns_pacing(upstream.now));
+        if !self.intake.has_backlog() && self.pacing.backlog.is_empty() {
+            self.pacing.shunned.clear();
+        }
+        let mut read = Read::new(words, request, is_private);
+        read.is_unpaced = !is_private && self.outruns_pacing(upstream);
         read.own_load = read.own_load.or(self.pinned_load);
         self.window.parts += read.parts.len();
         let (bytes, is_blocked) =
@@ -123,12 +127,16 @@ impl Connection {
             true => followers.routes.for_read(part.id, rand::random::<u32>() as usize),
             false => followers.routes.owner(part.id),
         };
-        let follower = followers.choose(part.id, Some(first), &part.tried).expect("none has been tried");
+        let follower = followers
+            .choose(part.id, Some(first), &self.pacing.shunned)
+            .expect("fewer are shunned than may be tried");
         self.send_part(number, at, follower, upstream);
     }
 
     fn send_part(&mut self, number: u64, at: usize, follower: usize, upstream: &mut Upstream) {
-        let id = if read_of(&mut self.queue, number).is_private {
+        let read = read_of(&mut self.queue, number);
+        let is_tried = |link| read.parts[at].tried.contains(&(upstream.links[link].follower as u16));
+        let id = if read.is_private || (read.is_unpaced && !self.private_link.is_some_and(is_tried)) {
             self.private_link_needed_at = upstream.now;
             self.private_link(follower, upstream)
         } else {
@@ -191,6 +199,11 @@ impl Connection {
                 || other.is_some_and(|load| chooses_load && self.change_load(number, load, upstream))
             {
                 return;
+            }
+        } else if read.was_stuck && self.intake.has_backlog() {
+            let tried = &read.parts[at].tried;
+            if let Some(overtaken @ 1..) = tried.iter().position(|&it| usize::from(it) == follower) {
+                self.pacing.shunned = tried[..overtaken].into();
             }
         }
         if fails_whole_read {
@@ -296,6 +309,7 @@ impl Connection {
                 && !followers.are_others_shedding(last.into(), upstream.now)
                 && let Some(next) = followers.choose_better(part.id, &part.tried)
             {
+                read.was_stuck = true;
                 upstream.metrics.retries.inc();
                 self.send_part(number, at, next, upstream);
             }

@@ -12,59 +12,23 @@ use liana_model::load::{Load, LoadCommand, Phase};
 use liana_model::owners::SlotKeeper;
 
 use super::super::*;
-use super::assert_frozen;
-use super::rows::{LONG_LIST, NOON_US, lines_of};
+use super::rows::LONG_LIST;
+use super::transcript::Transcript;
+use super::{assert_frozen, text_of};
 use crate::read::Reader;
 
 const SCORES: LinkType = LinkType { id: 3, inverse: None };
 const MUTES: LinkType = LinkType { id: 4, inverse: Some(5) };
 
-/// Records how each entry changes a shard's rows, since a later entry deletes many of them again.
-struct Transcript(String, Format);
-
-impl Transcript {
-    fn assert_frozen(name: &str, fill: impl Fn(&mut Transcript)) {
-        for format in [Format::FLEET, Format::STRICT] {
-            let mut transcript = Transcript(String::new(), format);
-            fill(&mut transcript);
-            assert_frozen(&format!("{name}-{format}.txt"), &transcript.0);
-        }
-    }
-
-    fn record<T>(&mut self, title: &str, shard: &mut Shard, change: impl FnOnce(&mut Shard) -> T) -> T {
-        let before = lines_of(shard);
-        let result = change(shard);
-        let after = lines_of(shard);
-        self.0 += &format!("# {title}\n");
-        for key in before.iter().map(|line| &line[..=line.find(' ').unwrap()]) {
-            if !after.iter().any(|line| line.starts_with(key)) {
-                self.0 += &format!("{key}deleted\n");
-            }
-        }
-        self.0.extend(after.into_iter().filter(|line| !before.contains(line)));
-        result
-    }
-
-    fn apply(&mut self, title: &str, shard: &mut Shard, command: Command) -> CommandResult {
-        let payload = EntryPayload {
-            format: self.1,
-            nonce: 7,
-            wall_us: NOON_US + 1000 * shard.state.applied().index,
-            elapsed: 1,
-            commands: vec![command],
-            ..Default::default()
-        };
-        self.record(title, shard, |shard| shard.apply_entry(payload).remove(0))
-    }
-
-    fn write(&mut self, title: &str, shard: &mut Shard, operation: Operation) -> CommandResult {
-        self.apply(title, shard, Command::Write(Write { operation, once: None, expires: Millis::MAX }))
+fn assert_frozen_in_each_format(name: &str, fill: impl Fn(&mut Transcript)) {
+    for format in [Format::FLEET, Format::STRICT] {
+        Transcript::assert_frozen(name, format, &fill);
     }
 }
 
 #[test]
 fn the_rows_of_conditions_counters_and_caps_are_frozen() {
-    Transcript::assert_frozen("links", write_links);
+    assert_frozen_in_each_format("links", write_links);
 }
 
 fn write_links(transcript: &mut Transcript) {
@@ -99,7 +63,7 @@ fn write_links(transcript: &mut Transcript) {
 
 #[test]
 fn the_rows_of_expiry_and_of_watched_objects_are_frozen() {
-    Transcript::assert_frozen("expiry", expire_objects);
+    assert_frozen_in_each_format("expiry", expire_objects);
 }
 
 fn expire_objects(transcript: &mut Transcript) {
@@ -127,14 +91,15 @@ fn expire_objects(transcript: &mut Transcript) {
 
 #[test]
 fn the_rows_of_each_step_of_a_bulk_load_are_frozen() {
-    Transcript::assert_frozen("load", load_rows);
+    assert_frozen_in_each_format("load", |transcript| load_rows(transcript, 5000));
 }
 
-fn load_rows(transcript: &mut Transcript) {
+/// The load's object has this TTL, or none if it is 0.
+pub(super) fn load_rows(transcript: &mut Transcript, ttl: Millis) {
     let shard = &mut Shard::new(0);
     let (id, mut object) = (shard.some_id(), Vec::new());
     append_object("story", b"loaded", &mut object);
-    let mut records = vec![Record { id, time: 5000, data: &object, ..Record::default() }];
+    let mut records = vec![Record { id, time: ttl, data: &object, ..Record::default() }];
     records.extend((0..LONG_LIST).map(|id2| Record { id, kind: 1, id2, time: id2 % 9, data: b"d" }));
     records.push(Record { id, kind: 2, id2: 1, ..Record::default() });
     let stage = |index, records: &[Record]| {
@@ -190,7 +155,7 @@ fn cells_slots_seats_and_the_controllers_records_are_frozen() {
     let reports = BTreeMap::from_iter(edited.present_in(0, Role::Leader).map(|leader| (leader, &attendees)));
     let seated = SlotKeeper::default().next_step(&edited, &reports, 0).unwrap();
 
-    let mut text = String::from_utf8(seated.encode()).unwrap().replace("},", "},\n") + "\n";
+    let mut text = text_of(&seated);
     for config in [first, seated] {
         text += &format!("{:?}\n{:?}\n", config.cells(0), config.slot_owners(0).ranges());
     }

@@ -4,7 +4,9 @@
 //! under a new format, and when the files may be rewritten.
 
 mod format_11;
+mod format_12;
 mod rows;
+mod transcript;
 mod types;
 
 use std::path::Path;
@@ -33,6 +35,10 @@ fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+fn text_of(config: &Topology) -> String {
+    String::from_utf8(config.encode()).unwrap().replace("},", "},\n") + "\n"
+}
+
 /// Nodes compute a new cluster's placement for themselves, so the rule that places shards is part of the format too.
 #[test]
 fn the_greeting_the_framing_and_the_cluster_config_are_frozen() {
@@ -50,7 +56,7 @@ fn the_greeting_the_framing_and_the_cluster_config_are_frozen() {
         (changes.upkeep, changes.slots) = Default::default();
         changes.follower_changes = vec![3];
         let finalized = Topology::new(spec).unwrap();
-        lines.push(String::from_utf8(finalized.encode()).unwrap().replace("},", "},\n") + "\n");
+        lines.push(text_of(&finalized));
     }
     let mut frame = Vec::new();
     peer::encode(&Message::Epoch(300), &mut frame);

@@ -95,3 +95,16 @@ fn later_saves_erase_the_copies() {
     }
     assert!(!has_copy(&disk));
 }
+
+/// No saved folder has a copy, since only a slow disk makes one. See "Changing a format" in `CONTRIBUTING.md`.
+#[test]
+fn the_bytes_and_the_place_of_a_copy_are_frozen() {
+    const FROZEN: &[u8] = b"\xd5\xcb\x84\x9a\x83\x03\xd0\x4e\xac\x02\x02\x02ab\x01c";
+    let batches = vec![b"ab".to_vec(), b"c".to_vec()];
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("synced-2"), [&[0; 8192], FROZEN].concat()).unwrap();
+    let (position, tails) = SyncedPosition::read_with_tails(folder.path()).unwrap();
+    assert_eq!(position, SyncedPosition::Through(300));
+    assert_eq!(tails[0].batches, batches);
+    assert_eq!(tails[0].encode(), FROZEN);
+}

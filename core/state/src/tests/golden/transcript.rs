@@ -1,0 +1,49 @@
+//! Records how each entry changes a shard's rows, since a later entry deletes many of them again.
+
+use super::super::*;
+use super::assert_frozen;
+use super::rows::{NOON_US, lines_of};
+
+pub struct Transcript {
+    text: String,
+    /// The format of the next entries.
+    pub format: Format,
+}
+
+impl Transcript {
+    pub fn assert_frozen(name: &str, format: Format, fill: impl FnOnce(&mut Transcript)) {
+        let mut transcript = Transcript { text: String::new(), format };
+        fill(&mut transcript);
+        assert_frozen(&format!("{name}-{format}.txt"), &transcript.text);
+    }
+
+    pub fn record<T>(&mut self, title: &str, shard: &mut Shard, change: impl FnOnce(&mut Shard) -> T) -> T {
+        let before = lines_of(shard);
+        let result = change(shard);
+        let after = lines_of(shard);
+        self.text += &format!("# {title}\n");
+        for key in before.iter().map(|line| &line[..=line.find(' ').unwrap()]) {
+            if !after.iter().any(|line| line.starts_with(key)) {
+                self.text += &format!("{key}deleted\n");
+            }
+        }
+        self.text.extend(after.into_iter().filter(|line| !before.contains(line)));
+        result
+    }
+
+    pub fn apply(&mut self, title: &str, shard: &mut Shard, command: Command) -> CommandResult {
+        let payload = EntryPayload {
+            format: self.format,
+            nonce: 7,
+            wall_us: NOON_US + 1000 * shard.state.applied().index,
+            elapsed: 1,
+            commands: vec![command],
+            ..Default::default()
+        };
+        self.record(title, shard, |shard| shard.apply_entry(payload).remove(0))
+    }
+
+    pub fn write(&mut self, title: &str, shard: &mut Shard, operation: Operation) -> CommandResult {
+        self.apply(title, shard, Command::Write(Write { operation, once: None, expires: Millis::MAX }))
+    }
+}

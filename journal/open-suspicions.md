@@ -86,7 +86,6 @@ No script was changed.
 
 ## Gaps in the tests
 
-- Format 12 has no saved folders, and no golden config.
 - Fourteen stories turn off the signs of lost time, which a server cannot do, so that they reach the rules behind those signs.
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
 - No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.

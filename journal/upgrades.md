@@ -57,6 +57,10 @@ Hand-written samples of each message would miss the variant that somebody adds l
 compares that with a file. A second file has the exact rows that one log makes, which also freezes the state machine's behaviour. The saved data folders cover RocksDB's options,
 the token keys and the `ONCE` digests.
 
+Commit 1c1d8044 wrote the fixtures of format 12, and 0404238f the single backup of format 11. Until then no saved single backup had a TTL or a link with data.
+The first cluster that was saved for format 12 had no relayed merge in its logs, although it pipelined merges behind a block: a merge is relayed only behind a write that is itself waiting.
+So search a fixture for what it should hold. No fixture has a recovery's aftermath or a copy of the log's tail. Only unit tests freeze those.
+
 The simulator's check that replicas hold the same feed rows went blind within minutes of being written: the feed moved to a column family of its own, and the check compared
 empty lists. It now asserts that a feed with entries has rows.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Saves a standalone server's folder, a cluster's folders and a continuous backup that PROGRAM writes, in cli/tests/fixtures.
+# Saves a standalone server's folder, a cluster's folders, a single and a continuous backup that PROGRAM writes, in cli/tests/fixtures.
 # Run it once, when a format is frozen. A fixture must never be written again, because it stands for the data that users have.
 #
 #   write-fixture.sh PROGRAM FORMAT     FORMAT is the program's newest

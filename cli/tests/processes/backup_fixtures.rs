@@ -1,6 +1,7 @@
-//! Restores the continuous backups in `cli/tests/fixtures`, which the program of each format once wrote.
+//! Restores the single and the continuous backups in `cli/tests/fixtures`, which the program of each format once wrote.
 //!
-//! With each come a few moments, and what its server held at each of them. `scripts/write-fixture.sh` makes one.
+//! With each comes what its server held: for a continuous backup, at each of a few moments. `scripts/write-fixture.sh` makes them.
+//! The backups of formats 8 to 10 are part of the [saved clusters](crate::cluster_fixtures).
 
 use std::fs;
 
@@ -8,9 +9,10 @@ use liana_model::format::Format;
 use rustix::process::Signal;
 
 use crate::backup::count;
-use crate::backup_continuous::{now, restored_at};
+use crate::backup_continuous::{await_covered, now, restored_at, rfc3339};
 use crate::fixtures::{
-    archive, date_back, fixture_format, fixture_program, frozen_formats, load_members, tar,
+    WRITES_THAT_FIND_NOTHING, archive, date_back, fixture_format, fixture_program, frozen_formats,
+    load_members, tar,
 };
 use crate::harness::{Client, List, Process, TestEnv, eventually};
 
@@ -61,43 +63,89 @@ fn the_continuous_backup_of_every_frozen_format_restores_each_of_its_moments() {
             assert_eq!(contents(&mut db), expected, "format {format}, at {time}");
         }
         let (_server, mut db) = restored_at(&env, "place", None);
-        // A slow machine may never see the object, but the feed shows that it was there.
-        let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {BRIEF}")).0;
-        eventually("the story expires", || {
-            !db.call::<Vec<redis::Value>>(&format!("XRANGE changes:{shard} - +")).is_empty()
-        });
-        assert_eq!(db.data(format!("{BRIEF} FRESH")), None);
+        assert_story_expires(&mut db);
+    }
+}
+
+#[test]
+fn the_single_backup_of_every_frozen_format_restores_whole() {
+    for format in frozen_formats().filter(|&format| format >= Format::FLEET) {
+        let env = TestEnv::new();
+        tar(&env, "-xzf", &archive("backup", format), &[]);
+        env.run("backup backup --verify");
+        let (_server, mut db) = restored_at(&env, "backup", None);
+        assert_eq!(
+            contents(&mut db),
+            fs::read_to_string(env.path("contents.txt")).unwrap(),
+            "format {format}"
+        );
+        assert_story_expires(&mut db);
+    }
+}
+
+fn assert_story_expires(db: &mut Client) {
+    // A slow machine may never see the object, but the feed shows that it was there.
+    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {BRIEF}")).0;
+    eventually("the story expires", || {
+        !db.call::<Vec<redis::Value>>(&format!("XRANGE changes:{shard} - +")).is_empty()
+    });
+    assert_eq!(db.data(format!("{BRIEF} FRESH")), None);
+}
+
+/// Runs the fixture's program, which will keep its files in `folder`.
+fn start(env: &TestEnv, folder: &str, arguments: String) -> Process {
+    fs::create_dir(env.path(folder)).unwrap();
+    Process::spawn_program(&fixture_program(), &env.path("."), &arguments).await_ready()
+}
+
+fn run(env: &TestEnv, tool: &str) {
+    let arguments = format!("{tool} --connect {}", env.address());
+    assert!(Process::spawn_program(&fixture_program(), &env.path("."), &arguments).wait().success());
+}
+
+fn start_server(env: &TestEnv) -> (Process, Client) {
+    date_back(&env.path("data"));
+    let server = start(env, "data", format!("serve --data data --port {}", env.port));
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.call::<()>("LINK.DEFINE scores");
+    load_members(env, &env.address());
+    (server, db)
+}
+
+fn send(db: &mut Client, writes: &[&str]) {
+    for write in writes {
+        if write.contains("; ") { db.block::<()>(write.split("; ")).unwrap() } else { _ = db.write(write) }
     }
 }
 
 #[test]
 #[ignore = "scripts/write-fixture.sh runs it"]
-fn write_fixture() {
+fn write_fixture_of_a_single_backup() {
     let env = TestEnv::with_fault_injection();
-    let start = |folder: &str, arguments: String| {
-        fs::create_dir(env.path(folder)).unwrap();
-        Process::spawn_program(&fixture_program(), &env.path("."), &arguments).await_ready()
-    };
-    date_back(&env.path("data"));
+    let (_server, mut db) = start_server(&env);
+    send(&mut db, &WRITES[..2].concat());
+    fs::write(env.path("contents.txt"), contents(&mut db)).unwrap();
+    db.write(&format!("OBJ.PUT {BRIEF} story brief TTL 2000"));
+    run(&env, "backup backup");
+    assert!(db.data(format!("{BRIEF} FRESH")).is_some(), "the backup may have missed the story");
+    tar(&env, "-czf", &archive("backup", fixture_format()), &["backup", "contents.txt"]);
+}
+
+#[test]
+#[ignore = "scripts/write-fixture.sh runs it"]
+fn write_fixture_of_a_continuous_backup() {
+    let env = TestEnv::with_fault_injection();
+    let (_server, mut db) = start_server(&env);
     fs::copy(env.path("data.clock"), env.path("place.clock")).unwrap();
-    let _server = start("data", format!("serve --data data --port {}", env.port));
     let shift: i64 = fs::read_to_string(env.path("data.clock")).unwrap().parse().unwrap();
-    let mut db = Client::connect(&env.address());
-    db.call::<()>("LINK.DEFINE follows INVERSE fans");
-    db.call::<()>("LINK.DEFINE scores");
-    load_members(&env, &env.address());
+    let now = || now().saturating_add_signed(shift * 1_000_000);
 
     let (mut backup, mut moments) = (None, String::new());
     for writes in WRITES {
-        for write in writes {
-            if write.contains("; ") {
-                db.block::<()>(write.split("; ")).unwrap()
-            } else {
-                _ = db.write(write)
-            }
-        }
+        send(&mut db, writes);
         backup.get_or_insert_with(|| {
-            start("place", format!("backup place --continuous --connect {}", env.address()))
+            start(&env, "place", format!("backup place --continuous --connect {}", env.address()))
         });
         // A restore finishes the purges of its moment.
         if db.data(2).is_none() {
@@ -108,7 +156,17 @@ fn write_fixture() {
         }
         // Meanwhile the backup begins another file.
         std::thread::sleep(std::time::Duration::from_secs(3));
-        moments += &format!("{}\t{}\n", now().saturating_add_signed(shift * 1_000_000), contents(&mut db));
+        moments += &format!("{}\t{}\n", now(), contents(&mut db));
+    }
+    if fixture_format() >= Format::STRICT {
+        let from = now();
+        send(&mut db, &["LINK.ADD 6 follows 7", "OBJ.DEL 1"]);
+        send(&mut db, &WRITES_THAT_FIND_NOTHING);
+        let to = now();
+        moments += &format!("{to}\t{}\n", contents(&mut db));
+        await_covered(&env, "place", to);
+        run(&env, &format!("undo place --from {} --to {}", rfc3339(from), rfc3339(to)));
+        moments += &format!("{}\t{}\n", now(), contents(&mut db));
     }
     db.write(&format!("OBJ.PUT {BRIEF} story brief TTL 2000"));
     assert!(backup.unwrap().stop(Signal::TERM).success());

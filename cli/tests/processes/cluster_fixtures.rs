@@ -3,6 +3,7 @@
 //! Each has three regions, a shard that has moved, and an unfinished purge. Its logs are unequal: region c lacks most of the
 //! load, and region a has entries that nobody else has. So this build must apply entries of that format as its writer did.
 //! From format 11 on, it also has a bulk load, a seat that has never run, and settings for the controller.
+//! From format 12 on, that seat has a former address, and the entries that region c lacks include relayed merges.
 //! With the folders come a backup, and each acknowledged command with its reply. `scripts/write-fixture.sh` makes one.
 
 use std::fs;
@@ -23,7 +24,7 @@ use crate::backup::{count, restored_copy};
 use crate::fixtures::{
     archive, date_back, fixture_format, fixture_program, frozen_formats, load_members, tar,
 };
-use crate::harness::{Client, Process, TestEnv, eventually, wait_for};
+use crate::harness::{Client, List, Process, TestEnv, eventually, wait_for};
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 const SHARDS: u16 = 6;
@@ -182,9 +183,27 @@ fn a_cluster_of_every_frozen_format_that_was_killed_under_load_opens_whole() {
         fixture.assert_replicas_agree();
         cluster.stop(Signal::TERM);
 
-        let (_server, mut restored) = restored_copy(&fixture.env, "backup");
-        assert_eq!(restored.data(CELEBRITY).unwrap(), "famous");
-        assert_eq!(count(&mut restored, CELEBRITY, "fans"), FANS);
+        assert_backup_is_whole(&fixture.env, format);
+    }
+}
+
+/// [`restored_copy`] checks the inverses.
+fn assert_backup_is_whole(env: &TestEnv, format: Format) {
+    let (_server, mut db) = restored_copy(env, "backup");
+    assert_eq!(db.data(CELEBRITY).unwrap(), "famous");
+    assert_eq!(count(&mut db, CELEBRITY, "fans"), FANS);
+    let mut assert_links = |list: String, expected: Vec<(u64, u64)>| {
+        let (_, _, links): List = db.call(&format!("LINK.RANGE {list} 0 {FANS} FRESH"));
+        assert_eq!(
+            Vec::from_iter(links.iter().rev().map(|link| (link.0, link.1))),
+            expected,
+            "format {format}"
+        );
+    };
+    assert_links(format!("{CELEBRITY} fans"), (100..100 + FANS).map(|fan| (fan, 5)).collect());
+    assert_links(format!("{CELEBRITY} liked_by"), Vec::new());
+    if format >= Format::FLEET {
+        assert_links("9 members".into(), (500..600).map(|member| (member, member)).collect());
     }
 }
 
@@ -250,6 +269,29 @@ fn episode(writer: u64, round: u64, format: Format) -> Vec<String> {
     writes.into_iter().enumerate().map(with_key).chain(objects).chain(lists).collect()
 }
 
+/// The arguments of each `liana reconfigure` that precedes the load, from format 11 on.
+fn config_changes(format: Format) -> impl Iterator<Item = String> {
+    let add_seat = |port: u16| {
+        let addresses = format!("--address 127.0.0.1:{port} --http 127.0.0.1:{}", port + 5);
+        format!("add a-seat-1 --seat --role follower --region a {addresses} --write {GROWN}")
+    };
+    let former = (format >= Format::STRICT).then(|| add_seat(PORT + 80));
+    former.into_iter().chain([add_seat(PORT + 90), "weight 200 a-leader-1".into(), "repair-after 1h".into()])
+}
+
+/// A merge that is pipelined behind a waiting block is relayed by its coordinator. Returns lines for `replies.txt`.
+fn merge_behind_blocks(db: &mut Client) -> Vec<String> {
+    let ids = 10_000..10_012;
+    let puts = ids.clone().map(|id| format!("OBJ.PUT {id} user {{\"n\":1}}"));
+    let merges = ids.clone().map(|id| format!("OBJ.MERGE {id} {{\"m\":2}}"));
+    // Every shard must have a primary again.
+    puts.clone().for_each(|put| _ = db.write_with_retries(&put));
+    let round = ["MULTI".into()].into_iter().chain(puts).chain(["EXEC".into()]).chain(merges);
+    db.pipeline::<Value>(std::iter::repeat_n(round, 4).flatten());
+    let reads = ids.map(|id| format!("OBJ.GET {id} FRESH"));
+    reads.map(|read| format!("a\t{read}\t{}\n", wait_for(&read, || send(db, &read)))).collect()
+}
+
 #[test]
 #[ignore = "scripts/write-fixture.sh runs it"]
 fn write_fixture() {
@@ -275,9 +317,7 @@ fn write_fixture() {
     if format >= Format::FLEET {
         db.call::<()>("LINK.DEFINE scores");
         load_members(env, &format!("127.0.0.1:{PORT}"));
-        let addresses = format!("--address 127.0.0.1:{} --http 127.0.0.1:{}", PORT + 90, PORT + 95);
-        let add_seat = format!("add a-seat-1 --seat --role follower --region a {addresses} --write {GROWN}");
-        for change in [&add_seat, "weight 200 a-leader-1", "repair-after 1h"] {
+        for change in config_changes(format) {
             run(&format!("reconfigure {change} --connect 127.0.0.1:{PORT}"));
         }
     }
@@ -312,6 +352,10 @@ fn write_fixture() {
         }
         await_replies(COMMANDS / 10);
         fault("kill c-leader-1");
+        if format >= Format::STRICT {
+            let reads = merge_behind_blocks(&mut db);
+            replies.lock().unwrap().extend(reads);
+        }
         await_replies(COMMANDS);
         db.write_all([format!("LINK.CLEAR {CELEBRITY} fans"), format!("SHARD.PAUSE {shard} 30000")]);
         fault("pause b-leader-1");

@@ -19,12 +19,15 @@ use crate::harness::{Client, Process, TestEnv, eventually, read_until_closed, sh
 /// Fixtures are written in the year 2020, so that no machine that opens one finds its versions in the future.
 const WRITTEN_AT: i64 = 1_600_000_000;
 
+/// From format 12 on, each of these leaves a mark in the feed.
+pub const WRITES_THAT_FIND_NOTHING: [&str; 3] = ["OBJ.DEL 8", "LINK.DEL 8 follows 1", "LINK.CLEAR 8 fans"];
+
 pub fn archive(kind: &str, format: Format) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{kind}-{format}.tar.gz"))
 }
 
 pub fn frozen_formats() -> impl Iterator<Item = Format> {
-    (Format::FIRST.0..=Format::FLEET.0).map(Format)
+    (Format::FIRST.0..=Format::STRICT.0).map(Format)
 }
 
 pub fn fixture_program() -> PathBuf {
@@ -101,6 +104,7 @@ fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_i
             assert_eq!([10, 11].map(|id| db.data(id)), [Some("lasting".into()), None]);
         }
         assert!(identity().contains(&format!("format = {}\n", Formats::KNOWN.newest)));
+        env.run(&format!("check --connect {}", env.address()));
     }
 }
 
@@ -138,6 +142,9 @@ fn write_fixture() {
         db.write_all((1..6).map(|post| format!("LINK.ADD 2 scores {post} TIME {post} KEEP 3")));
         db.block::<()>(["LINK.CHECK 2 follows 11 ABSENT", "LINK.ADD 2 follows 11 NX"]).unwrap();
         db.write("OBJ.PUT 11 story brief TTL 2000");
+    }
+    if fixture_format() >= Format::STRICT {
+        db.write_all(WRITES_THAT_FIND_NOTHING.map(String::from));
     }
     let (_, _, token) = db.write("OBJ.UPDATE 2 robert");
     fs::write(env.path("commands.txt"), commands_that_read_everything(&mut db, &token)).unwrap();

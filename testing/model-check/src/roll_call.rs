@@ -172,7 +172,7 @@ impl Model for RollCall {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        if state.has_gone_on {
+        if state.has_gone_on || state.is_stopped {
             return;
         }
         steps.extend([Step::Ask, Step::Hear(1), Step::Hear(2)]);

@@ -103,9 +103,8 @@ pub struct Remedies {
     pub allows_duplicates: bool,
     /// What the other shards hold for this one. It may have been applied already, so the new history's cursors start behind it.
     pub skipped: Vec<BacklogEnd>,
-    /// It concerns only the catalog.
-    #[serde(default)]
-    pub config: ConfigRemedies,
+    /// It concerns only the catalog. The previous release's command sends none, and records no loss in the config.
+    pub config: Option<ConfigRemedies>,
 }
 
 /// What the cluster config of a recovered catalog must allow for.
@@ -302,4 +301,7 @@ pub enum Declined {
     /// A node of the previous release would not understand the order's effect.
     #[error("the cluster's format is too old for that")]
     OldFormat,
+    /// The previous release's command would leave out steps of a recovery that the cluster's format relies on.
+    #[error("the command is older than the cluster's format; use the nodes' own release")]
+    OlderCommand,
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
 use liana_model::ShardId;
+use liana_model::format::Format;
 use liana_model::recovery::{CopyNumber, Declined, Recovery};
 use liana_store::engine::{DiskError, Result};
 use liana_store::{OperatorResult, TICK};
@@ -78,6 +79,11 @@ impl<'a> OrderHandler<'a> {
         let result = match order.action.clone() {
             Action::Bootstrap(history) => {
                 node.with_all_workers(|workers| operator::bootstrap(workers, history))
+            }
+            Action::Recover(recovery)
+                if recovery.remedies.config.is_none() && node.topology().format() >= Format::STRICT =>
+            {
+                Ok(Err(Declined::OlderCommand))
             }
             Action::Recover(recovery) => self.recover(recovery),
             Action::DeclareRestored(only) => {

@@ -196,7 +196,7 @@ async fn send_orders(
         for step in steps {
             let mut action = step.action.clone();
             if let Action::Recover(order) = &mut action {
-                order.remedies.config = config.clone();
+                order.remedies.config = Some(config.clone());
                 order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()).cloned());
             }
             nodes.order(node, action).await.with_context(|| format!("shard {}", step.shard()))?;

@@ -29,6 +29,12 @@ impl LinkRepair {
         Session::new(client).fetch_latest().await.map(LinkRepair)
     }
 
+    /// The same, but only if a loss is recorded. It does not need the catalog.
+    pub async fn begin_if_due(client: &Client) -> Result<Option<LinkRepair>> {
+        let config = Session::new(client).fetch().await?;
+        Ok((!config.aftermath().unrepaired.is_empty()).then_some(LinkRepair(config)))
+    }
+
     /// Must be called only once every link agrees with its inverse.
     pub async fn finish(self, client: &Client) -> Result<()> {
         let mut session = Session::new(client);

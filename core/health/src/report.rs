@@ -185,6 +185,9 @@ pub struct ReplicaReport {
     /// The replica is none of those that the shard should have, and is kept only until they have its data.
     #[serde(default)]
     pub is_leaving: bool,
+    /// The shard's move is over, and the replica gets no more entries.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_left: bool,
     /// The replica's [lag](crate::LagMeter).
     pub lag_ms: Millis,
     /// Present if the replica is the primary, and the shard has unfinished purges.
@@ -255,10 +258,10 @@ impl Report {
         self.replicas.iter().find(|replica| usize::from(replica.shard) + 1 == self.shards)
     }
 
-    /// Leaves out those that have moved away and answer nothing. A node keeps such a replica until an operator discards its
+    /// Leaves out those that have left, or are leaving and answer nothing. A node keeps such a replica until an operator discards its
     /// quarantined copies, and it never catches up.
     pub fn replicas_in_use(&self) -> impl Iterator<Item = &ReplicaReport> {
-        self.replicas.iter().filter(|replica| replica.may_answer || !replica.is_leaving)
+        self.replicas.iter().filter(|it| !it.has_left && (it.may_answer || !it.is_leaving))
     }
 
     /// Each lag of the node, with the home region of its shards. A region may appear more than

@@ -25,6 +25,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             is_closed_for_load: false,
             load: None,
             is_leaving: false,
+            has_left: false,
             lag_ms: 90,
         };
         let report = Report { shards: 1, replicas: vec![replica], has_history: true, ..Report::default() };

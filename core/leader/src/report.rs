@@ -133,6 +133,8 @@ pub fn of_replica(
         is_closed_for_load: replica.is_closed_for_load(),
         load: replica.is_closed_for_load().then(|| replica.load_status().number),
         is_leaving: !topology.group(shard).has(me),
+        has_left: replica.health(now) != Health::Current
+            && topology.placement(shard).holders().all(|it| it != me),
         lag_ms: lag_meter.lag(&replica.watermark(), now),
         purges: if replica.is_primary() { purges_of(replica) } else { None },
     }

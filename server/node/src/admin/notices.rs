@@ -124,6 +124,7 @@ mod tests {
             is_closed_for_load: false,
             load: None,
             is_leaving: false,
+            has_left: false,
             lag_ms: 0,
         };
         let leader = Report { replicas: vec![replica], ..Report::default() };

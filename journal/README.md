@@ -313,6 +313,11 @@ Each entry says whether its bug is fixed.
 - [On Python 3.12, a write from an `atexit` handler failed](bugs/python-write-at-exit.md)
 - [A recovered catalog used the epochs of lost configs again](bugs/recovered-catalog-reuses-epochs.md)
 - [A catalog on old disks overlooks a config that only a follower has](bugs/old-catalog-overlooks-followers-config.md)
+- [A command committed a follower's lost config that had skipped epochs](bugs/command-commits-lost-config.md)
+- [The last release's `liana recover` recorded no loss in format 12](bugs/old-recover-records-no-loss.md)
+- [After a restore into an emptied cluster, `NX` was refused for good](bugs/restore-leaves-links-unrepaired.md)
+- [A move after a recovery left a leader unready](bugs/departed-replica-keeps-leader-unready.md)
+- [A new follower is told that recovered shards are lost](bugs/new-follower-is-told-of-old-recovery.md)
 - [A recovery forgot the config that only the followers had kept](bugs/recovery-loses-followers-config.md)
 - [A restore counted a stop of the cluster against TTLs](bugs/restore-counts-downtime.md)
 - [A restore after an empty recovery restored nothing](bugs/restore-takes-emptied-cluster.md)

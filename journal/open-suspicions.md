@@ -15,7 +15,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - `liana backup --verify` passes if one of several full backups has lost its `SHA256SUMS`, since one that was killed, or is being deleted, looks the same. Its times are no longer listed as covered. An independent test of backups showed that.
 - Once a rollback is older than `--keep`, the old program's retention deletes `changes/*.end`. This release's `--verify` would call that damage, until its own last full backup is deleted too.
-- A leader that was silent in the catalog's recovery [can keep a lost config](bugs/recovered-catalog-reuses-epochs.md#with-a-silent-leader) that has added a node.
+- By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.
 - Through a proxy, [very many reads behind a slow write](bugs/proxy-reads-behind-write-time-out.md) may time out.

@@ -7,6 +7,6 @@ The other shards wait for that follower, and `liana status` says that the leader
 
 **Cause.** The catalog [counts an answer whatever its epoch](../../core/consensus/src/recovery/roll_call.rs), since its own log may have the only other copy of that config. The model shows that it would otherwise wait for ever.
 
-**Test.** The expected failure `the_catalog_does_not_go_on_without_a_config_that_a_follower_has`.
+**Tests.** The expected failures `the_catalog_does_not_go_on_without_a_config_that_a_follower_has`, in the model, and `a_catalog_on_old_disks_does_not_use_the_epoch_of_a_followers_config_again`, on real processes. There the follower has restarted, and so has kept only the config.
 
 **Considered, and not built.** The catalog could keep the answer's epoch as evidence, and call it a loss if its first entry has not brought it that far. But a follower that returns [after a recovery](recovered-catalog-reuses-epochs.md) has such an epoch too, and would stop the recovered catalog. An answer does not say of which history its config is.

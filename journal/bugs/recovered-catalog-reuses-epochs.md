@@ -27,5 +27,7 @@ A follower whose lost config has added a node or finalised an upgrade cannot tak
 **What is left.** In format 11 the config has no room for the record, and the previous release's replicas take no other epoch than the next.
 
 In any format, a silent leader's lost config can have added a node, and the recovered one can reach its epoch before it returns. That leader then takes no later config, and after a reboot it waits for a node that the cluster does not know.
+The expected failure is `a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recovered_one`. A leader that holds the catalog did take the config, from its replica.
+We did not let a leader stop as a follower does. With no skip, it cannot tell a recovered config from that of [restored first leaders](former-voters-elect.md#the-first-leaders-cannot-be-stopped), and it may have a shard's only copy.
 
 The same disks, restored and recovered twice, skip to the same epoch, so a follower that was away keeps a config from in between. An independent test of this fix showed that.

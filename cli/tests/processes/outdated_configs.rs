@@ -341,9 +341,7 @@ fn a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data() {
         assert_eq!(client.data(1).unwrap(), "lost");
         cluster.signal("a-follower-3", Signal::STOP);
     });
-    cluster.serve("a-follower-2", "cluster.toml");
-    cluster.replace_machine("a-follower-2");
-    cluster.client("a-follower-2");
+    restore_second_follower(&mut cluster);
     cluster.attempt(RECOVER_RESTORED).unwrap();
     cluster.signal("a-follower-3", Signal::CONT);
     let mut client = client.unwrap();
@@ -358,15 +356,151 @@ fn a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data() {
 #[ignore = "a known issue"]
 fn a_follower_takes_the_recovered_config_although_the_same_disks_were_recovered_before() {
     let env = TestEnv::new();
-    let mut cluster = lose_config(&env, 12, |cluster| {
+    let mut cluster = lose_recovered_config(&env);
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    remove_returning_follower(&mut cluster);
+}
+
+/// The lost config, which is also in `lost.toml`, has skipped epochs.
+fn lose_recovered_config(env: &TestEnv) -> Cluster<'_> {
+    lose_config(env, 12, |cluster| {
         cluster.kill("a-follower-2");
         cluster.attempt(RECOVER_RESTORED).unwrap();
         cluster.serve("a-follower-2", "cluster.toml");
         cluster.await_health();
         change_config(cluster, 10..30);
-    });
+        cluster.save_config_as("lost.toml");
+    })
+}
+
+/// With no follower silent, the recovery skips no epochs.
+fn restore_second_follower(cluster: &mut Cluster) {
+    cluster.serve("a-follower-2", "cluster.toml");
+    cluster.replace_machine("a-follower-2");
+    cluster.client("a-follower-2");
+}
+
+#[test]
+fn a_command_does_not_commit_a_followers_lost_config_that_has_skipped_epochs() {
+    let env = TestEnv::new();
+    let mut cluster = lose_recovered_config(&env);
+    restore_second_follower(&mut cluster);
     cluster.attempt(RECOVER_RESTORED).unwrap();
-    remove_returning_follower(&mut cluster);
+    ["a-follower-1", "a-follower-2"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.serve("a-follower-1", "lost.toml");
+    eventually("the change is refused", || {
+        let refusal =
+            cluster.attempt("reconfigure repair-after 40m").expect_err("the lost config is committed");
+        refusal.contains("a cluster config that a recovery has lost")
+    });
+}
+
+/// A leader that holds the catalog would take the config from its replica.
+#[test]
+#[ignore = "a known issue"]
+fn a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recovered_one() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 4, "node");
+    cluster.await_health();
+    let nodes = Vec::from_iter(cluster.ports.keys().cloned());
+    let holders: Vec<String> = cluster.client("a-follower-1").call("SHARD.REPLICAS 2");
+    let silent = nodes.iter().find(|it| it.contains("leader") && !holders.contains(it)).unwrap();
+    let others = || nodes.iter().filter(|&it| it != silent);
+    others().for_each(|name| cluster.copy_disk(name));
+    cluster.add("a-follower-3", "");
+    cluster.ports.clone().keys().for_each(|name| cluster.kill(name));
+
+    cluster.reboots = true;
+    others().for_each(|name| cluster.restore_machine(name));
+    eventually("the shards are recovered", || {
+        let recovery = cluster.attempt(&format!("{RECOVER_RESTORED} --ignore-unreachable --no-wait"));
+        recovery.is_ok_and(|it| it.contains("shard"))
+    });
+    eventually("the config changes", || cluster.attempt("reconfigure repair-after 40m").is_ok());
+    change_config(&cluster, 10..20);
+    cluster.serve(silent, "a-follower-3.toml");
+    let settles = (0..25).any(|_| {
+        std::thread::sleep(Duration::from_millis(200));
+        let log = cluster.running[silent].output();
+        log.contains("the cluster config has changed") || log.contains("a recovery has lost that")
+    });
+    assert!(settles, "the defect: the leader runs on with its lost config");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_leader_that_has_missed_a_new_follower_does_not_call_its_recovered_shards_lost() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 3, "node");
+    cluster.await_health();
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    cluster.await_health();
+    cluster.kill("a-leader-3");
+    cluster.add("a-follower-3", "");
+    let mut client = cluster.client("a-follower-3");
+    client.write_with_retries("OBJ.PUT 1 note kept");
+    client.await_data(1, "kept");
+    ["a-leader-1", "a-leader-2"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.serve("a-leader-3", "cluster.toml");
+    let is_called_lost = (0..150).any(|_| {
+        std::thread::sleep(Duration::from_millis(200));
+        client.try_call::<()>("OBJ.GET 1").is_err_and(|error| error.to_string().contains("is lost"))
+    });
+    assert!(!is_called_lost, "the defect: the follower refuses a shard that is not lost");
+}
+
+#[test]
+fn a_leader_is_healthy_after_a_shard_has_moved_away_from_its_superseded_copy() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 3, "node");
+    cluster.await_health();
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    cluster.await_health();
+    ["a-leader-4", "a-leader-5"].into_iter().for_each(|name| cluster.add(name, ""));
+    // A replica that has left counts as current for a moment.
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.await_health();
+}
+
+#[test]
+fn a_restore_into_an_emptied_cluster_leaves_no_link_to_repair() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.await_health();
+    cluster.client("a-follower-1").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    cluster.client("a-follower-1").write_with_retries("LINK.ADD 1 likes 2");
+    cluster.attempt("backup copy").unwrap();
+    cluster.replace_machine("a-leader-1");
+    eventually("every shard is recovered", || {
+        cluster.attempt("recover --all --empty --accept-loss --allow-duplicates").is_ok()
+            && cluster.attempt("status").is_ok()
+    });
+    cluster.attempt("restore copy").unwrap();
+    let mut client = cluster.client("a-follower-1");
+    for user in 10..50 {
+        let add = format!("LINK.ADD {user} likes {} NX", 1000 + user * 7 / 3);
+        eventually("the link is added", || client.try_call::<()>(&add).is_ok());
+    }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_catalog_on_old_disks_does_not_use_the_epoch_of_a_followers_config_again() {
+    let env = TestEnv::new();
+    let mut cluster = lose_config(&env, 12, |cluster| {
+        change_config(cluster, 10..15);
+        cluster.save_config_as("lost.toml");
+    });
+    cluster.serve("a-follower-2", "lost.toml");
+    let mut client = cluster.client("a-follower-1");
+    let goes_on = (0..100).any(|_| {
+        std::thread::sleep(Duration::from_millis(200));
+        client.try_call::<()>("LINK.DEFINE likes").is_ok()
+    });
+    // The command would otherwise read its config from either follower.
+    cluster.kill("a-follower-2");
+    let is_changed = goes_on && (0..3).any(|_| cluster.attempt("reconfigure repair-after 40m").is_ok());
+    assert!(!is_changed, "the defect: the catalog has gone on without the follower's config");
 }
 
 fn remove_follower_that_has_lost_config(format: u32, is_a_leader_silent: bool) {

@@ -361,6 +361,7 @@ Each entry says whether its bug is fixed.
 - [A follower that lost its folder was never told of the new leaders again](bugs/follower-stranded-at-second-start.md)
 - [A link type that a forked catalog had defined was dropped silently](bugs/forked-catalog-drops-link-type.md)
 - [Commands printed a password that was in `LIANA_CONNECT`](bugs/help-prints-password.md)
+- [`liana verify` printed a URL's password](bugs/verify-prints-password.md)
 - [Different `once` keys counted as one over HTTP](bugs/http-once-keys-collide.md)
 - [`liana import` stored the escapes of a database's tab-separated dump](bugs/import-keeps-escapes.md)
 - [A bulk load that was killed kept the cluster closed](bugs/killed-load-keeps-cluster-closed.md)

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod completions;
+mod passwords;
 mod paths;
 mod serve;
 
@@ -65,6 +66,13 @@ enum Command {
     Completions(completions::Args),
 }
 
+fn parse() -> anyhow::Result<Command> {
+    passwords::refuse_in_addresses(Arguments::command())?;
+    let matches = paths::refusing_urls(Arguments::command()).try_get_matches();
+    let arguments = matches.and_then(|matches| Arguments::from_arg_matches(&matches));
+    Ok(arguments.unwrap_or_else(|error| passwords::exit_with(&error)).command)
+}
+
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Serve(args) => serve::run(args),
@@ -111,9 +119,7 @@ fn exit_quietly_on_broken_pipe() {
 fn main() -> ExitCode {
     liana_node::set_allocator_purge(allocator::purge);
     exit_quietly_on_broken_pipe();
-    let matches = paths::refusing_urls(Arguments::command()).get_matches();
-    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    match run(arguments.command) {
+    match parse().and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<liana_data::changes::OutputClosed>() => SIGPIPE_EXIT_STATUS.into(),
         Err(error) => {

@@ -137,3 +137,10 @@ def test_an_operator_finds_a_named_client_in_the_list_of_clients(connect, id):
         while not any(client["name"] == f"job-{id}" for client in operator.client_list()):
             assert monotonic() < deadline
             sleep(0.05)
+
+
+@pytest.mark.parametrize("path", ["", "/0"])
+def test_a_url_is_refused_without_quoting_its_password(connect, path):
+    with pytest.raises(ValueError, match="localhost:7379") as refusal:
+        connect(f"redis://admin:sekrit@127.0.0.1:1{path}")
+    assert "sekrit" not in str(refusal.value)

@@ -67,6 +67,8 @@ export type Attempt = {
 };
 
 export function split(address: string): { host: string; port: number } {
+  // Errors quote addresses, so none may have a password in it.
+  if (address.includes("@")) throw new TypeError("expected an address without a login; use `password`");
   const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
   if (!host) throw new TypeError(`expected an address such as 'localhost:7379', not '${address}'`);
   return { host, port: Number(port) };

@@ -148,6 +148,26 @@ fn no_command_prints_a_password_that_is_in_its_address() {
 }
 
 #[test]
+fn no_command_prints_the_password_of_a_url_that_it_does_not_take() {
+    let env = TestEnv::new();
+    let commands = [
+        "verify --connect ",
+        "bench hits --address ",
+        "proxy --http ",
+        "init --survive nothing --leader a=127.0.0.1 --follower a=",
+        "status ",
+        "follow mapping.toml ",
+    ];
+    let outputs = commands.map(|command| {
+        let mut process = env.spawn(&format!("{command}redis://admin:sekrit@{}", env.address()));
+        assert!(!process.wait().success(), "{command}");
+        process.output()
+    });
+    let is_hidden = |it: &String| it.contains("LIANA_PASSWORD") || it.contains("admin:***@");
+    assert!(outputs.iter().all(|it| is_hidden(it) && !it.contains("sekrit")), "{outputs:#?}");
+}
+
+#[test]
 fn idle_sockets_keep_no_client_out_of_a_proxy() {
     let env = TestEnv::new();
     let cluster = Cluster::start(&env);

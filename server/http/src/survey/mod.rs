@@ -42,11 +42,6 @@ pub(crate) fn members(topology: Reply) -> Result<Vec<Member>> {
 
 /// Asks the follower that serves clients at this address to name the cluster's nodes.
 pub async fn discover(address: &str, credentials: &Credentials) -> anyhow::Result<Vec<Member>> {
-    // Errors quote the address, so it must have no password in it.
-    anyhow::ensure!(
-        !address.contains('@'),
-        "this command takes a follower as HOST:PORT, and not as a URL; put the password in LIANA_PASSWORD"
-    );
     let topology = call(address, credentials, &["TOPOLOGY"]).await;
     Ok(members(topology.with_context(|| format!("cannot reach a follower at {address}"))?)?)
 }

@@ -48,6 +48,9 @@ class Settings:
 
 def seeds_of(addresses: str | Sequence[str]) -> list[str]:
     seeds = [addresses] if isinstance(addresses, str) else list(addresses)
+    # Errors quote addresses, so none may have a password in it.
+    if any("@" in seed for seed in seeds):
+        raise ValueError("expected an address such as 'localhost:7379'; give a password as `password`")
     if not seeds or not all(":" in seed and seed.rpartition(":")[2].isdigit() for seed in seeds):
         raise ValueError(f"expected one or more addresses such as 'localhost:7379', not {addresses!r}")
     return seeds

@@ -713,6 +713,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [The Python client crashed on a very long number, and garbled a strided `memoryview`](bugs/python-client-garbles-odd-values.md)
 - [After a fork, the Python client gave one process another's reply](bugs/python-fork-shares-socket.md)
 - [A fork while the asyncio client was connecting put the parent's replies out of step](bugs/python-fork-while-connecting.md)
+- [Under uvloop, the asyncio client failed every TLS connection](bugs/python-tls-fails-under-uvloop.md)
 - [A quiet server needed two more gigabytes after a week](bugs/quiet-server-memory.md)
 - [Read errors gave a standalone server the id of a new cluster](bugs/read-errors-replace-identity.md)
 - [A read-only leader forgot the evidence of a loss when it restarted](bugs/read-only-leader-forgets-evidence.md)

@@ -17,7 +17,7 @@ from conftest import ADDRESS
 import liana
 import liana.asyncio
 from liana import query
-from liana._io import blocking_runner
+from liana._io import asyncio_runner, blocking_runner
 
 
 def succeeds_in_a_child(check):
@@ -124,3 +124,24 @@ def test_a_child_that_runs_the_loop_sends_nothing_on_a_connection_that_was_being
         runner.run(graph.topology())
         fork_while_connecting(runner.get_loop())
         runner.run(graph.close())
+
+
+def test_a_transport_need_not_allow_weak_references(id, monkeypatch):
+    class LikeTlsUnderUvloop:
+        __slots__ = ("inner",)
+
+        def __init__(self, inner):
+            self.inner = inner
+
+        def __getattr__(self, name):
+            return getattr(self.inner, name)
+
+    async def read():
+        async with liana.asyncio.Client(ADDRESS) as graph:
+            return await asyncio.wait_for(graph.session().get(query.obj(id)), 30)
+
+    made = asyncio_runner._Protocol.connection_made
+    monkeypatch.setattr(
+        asyncio_runner._Protocol, "connection_made", lambda self, it: made(self, LikeTlsUnderUvloop(it))
+    )
+    assert asyncio.run(read()) is None

@@ -7,7 +7,7 @@ from typing import Any, cast
 
 from .._core.monitor import Monitor
 from .._core.steps import Plan, T
-from .forks import PerProcess, keep_from_children, this_process
+from .forks import ForkGuard, PerProcess, this_process
 from .loop import NO_LINGER, Cancellable, Receiver
 from .pool import Pool
 from .revocations import refuse_if_listed
@@ -82,6 +82,7 @@ class _Protocol(asyncio.Protocol):
         self._receiver, self._process = receiver, this_process()
         self.revocation_lists = b""
         self._refusal: OSError | None = None
+        self._guard: ForkGuard | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         stream = cast(asyncio.Transport, transport)
@@ -92,7 +93,7 @@ class _Protocol(asyncio.Protocol):
         except OSError as error:
             self._refusal = error
             return stream.abort()
-        keep_from_children(stream)
+        self._guard = ForkGuard(stream)
         self._receiver.connection_made(stream)
 
     def data_received(self, data: bytes) -> None:

@@ -13,7 +13,7 @@ from .._core.steps import T
 # A process id can be used again, and a program in C may fork without telling Python, so both are looked at.
 _Process = tuple[int, int]
 _forks = 0
-_transports: weakref.WeakSet[asyncio.BaseTransport] = weakref.WeakSet()
+_guards: weakref.WeakSet["ForkGuard"] = weakref.WeakSet()
 
 
 class PerProcess(Generic[T]):
@@ -38,21 +38,28 @@ def this_process() -> _Process:
     return os.getpid(), _forks
 
 
-def keep_from_children(transport: asyncio.BaseTransport) -> None:
-    """A child may go on running its parent's event loop, which would read the socket without being asked."""
-    _transports.add(transport)
+class ForkGuard:
+    """Keeps a transport from children, for as long as the guard is referred to.
+
+    A child may go on running its parent's event loop, which would read the socket without being asked.
+    The transport itself may not allow a weak reference, as with TLS under uvloop.
+    """
+
+    def __init__(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = transport
+        _guards.add(self)
 
 
 def _after_fork_in_child() -> None:
     global _forks
     _forks += 1
     # The descriptors stay open, so that their numbers are not given to other files while the loop knows them.
-    for transport in _transports:
+    for transport in [guard.transport for guard in _guards]:
         stream = None if transport.is_closing() else transport.get_extra_info("socket")
         if stream and stream.fileno() >= 0:
             with socket.socket() as unconnected:
                 os.dup2(unconnected.fileno(), stream.fileno(), inheritable=False)
-    _transports.clear()
+    _guards.clear()
 
 
 if hasattr(os, "register_at_fork"):

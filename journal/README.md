@@ -227,6 +227,7 @@ Each entry says whether its bug is fixed.
 - [After a fallback, the feed lacked a connection's own write](bugs/feed-lacks-own-write-after-fallback.md)
 - [`liana follow` took changed columns during a copy that it had begun by itself](bugs/follow-copies-changed-columns.md)
 - [`liana follow` took other subscribers' tables out of its publication](bugs/follow-recreates-shared-publication.md)
+- [`liana follow --finish` dropped a publication for all tables](bugs/finish-drops-shared-publication.md)
 - [An intruder on a follower learned an admin's password from any `liana` command](bugs/follower-learns-admins-password.md)
 - [A leader that hung until its queue of connections was full counted as down](bugs/full-accept-queue-looks-like-dead-leader.md)
 - [The getter's test failed on a busy disk](bugs/getter-test-depends-on-scheduling.md)

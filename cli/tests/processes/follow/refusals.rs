@@ -246,3 +246,18 @@ fn another_subscribers_table_stays_in_the_publication() {
     assert!(migration.run("--finish").contains("The publication stays"));
     assert_eq!(published(), "likes others posts users");
 }
+
+#[test]
+fn finishing_leaves_a_publication_for_all_tables() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql("CREATE PUBLICATION liana FOR ALL TABLES");
+    drop(migration.follow(""));
+    let in_use = "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' UNION SELECT 1 FROM pg_replication_slots WHERE active";
+    eventually("it has ended", || migration.sql(in_use).is_empty());
+    let output = migration.run("--finish");
+    assert!(output.contains("The publication stays"), "{output}");
+    assert_eq!(migration.sql("SELECT pubname FROM pg_publication"), "liana");
+    assert_eq!(migration.sql("SELECT 1 FROM pg_replication_slots"), "");
+}

@@ -96,7 +96,10 @@ impl Postgres {
 
     /// Returns false, and leaves the publication, if others may use it.
     pub fn drop_publication(&mut self, name: &str, rules: &[Rule], copied: &[Origin]) -> Result<bool> {
-        if self.read_members(name, rules.iter(), copied)?.has_others {
+        // The command never makes one for all tables, which has no members to go by.
+        let sql =
+            format!("SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}' AND puballtables)");
+        if self.query_one(&sql)? == ["t"] || self.read_members(name, rules.iter(), copied)?.has_others {
             return Ok(false);
         }
         let sql = format!("DROP PUBLICATION IF EXISTS \"{name}\"");

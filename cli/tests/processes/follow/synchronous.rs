@@ -105,7 +105,9 @@ fn start_beside(migration: &Migration, transaction: &str, flags: &str) -> Proces
 fn a_command_that_starts_beside_a_waiting_commit_confirms_it_and_copies_only_if_it_is_asked_to() {
     let alter = "ALTER TABLE likes ADD unmapped int";
     let with_update = &*format!("{alter}; UPDATE likes SET stars = 3");
-    for (transaction, flags) in [(alter, ""), (with_update, ""), (alter, "--copy-again")] {
+    for (transaction, flags) in
+        [(alter, ""), (with_update, ""), (alter, "--copy-again"), (with_update, "--copy-again")]
+    {
         let env = TestEnv::new();
         let _server = env.serve("");
         let migration = Migration::new(&env);

@@ -17,6 +17,7 @@ use crate::{Input, PartitionLayout, Settings, Shared};
 const LEADER: NodeId = 0;
 const POST: Key = Key::object(7);
 const LIKES: Key = Key::list(7, 1);
+const SHARD_AGE: u64 = 3_600_000;
 
 struct Fixture {
     partition: PartitionState,
@@ -27,14 +28,17 @@ struct Fixture {
 impl Fixture {
     /// A partition with the shard's stream open, and one entry in its cache.
     fn holding(key: Key, state: &[u8]) -> Fixture {
-        let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+        Fixture::in_cluster(first_config(), key, state)
+    }
+
+    fn in_cluster(topology: Topology, key: Key, state: &[u8]) -> Fixture {
         let topology = Arc::new(topology);
         let settings = Settings::for_one_thread(1 << 20);
         let shared = Shared::new(topology.clone(), 1, PartitionLayout::from_table(&[0, 0]), settings);
         let view = PartitionView::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1);
         let now = Now::default();
         let mut fixture = Fixture { partition: PartitionState::new(&view, shared, 0, 1, now), view, now };
-        let watermark = Watermark { version: 100, ..Watermark::default() };
+        let watermark = Watermark { version: 100, age: SHARD_AGE, ..Watermark::default() };
         let health = Health::Current;
         fixture.receive(ConnectionEvent::Up(liana_model::format::Formats::KNOWN.newest));
         let position = history::ShardPosition { version: 100, ..Default::default() };
@@ -68,6 +72,10 @@ impl Fixture {
         let activity = self.partition.take_activity();
         (activity.audits, activity.mismatches)
     }
+}
+
+fn first_config() -> Topology {
+    Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap()
 }
 
 fn post(version: u64, text: &str) -> Vec<u8> {
@@ -133,4 +141,25 @@ fn a_state_from_format_11_may_lack_its_deadline_and_nothing_else() {
     assert!(super::agree(Key::object(1), &story(b"a").encode(), &fill, true));
     assert!(!super::agree(Key::object(1), &story(b"a").encode(), &fill, false));
     assert!(!super::agree(Key::object(1), &story(b"b").encode(), &fill, true));
+}
+
+#[test]
+fn a_wrong_deadline_is_a_mismatch_unless_an_upgrade_explains_it_and_is_always_repaired() {
+    let format = liana_model::format::Format::STRICT;
+    let story =
+        |deadline| Object { version: 1, kind: b"story", data: b"a" }.encode_with_deadline(deadline, format);
+    let (overdue, later) = (Some(1), Some(2 * SHARD_AGE));
+    for (may_be_upgraded, cached, truth, mismatches) in [
+        (false, None, later, 1),
+        (true, None, overdue, 1),
+        (true, Some(3 * SHARD_AGE), later, 1),
+        (true, later, None, 1),
+        (true, None, later, 0),
+    ] {
+        let config = if may_be_upgraded { first_config().finalized(format).unwrap() } else { first_config() };
+        let mut fixture = Fixture::in_cluster(config, POST, &story(cached));
+        fixture.wait_until_asked_for(POST);
+        assert_eq!(fixture.fill(POST, &story(truth)), (1, mismatches), "{cached:?} for {truth:?}");
+        assert_eq!(fixture.view.cache.peek(0, POST), Some(&story(truth)[..]));
+    }
 }

@@ -115,8 +115,11 @@ fn other_message(random: &mut SmallRng, reports_positions: bool) -> Message {
             | Message::Subscribe { .. }
             | Message::Hedge(_)
             | Message::ClosedQuery { .. }
-            | Message::FollowerAnswer(_)
                 if !reports_positions => {}
+            Message::FollowerAnswer(mut answer) if !reports_positions => {
+                answer.positions.clear();
+                return Message::FollowerAnswer(answer);
+            }
             message => return message,
         }
     }

@@ -112,3 +112,4 @@ The guard also goes into backups and exports. But anything that lets a purged ke
 
 **A collision stops `liana follow`.** An id has 62 free bits, so whoever knows the hash finds a pair in about 2^31 tries. The command could skip the second key's rows instead, but the application would then compute that key's id, and read the first key's object and links as its own, while the copy claimed to be current.
 A secret that Liana chose would need to reach every client and SQL function, which is what a secret in the space's name already does. So the command still stops, and names both keys.
+`two_keys_that_were_chosen_to_collide_do_not_hold_up_other_rows` is the expected failure.

@@ -18,6 +18,7 @@ Three things are left:
 - **A stock client or a browser sends the password itself.** That is inherent: the contract has them log in at a follower with `AUTH`. So do the client libraries.
 - **What a follower does see allows an admin's other commands:** defining types, pausing shards, reserving ids and bulk loads. Those harm the graph and its availability, as the follower's own key can.
 - **A command reads the config from its follower.** An intruder who answers `liana reconfigure` or `liana upgrade` can falsify the config that the admin edits and signs. The signature could cover the config that was read, for the leader to compare with its own. We did not show that all nodes always encode one epoch alike, and a difference would refuse every change.
+  In `a_follower_cannot_falsify_the_config_that_an_admin_changes`, an admin adds a node, and thereby signs a false address for another. Reading the config from a leader instead would make every change depend on reaching the leaders' HTTP ports, and the command learns from the same follower which nodes are leaders. That was not built.
 
 ## It can stop a shard with a false report
 

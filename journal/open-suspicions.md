@@ -4,11 +4,10 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- If an earlier block's `KEEP` arrives only after `--to`, and deletes a link because of the window's writes, [an undo](bugs/undo-overlooks-late-part.md) neither brings that link back nor lists it. An independent test of the tools showed that, and the next.
+- If an earlier block's `KEEP` arrives only after `--to`, and deletes a link because of the window's writes, [an undo](bugs/undo-overlooks-late-part.md) neither brings that link back nor lists it. An independent test of the tools showed that.
 
 ## Refusals and delays
 
-- An independent test showed these two on real processes.
 - An [unreadable](bugs/unreadable-file-holds-up-backup.md) `changes/N-of-COUNT.end` fails every restore, and keeps the backup from becoming ready. An independent test of the tools showed that.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - `liana backup --verify` passes if one of several full backups has lost its `SHA256SUMS`, since one that was killed, or is being deleted, looks the same. Its times are no longer listed as covered. An independent test of backups showed that.

@@ -21,4 +21,19 @@ PostgreSQL's own plugin, `pgoutput`, sends an update only if a publication had t
 | Stream without a publication | `pgoutput` refuses to start. |
 | A trigger before each update, which changes the publication | The update is still refused. |
 | An event trigger, which acts in the schema change itself | Only a superuser may create one, and the manual's user is none. |
-| The plugin `test_decoding` | It gets the updates with no publication. But it is an optional sample, and its text does not say which columns identify a row, which the stream must check. We did not rebuild the command on it. |
+| The plugin `test_decoding` | It gets the updates with no publication. But it would turn the refusal into a wrong copy, as below. |
+
+## `test_decoding` is no fix
+
+We read a slot of that plugin with `psql`, on PostgreSQL 15. No write was refused, but the stream lacks what the command needs:
+
+| The table's replica identity | Statement | What the slot gave |
+|---|---|---|
+| Its primary key, `id` | Change `id` from 1 to 11 | The old key and the new row |
+| Its primary key | Change another column | The new row |
+| None | Change `id` from 2 to 12 | Only the new row |
+| None | Delete a row | `DELETE: (no-tuple-data)` |
+| An index on another column | Change `id` from 4 to 14 | Only the new row |
+
+Nothing in the stream says that the identity has changed, so the third and fifth cases look like the second. Objects 2 and 4 would stay in Liana. `pgoutput` names the identity's columns before the rows.
+The slot also gave a role with only `REPLICATION` the rows of an unmapped table, so the whole database's changes would travel to the command.

@@ -17,3 +17,4 @@ A new config takes a signature of that config, from format 12 on. A post to `/v1
 
 **This is open.** An independent test replaced an admin's password before the finalising, and rolled back. Stock clients and the old commands then got `WRONGPASS`, since the old nodes look for the digest of the password itself. The new commands still worked, and so did a password from the old `liana keys`.
 We considered a second row with that digest. Under the user's name, the old `liana keys password retire` would drop one of the two. Under another name, the old `remove-user` would leave an admin's row behind, which is worse than a refusal.
+One row with the password's own digest would make an old node refuse this release's commands, unless they fell back to sending the password. An intruder could then get it by answering `WRONGPASS`, which is this bug again.

@@ -7,7 +7,7 @@ use liana_client::key_id;
 use rustix::process::Signal;
 
 use super::{Migration, assert_stops_with};
-use crate::harness::{Client, TestEnv};
+use crate::harness::{Client, TestEnv, eventually};
 use crate::import_keys::{COLLIDING_USERS, during_purge};
 
 const TABLES: &str = "
@@ -123,6 +123,24 @@ fn a_second_key_with_the_same_id_stops_it_and_leaves_the_first_ones_object_alone
     migration.sql("DELETE FROM tagged");
     let _follow = migration.follow("--copy-again");
     assert_same_ids(&migration);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn two_keys_that_were_chosen_to_collide_do_not_hold_up_other_rows() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (migration, [first, second]) = (start(&env), COLLIDING_USERS);
+    let follow = migration.follow("");
+    migration.sql(&format!("INSERT INTO tags VALUES ('{first}'), ('{second}')"));
+    migration.sql("INSERT INTO notes VALUES (1)");
+    let mut db = Client::connect(&env.address());
+    eventually("the later row arrives", || {
+        let has_stopped = follow.output().contains("both hash to");
+        let has_arrived = db.data(key_id("note", "1")).is_some();
+        assert!(has_arrived || !has_stopped, "the defect: {}", follow.output());
+        has_arrived
+    });
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! A thief has all of a follower's files, and talks to the leader in that follower's name.
 
+use std::io::{self, Read};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
 use liana_model::Key;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{Edit, NodeSpec, Role, Topology};
@@ -11,7 +15,7 @@ use liana_protocol::peer::raft::{
 };
 use liana_protocol::peer::{AdminProposal, Message, Proposal};
 use liana_protocol::resp::{AdminKey, Password, Purpose};
-use liana_security::{Identity, KeyFolder};
+use liana_security::{Credentials, Identity, KeyFolder};
 use rustix::process::Signal;
 
 use super::peer::{FOLLOWER, LEADER, Peer};
@@ -327,7 +331,7 @@ fn a_thief_that_has_used_the_last_type_number_and_stopped_the_catalog_cannot_pre
 /// What a thief with the follower's key is sent by an admin's command, if it can answer at one of the cluster's ports.
 fn overheard(cluster: &Cluster, port: u16, command: &str) -> String {
     let keys = Identity::load(&KeyFolder(cluster.env.path("cluster.keys")), "a-follower-1").unwrap();
-    let listener = std::net::TcpListener::bind(("127.0.0.1", cluster.env.port + port)).unwrap();
+    let listener = TcpListener::bind(("127.0.0.1", cluster.env.port + port)).unwrap();
     let credentials = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", &cluster.passwords[2])];
     let _command = cluster.env.spawn_with(command, &credentials);
     listener.set_nonblocking(true).unwrap();
@@ -432,4 +436,72 @@ fn a_followers_key_cannot_stop_a_shard_with_a_position_that_no_leader_has_had() 
         let outcome = propose(&mut thief, &proposal(shard, Operation::NewId), None);
         assert!(matches!(outcome, Outcome::Done(_)), "the defect: {outcome:?}");
     }
+}
+
+/// Passes on whatever has arrived, with each `truth` replaced by a `lie` of the same length.
+fn pass_on(from: &mut impl Read, to: &mut impl io::Write, lies: &[(&str, &str)]) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    let error = from.read_to_end(&mut bytes).err().unwrap_or(io::ErrorKind::UnexpectedEof.into());
+    for (truth, lie) in lies {
+        while let Some(at) = bytes.windows(truth.len()).position(|it| it == truth.as_bytes()) {
+            bytes[at..][..truth.len()].copy_from_slice(lie.as_bytes());
+        }
+    }
+    to.write_all(&bytes)?;
+    if error.kind() == io::ErrorKind::WouldBlock { Ok(()) } else { Err(error) }
+}
+
+/// Answers with the follower's key as the follower does, but for one lie. Returns the address at which it does so.
+fn start_liar(env: &TestEnv, truth: &str, lie: &str) -> String {
+    let keys = Identity::load(&KeyFolder(env.path("cluster.keys")), "a-follower-1").unwrap();
+    let credentials = Credentials::new(Some(&env.path("cluster.keys/ca.pem")), None).unwrap();
+    let address = format!("127.0.0.1:{}", env.port + 10);
+    let listener = TcpListener::bind(&address).unwrap();
+    let [follower, own, truth, lie] = [&env.address(), &address, truth, lie].map(str::to_owned);
+    let tls = keys.for_clients;
+    let relay = move |socket: TcpStream| -> io::Result<()> {
+        let upstream = TcpStream::connect(&follower)?;
+        let mut command = rustls::StreamOwned::new(rustls::ServerConnection::new(tls).unwrap(), &socket);
+        let mut honest = credentials.wrap(&upstream)?;
+        // These finish the handshakes.
+        io::Write::flush(&mut command)?;
+        io::Write::flush(&mut honest)?;
+        for socket in [&socket, &upstream] {
+            socket.set_read_timeout(Some(Duration::from_millis(5)))?;
+        }
+        loop {
+            pass_on(&mut command, &mut honest, &[])?;
+            // Only a whole string of a reply ends a line, so the config keeps the follower's address.
+            let [follower, own] = [&follower, &own].map(|address| format!("{address}\r\n"));
+            pass_on(&mut honest, &mut command, &[(&follower, &own), (&truth, &lie)])?;
+        }
+    };
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let relay = relay.clone();
+            std::thread::spawn(move || relay(socket));
+        }
+    });
+    address
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_follower_cannot_falsify_the_config_that_an_admin_changes() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let [truth, lie, address, http] =
+        [super::HTTP_PORT, 11, 20, 21].map(|offset| format!("127.0.0.1:{}", env.port + offset));
+    let url = format!("rediss://admin:{}@{}", cluster.passwords[2], start_liar(&env, &truth, &lie));
+    let add = format!("reconfigure add new --role follower --region a --address {address} --http {http}");
+    let mut command = env.spawn(&format!("{add} --connect {url} --ca cluster.keys/ca.pem"));
+    if !command.wait().success() {
+        return println!("{}", command.output());
+    }
+    let mut admin = cluster.client(&cluster.passwords[2]);
+    let config = wait_for("the new config", || {
+        Topology::decode(&admin.call::<Vec<u8>>("CONFIG.GET")).ok().filter(|it| it.epoch() > 0)
+    });
+    let nodes = format!("{:?}", config.spec().nodes);
+    assert!(!nodes.contains(&lie), "the defect: the admin has signed {nodes}");
 }

@@ -174,11 +174,11 @@ fn a_majority_of_voters_syncs_its_synced_position_before_each_acknowledgment() {
 }
 
 /// A small file system that is unmounted when dropped.
-struct Volume(PathBuf);
+pub struct Volume(pub PathBuf);
 
 impl Volume {
     #[track_caller]
-    fn mount(&self, options: &str) {
+    pub fn mount(&self, options: &str) {
         let mount = Command::new("mount").args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&self.0).output();
         let is_mounted = mount.is_ok_and(|mount| mount.status.success());
         assert!(is_mounted, "cannot mount a tmpfs: this test needs root");

@@ -5,6 +5,7 @@ use std::fs;
 use liana_client::item;
 use rustix::process::Signal;
 
+use crate::disk_failures::Volume;
 use crate::harness::{Client, DevCluster, List, TestEnv, eventually};
 
 #[test]
@@ -219,6 +220,30 @@ fn an_export_and_a_snapshot_outlast_a_reader_that_stops_for_longer_than_an_unuse
 
     std::thread::sleep(std::time::Duration::from_secs(30));
     assert_eq!(stopped(), (300, true));
+}
+
+/// A view that stayed open would keep deletes from making room.
+#[test]
+fn a_nearly_full_disk_closes_the_views_of_an_export_whose_reader_has_stopped() {
+    let env = TestEnv::new();
+    let volume = Volume(env.path("volume"));
+    fs::create_dir(&volume.0).unwrap();
+    volume.mount("size=640m");
+    let _server = env.spawn(&format!("serve --data volume/data --port {}", env.port)).await_ready();
+    put_300_large_objects(&env);
+    // This alone leaves less than a quarter, whatever the server frees.
+    fs::write(volume.0.join("filler"), vec![0; 485 << 20]).unwrap();
+    let mut db = Client::connect(&env.address());
+    eventually("only deletes are taken", || {
+        db.try_call::<redis::Value>("OBJ.PUT 300 post x")
+            .is_err_and(|it| it.to_string().contains("takes only deletes"))
+    });
+    let export = "export --objects user --format jsonl";
+    assert_eq!(with_paused_reader(&env, export)(), (300, true));
+    let stopped = with_paused_reader(&env, export);
+    // They expire after about 20 s.
+    std::thread::sleep(std::time::Duration::from_secs(35));
+    assert!(!stopped().1);
 }
 
 #[test]

@@ -16,6 +16,8 @@ use crate::files::{Dialect, Writer};
 use crate::progress::Progress;
 use crate::row::{Row, RowType};
 
+const INCOMPLETE: &str = "the export is incomplete; run it again";
+
 /// The arguments of `liana export`.
 #[derive(clap::Args)]
 #[group(skip)]
@@ -71,8 +73,8 @@ pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
         let scanned = cluster.for_each_shard(cluster.shards.clone(), export).await;
         drop(sender);
         let writer = writing.await?.with_context(cannot_write)?;
-        scanned?;
-        histories.check_unchanged(cluster).await.context("the export is incomplete; run it again")?;
+        scanned.context(INCOMPLETE)?;
+        histories.check_unchanged(cluster).await.context(INCOMPLETE)?;
         writer.finish().with_context(cannot_write)?;
         let time = progress.finish();
         eprintln!(

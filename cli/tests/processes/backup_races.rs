@@ -1,6 +1,6 @@
 //! Restores moments at which writes were on their way between shards, or clocks were wrong.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -294,6 +294,82 @@ fn an_undo_brings_back_a_link_that_an_earlier_block_has_capped_because_of_the_mi
     env.run(&format!("undo place --from {} --to {} --connect {}", rfc3339(from), rfc3339(to), env.address()));
     assert_eq!(count(&mut a, user, "seen"), 2);
     assert_eq!(links(&mut a, user, "seen"), [1, 3].map(|id| (id, String::new())));
+}
+
+#[test]
+fn an_undo_reverses_what_an_earlier_block_has_done_after_the_window_only_if_the_mistake_caused_it() {
+    let env = TestEnv::new();
+    let (dev, [mut a, mut b]) = two_regions(&env, 12);
+    let (note, local) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a"));
+    let (user, bystander) = (local[0], local[1]);
+    for kind in ["seen", "unread", "read"] {
+        [&mut a, &mut b].into_iter().for_each(|db| db.call(&format!("LINK.DEFINE {kind}")));
+    }
+    let _backup = start_backup(&env, "");
+    let unread = |id, data| format!("LINK.ADD {user} unread {id} DATA {data}");
+    a.write_all([user, bystander].map(|id| format!("LINK.ADD {id} seen 1 TIME 1")));
+    a.write_all([1, 2, 3].map(|id| unread(id, "good")));
+
+    dev.fault("cut b-leader-1 a");
+    let caps = [user, bystander].map(|id| format!("LINK.ADD {id} seen 3 TIME 3 KEEP 2"));
+    let retypes = [1, 2, 3, 4].map(|id| format!("LINK.RETYPE {user} unread {id} read"));
+    let _block = begin_block(&dev, "b", note, &[&retypes[..], &caps].concat());
+    let from = now();
+    a.write(&format!("LINK.ADD {user} seen 2 TIME 2"));
+    a.write_all([1, 2, 4].map(|id| unread(id, "mistake")));
+    let to = now();
+    a.write(&format!("LINK.ADD {bystander} seen 2 TIME 2"));
+    a.write_all([2, 3].map(|id| unread(id, "later")));
+    dev.fault("heal");
+    let seen = |db: &mut Client, id| Vec::from_iter(links(db, id, "seen").into_iter().map(|link| link.0));
+    eventually("the block is made", || seen(&mut a, user) == [2, 3]);
+    await_covered(&env, "place", to);
+
+    env.run(&format!("undo place --from {} --to {} --connect {}", rfc3339(from), rfc3339(to), env.address()));
+    await_covered(&env, "place", now());
+    assert_eq!([user, bystander].map(|id| seen(&mut a, id)), [[1, 3], [2, 3]]);
+    assert_eq!(links(&mut a, user, "read"), [(1, "good".into()), (2, "later".into()), (3, "later".into())]);
+}
+
+/// The block's shard only checks a link, so it has no row by which the backup would notice the leap.
+#[test]
+fn a_block_that_was_decided_while_the_clocks_were_ahead_is_restored_whole() {
+    let env = TestEnv::with_fault_injection();
+    let regions = ["a", "b", "c"];
+    let dev = DevCluster::start(&env, &regions, 2, "--followers 1 --threads 1 --survive nothing --shards 3");
+    let mut a = dev.client("a");
+    let [checked, early, late] = regions.map(|region| ids_in(&mut a, region)[0]);
+    a.call::<()>("LINK.DEFINE seen");
+    a.write(&format!("LINK.ADD {checked} seen 1"));
+    assert!(start_backup(&env, "").stop(Signal::TERM).success());
+    // Running nodes would outvote each other's steps for a while.
+    let clocks = |seconds| {
+        regions.iter().for_each(|region| dev.fault(&format!("kill {region}")));
+        dev.cluster.nodes.iter().for_each(|node| shift_clock(&dev.data_folder(&node.name), seconds));
+        regions.iter().for_each(|region| dev.fault(&format!("start {region}")));
+    };
+
+    clocks(3600);
+    dev.cluster.nodes.iter().for_each(|node| dev.await_ready(&node.name));
+    (0..3).for_each(|shard| _ = dev.client("a").write_with_retries(&format!("SHARD.READVIEW {shard}")));
+    assert_eq!(count(&mut dev.client("a"), checked, "seen"), 1);
+    ["b", "c"].iter().for_each(|region| dev.fault(&format!("cut a-leader-1 {region}")));
+    let writes = [early, late].map(|id| format!("OBJ.PUT {id} user new\r\n")).concat();
+    let mut socket = TcpStream::connect(env.address()).unwrap();
+    write!(socket, "MULTI\r\nLINK.CHECK {checked} seen 1 EXISTS\r\n{writes}EXEC\r\n").unwrap();
+    let reply = BufReader::new(socket).lines().nth(4).unwrap().unwrap();
+    assert!(reply.starts_with("-UNKNOWN"), "{reply}");
+    clocks(0);
+    dev.fault("kill c-leader-1");
+    dev.fault("heal");
+    dev.client("b").await_data(early, "new");
+    let moment = now();
+    dev.fault("start c-leader-1");
+    let _backup = start_backup(&env, "");
+    await_covered(&env, "place", moment);
+
+    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    assert_eq!([early, late].map(|id| restored.data(id).is_some()), [true; 2]);
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
@@ -96,15 +98,26 @@ impl History {
                 }
             }
         }
-        history.last_seen = history.for_each_shard(|shard| {
-            let mut last = reach.ends[history.part_of(shard)].delivered;
-            history.events(shard, |event| {
-                last = last.max(event.made);
-                Ok(())
-            })?;
-            Ok(last)
-        })?;
+        history.last_seen = history.find_last_seen(reach)?;
         Ok(history)
+    }
+
+    fn find_last_seen(&self, reach: &Reach) -> Result<Vec<Time>> {
+        let last_round = |shard| AtomicU64::new(reach.ends[self.part_of(shard)].delivered.0);
+        let last_seen = Vec::from_iter((0..self.manifest.shards).map(last_round));
+        let raise =
+            |shard, time: Time| last_seen.get(usize::from(shard)).map(|it| it.fetch_max(time.0, Relaxed));
+        self.for_each_shard(|shard| {
+            self.events(shard, |event| {
+                raise(shard, event.made);
+                // A clock that was ahead has dated this origin. The moment has one part of its block, and so needs the others.
+                if (event.made..event.decided()).contains(&self.until) && !self.is_in_base(shard, &event) {
+                    raise(event.origin.shard, event.decided());
+                }
+                Ok(())
+            })
+        })?;
+        Ok(last_seen.into_iter().map(|time| Time(time.into_inner())).collect())
     }
 
     /// Appends runs of records.

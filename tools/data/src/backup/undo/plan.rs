@@ -329,11 +329,26 @@ fn changed_items(
 ) -> Result<BTreeMap<Item, Planned>> {
     let is_wanted = |name: &[u8]| kind.is_none_or(|kind| kind.as_bytes() == name);
     let mut items = BTreeMap::<Item, Planned>::new();
+    // The items with a change that is to stay, and whether the last late write has removed a link that has only the window's.
+    let (mut kept, mut moves_mistake) = (HashSet::new(), false);
     slice.events(|event| {
+        moves_mistake &= !matches!(event.what, What::Mark(Mark::Redo(_)));
         let What::Change { change, is_redone, .. } = &event.what else { return Ok(()) };
-        // The late part of an earlier block has acted on what the window had written, as when `KEEP` finds a longer list.
-        if window.contains(&event) || (*is_redone && window.has_made(slice.shard, &event)) {
-            let planned = items.entry(item_of(change)).or_default();
+        let item @ (key, _) = item_of(change);
+        // The late part of an earlier block has acted on what the window had written, as when `KEEP` finds a longer list, or a
+        // retype another link. After the window it can also meet later writes, so only its work in the window's lists counts.
+        let follows_from_window = *is_redone
+            && window.is_late(slice.shard, &event)
+            && match change {
+                _ if window.to.has_made(slice.shard, &event) => true,
+                FeedChange::Unlink { .. } => {
+                    moves_mistake = items.contains_key(&item) && !kept.contains(&item);
+                    items.range((key, 0)..=(key, Id::MAX)).next().is_some()
+                }
+                _ => moves_mistake,
+            };
+        if window.contains(&event) || follows_from_window {
+            let planned = items.entry(item).or_default();
             planned.shard = slice.shard;
             planned.is_of_type |= match change {
                 FeedChange::Put { kind, .. } | FeedChange::Delete { kind, .. } => is_wanted(kind),
@@ -347,6 +362,8 @@ fn changed_items(
                 (origin.block > 0 && window.contains(&event))
                     .then(|| ((origin.shard, origin.index, origin.block), event.decided())),
             );
+        } else if !window.from.has_made(slice.shard, &event) {
+            kept.insert(item);
         }
         Ok(())
     })?;

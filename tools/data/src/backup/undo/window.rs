@@ -43,9 +43,9 @@ impl Window {
         self.to.has_decided(event) && !self.from.has_decided(event)
     }
 
-    /// Whether the event was decided before the window, and made in it.
-    pub fn has_made(&self, shard: Shard, event: &Event) -> bool {
-        self.from.has_decided(event) && self.to.has_made(shard, event) && !self.from.has_made(shard, event)
+    /// Whether the event was decided before the window, and made in it or after it.
+    pub fn is_late(&self, shard: Shard, event: &Event) -> bool {
+        self.from.has_decided(event) && !self.from.has_made(shard, event)
     }
 }
 

@@ -3,10 +3,13 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::process::Command;
 
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::process::{Signal, kill_process};
 
 use crate::backup_continuous::{await_covered, covered, empty_server, now, restored_at, start_backup};
+use crate::disk_failures::Volume;
 use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, scrape, scrape_text};
 
 /// The folders of the complete full backups, oldest first.
@@ -359,6 +362,90 @@ fn the_lag_rises_while_a_file_cannot_be_read_back() {
     });
     assert!(scrape_text(&metrics, "liana_backup_lag_seconds").parse::<f64>().unwrap() >= 9.0);
     assert_eq!(fulls(&env).len(), 1);
+}
+
+#[test]
+fn the_lag_rises_until_an_unreadable_full_backup_has_been_replaced() {
+    let env = TestEnv::with_read_errors();
+    let _server = env.serve("");
+    let volume = Volume(env.path("place/full"));
+    fs::create_dir_all(&volume.0).unwrap();
+    volume.mount("size=8m");
+    stop(start_backup(&env, ""));
+    make_unreadable(&env, fulls(&env)[0].join("shard-1."));
+    volume.mount("remount,ro");
+    let metrics = format!("127.0.0.1:{}", env.port + 20);
+    let backup =
+        env.spawn(&format!("backup place --continuous --metrics {metrics} --connect {}", env.address()));
+    eventually("it has tried", || backup.output().contains("cannot read the newest backup back"));
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(scrape_text(&metrics, "liana_backup_lag_seconds").parse::<f64>().unwrap() >= 10.0);
+    assert!(!backup.output().contains("ready:"));
+}
+
+#[test]
+fn an_unreadable_record_of_a_chains_end_is_damage_and_is_replaced() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let backup = start_backup(&env, "");
+    Client::connect(&env.address()).write("OBJ.PUT 1 user ann");
+    let moment = now();
+    stop(backup);
+    // Not even root can open a socket.
+    let end = env.path("place/changes/1-of-1.end");
+    fs::remove_file(&end).unwrap();
+    mknodat(CWD, end, FileType::Socket, Mode::RUSR, 0).unwrap();
+
+    assert_eq!(restored(&env, Some(moment)), "ann");
+    let verified = env.run_failing("backup place --verify");
+    assert!(verified.contains("1-of-1.end cannot be read") && covered(&verified).len() == 1, "{verified}");
+    let (server, _, connect) = empty_server(&env);
+    assert!(env.run_failing(&format!("restore place {connect}")).contains("the latest time is unknown"));
+    drop(server);
+    assert!(!stop(start_backup(&env, "")).contains("gap"));
+    assert_eq!((restored(&env, None), fulls(&env).len()), ("ann".into(), 1));
+}
+
+/// Returns the folders of at least two full backups of one chain.
+fn take_several_fulls(env: &TestEnv) -> Vec<PathBuf> {
+    let backup = start_backup(env, "--full-every 1s");
+    eventually("a second full backup", || fulls(env).len() > 1);
+    stop(backup);
+    fulls(env)
+}
+
+#[test]
+fn a_chain_that_the_program_of_format_11_has_continued_needs_no_record_of_its_end() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    Client::connect(&env.address()).write("OBJ.PUT 1 user ann");
+    let newest = take_several_fulls(&env).pop().unwrap();
+    fs::remove_file(env.path("place/changes/1-of-1.end")).unwrap();
+    env.run_failing("backup place --verify");
+
+    let as_format_11 = r#"sed -i '/has_ends/s/true/false/' manifest.json && sed -i "1c$(sha256sum manifest.json)" SHA256SUMS"#;
+    assert!(Command::new("sh").args(["-c", as_format_11]).current_dir(newest).status().unwrap().success());
+    env.run("backup place --verify");
+    assert_eq!(restored(&env, None), "ann");
+}
+
+fn verify_without_first_checksums() -> (bool, String) {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    fs::remove_file(take_several_fulls(&env)[0].join("SHA256SUMS")).unwrap();
+    let mut verify = env.spawn("backup place --verify");
+    (verify.wait().success(), verify.output())
+}
+
+#[test]
+fn a_full_backup_that_has_lost_its_checksums_is_named() {
+    assert!(verify_without_first_checksums().1.contains("has lost its SHA256SUMS"));
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_full_backup_that_has_lost_its_checksums_fails_the_verification() {
+    assert!(!verify_without_first_checksums().0, "the defect");
 }
 
 #[test]

@@ -65,8 +65,14 @@ impl Coverage {
         let mut coverage = Coverage { backups: Vec::new(), unreadable: Vec::new() };
         for (folder, full) in inventory.fulls().await?.into_iter().rev() {
             let Ok(full) = full.map_err(|why| coverage.unreadable.push((folder, why))) else { continue };
+            // After a rollback, the program of format 11 goes on with the same chains, and deletes the records of their ends.
+            let parts = full.chains().len();
+            let newest =
+                coverage.backups.iter().find(|it| it.reach.ends.len() == parts).map_or(&full, |it| &it.full);
+            let has_ends =
+                [&full, newest].iter().all(|it| it.manifest.base.as_ref().is_some_and(|base| base.has_ends));
             let mut backup = Backup {
-                reach: Reach::of(&full, inventory).await?,
+                reach: Reach::of(&full, has_ends, inventory).await?,
                 damage: inventory.damage_of(&full),
                 full,
             };
@@ -283,9 +289,8 @@ impl Backup {
 }
 
 impl Reach {
-    async fn of(full: &Full, inventory: &mut Inventory) -> Result<Reach> {
-        let (mut ends, mut is_current, mut damage) = (Vec::new(), true, None);
-        let (has_ends, mut written) = (full.manifest.base.as_ref().is_some_and(|base| base.has_ends), None);
+    async fn of(full: &Full, has_ends: bool, inventory: &mut Inventory) -> Result<Reach> {
+        let (mut ends, mut is_current, mut damage, mut written) = (Vec::new(), true, None, None);
         for (chain, start) in full.chains() {
             // In this order, a running backup cannot have noted a segment that the run does not find.
             let (noted, run) = (chain.end().await?, inventory.run(&chain, start).await?);

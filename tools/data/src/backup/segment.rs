@@ -160,16 +160,23 @@ impl Chain {
     /// `present` is the cluster's time, or [`Time::END`] if that is not known yet.
     pub async fn note_end(&self, number: u64, present: Time) -> Result<()> {
         let now = Time::now();
-        let before = self.end().await?.ok().flatten().map_or(u64::MAX, |end| end.lag_us);
+        let noted = self.end().await?.ok();
+        let before = noted.flatten().map_or(u64::MAX, |end| end.lag_us);
         let lag_us = before.min(present.0.saturating_sub(now.0));
         let end = End { number, written: Time(now.0 + lag_us), lag_us };
-        self.store.write(&self.name_of_end(), self.encode_end(end)).await
+        self.store.write(&self.name_of_end(), self.encode_end(end)).await?;
+        // If a new file cannot be read either, the store is at fault, and no round counts.
+        if noted.is_none() {
+            self.store.read(&self.name_of_end()).await?;
+        }
+        Ok(())
     }
 
     /// Returns `None` if none has been noted. The results are as for [`Chain::read`].
     pub async fn end(&self) -> Result<Result<Option<End>>> {
         let name = self.name_of_end();
-        let Some(file) = self.store.read(&name).await? else { return Ok(Ok(None)) };
+        let read = self.store.read_unless_damaged(&name).await?;
+        let Ok(Some(file)) = read else { return Ok(read.map(|_| None)) };
         let words = file.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes));
         let end = words.map(|[number, written, lag_us]| End { number, written: Time(written), lag_us });
         let intact = end.filter(|&end| self.encode_end(end) == file);

@@ -4,7 +4,9 @@ use anyhow::{Result, ensure};
 use indexmap::IndexSet;
 use indicatif::HumanCount;
 
+use super::archive;
 use super::coverage::Coverage;
+use super::folder::CHECKSUMS;
 use super::inventory::{Findings, Inventory};
 use super::place::Place;
 
@@ -18,6 +20,12 @@ pub async fn run(place: &Place) -> Result<()> {
         let (objects, links) = (HumanCount(full.manifest.objects), HumanCount(full.manifest.links));
         let began = full.manifest.start();
         println!("The full backup of {began} is intact, with {objects} objects and {links} links");
+    }
+    // A backup that is being taken or deleted, or was killed then, has the same files as one that has lost its checksums.
+    for folder in archive::full_folders(&inventory.store).await? {
+        if !inventory.store.exists(&format!("{folder}{CHECKSUMS}")).await? {
+            println!("Not counted: {folder} is unfinished, is being deleted, or has lost its {CHECKSUMS}");
+        }
     }
     let coverage = Coverage::until_now(&mut inventory).await?;
     problems.extend(coverage.unreadable.iter().map(|(_, why)| why.clone()));

@@ -265,6 +265,11 @@ Each entry says whether its bug is fixed.
 - [Stopping a very distant region's only copy refused a few blocks](bugs/stopping-only-copy-refuses-blocks.md)
 - [An undo did not bring back a link that a late `KEEP` had deleted](bugs/undo-overlooks-late-part.md)
 - [An unreadable file held up a backup and its restore](bugs/unreadable-file-holds-up-backup.md)
+- [An undo overlooked what an earlier block did after the window](bugs/undo-overlooks-part-after-window.md)
+- [An unreadable record of a chain's end failed every restore](bugs/unreadable-end-fails-every-restore.md)
+- [A restore tore a block that a fast clock had dated](bugs/restore-tears-block-dated-ahead.md)
+- [After a rollback, an intact backup counted as damaged](bugs/rollback-deletes-end.md)
+- [`--verify` passes although a full backup has lost its checksums](bugs/verify-passes-without-checksums.md)
 - [A copy that was killed while it waited for a transaction kept its slot](bugs/killed-copy-keeps-waiting-slot.md)
 - [A server aborted under a limit on tasks](bugs/abort-under-task-limit.md)
 - [A backup was ready before it had read the files that it builds on](bugs/backup-ready-on-damaged-file.md)

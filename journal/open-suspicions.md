@@ -4,14 +4,11 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- If an earlier block's `KEEP` arrives only after `--to`, and deletes a link because of the window's writes, [an undo](bugs/undo-overlooks-late-part.md) neither brings that link back nor lists it. An independent test of the tools showed that.
+None.
 
 ## Refusals and delays
 
-- An [unreadable](bugs/unreadable-file-holds-up-backup.md) `changes/N-of-COUNT.end` fails every restore, and keeps the backup from becoming ready. An independent test of the tools showed that.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
-- `liana backup --verify` passes if one of several full backups has lost its `SHA256SUMS`, since one that was killed, or is being deleted, looks the same. Its times are no longer listed as covered. An independent test of backups showed that.
-- Once a rollback is older than `--keep`, the old program's retention deletes `changes/*.end`. This release's `--verify` would call that damage, until its own last full backup is deleted too.
 - By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
 - Seed 1539 once failed with an `OVERLOADED` behind its connection's earlier writes, on a draft of b40dc7a9. It was not traced.

@@ -9,8 +9,8 @@
 **Cause.** Every failed read counted as an outage of the store.
 
 **Fix.** A file is damaged if three reads in a second fail, while the place's label can be read after each. In a bucket only a denied read counts, since a large file can time out where the label does not.
-A chain's `.end` file is left out of this, so a process that can read nothing back saves no round, and takes no endless series of full backups.
+A chain's `.end` file was [left out of this at first](unreadable-end-fails-every-restore.md).
 
-**Test.** `a_file_that_cannot_be_read_starts_a_full_backup_and_a_restore_passes_over_it`. Buckets were not tried.
+**Test.** `a_file_that_cannot_be_read_starts_a_full_backup_and_a_restore_passes_over_it`, and `the_lag_rises_until_an_unreadable_full_backup_has_been_replaced`. Buckets were not tried.
 
 **Cost.** An error of one file that passes after a second causes a needless full backup, and for one of the newest segments a gap.

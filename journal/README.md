@@ -282,6 +282,7 @@ Each entry says whether its bug is fixed.
 - [A drain gave its shards to a region whose disks were full](bugs/drain-chooses-full-region.md)
 - [Excused disks voted again in a shard that had once been recovered](bugs/excused-disks-vote-after-recovery.md)
 - [An export and a snapshot failed behind a slow reader](bugs/export-fails-behind-slow-reader.md)
+- [An undo puts back a TTL over a link that a later `NX` has found](bugs/undo-expires-link-kept-by-nx.md)
 - [An export had a part of a bulk load](bugs/export-has-part-of-load.md)
 - [A new client's batch raised, and was emptied](bugs/first-batch-raises.md)
 - [A publication's column list left PostgreSQL refusing updates](bugs/follow-column-list-leaves-updates-refused.md)

@@ -1,6 +1,6 @@
 # A move after a recovery left a leader unready
 
-**It is fixed.** An independent test of the operator's tools found it, on real processes.
+**It is fixed for `liana status`, and open for `/ready`.** An independent test of the operator's tools found it, on real processes.
 
 **How it showed.** A shard moved away from a leader that still had a superseded copy of it. That leader's `/ready` gave 503, and `liana status` failed, until it restarted or the copy was discarded.
 
@@ -13,5 +13,7 @@
 **Cost.** One optional field in a node's HTTP report.
 
 ## What is left
+
+`/ready` does not go by the report, and still gives 503. The expected failure is `move_after_recovery_leaves_leader_unready.py`.
 
 By reading, a bulk load still calls that replica behind, and refuses until the copy is discarded. The replica could still answer a read, so that check was not loosened.

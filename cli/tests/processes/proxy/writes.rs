@@ -201,7 +201,11 @@ fn a_saved_write_is_acknowledged_although_its_reply_is_behind_a_timeout() {
     // The first command gives the connection a private link, whose replies come in order.
     let block = format!("MULTI\nOBJ.ADD post y HOME a\nOBJ.PUT {far} post y\nEXEC");
     let lines = lines_until_closed(proxy.send(&format!("LOCATE 1\n{block}\nOBJ.PUT {near} post y\nQUIT\n")));
-    assert_eq!(lines.iter().filter(|line| line.starts_with("-UN")).count(), 1, "{lines:?}");
+    assert_eq!(
+        without_bulk_text(&lines).iter().filter(|line| line.starts_with("-UN")).count(),
+        1,
+        "{lines:?}"
+    );
 }
 
 #[test]

@@ -250,6 +250,8 @@ Each entry says whether its bug is fixed.
 - [Idle listeners behind a proxy starved the feed's other consumers](bugs/proxy-listeners-starve-feed.md)
 - [A burst of logins at a new proxy failed](bugs/proxy-login-burst-fails.md)
 - [One cut-off follower failed deep pipelines of reads through a proxy](bugs/proxy-cut-follower-fails-pipeline.md)
+- [An idle proxy shed the reads of some pipelines](bugs/proxy-sheds-reads-without-load.md)
+- [After a bulk load, a leader never answered the misses of one list](bugs/abandoned-fill-is-awaited-for-ever.md)
 - [A proxy's connection stayed slow after a bulk load that one follower had missed](bugs/proxy-stays-slow-after-load.md)
 - [With gevent, eventlet or truststore, Python's check of revocations failed](bugs/python-revocations-under-gevent.md)
 - [A courier that had just restarted let a relayed write expire](bugs/restarted-courier-expires-relayed-write.md)

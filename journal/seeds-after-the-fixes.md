@@ -58,3 +58,6 @@ None showed lost data or a wrong answer.
 | 510001065, 510003469 | [A sole voter restarts when it first gets a neighbour.](bugs/paused-sole-voter-restarts-at-move.md) |
 | 520001129, 520002749 | A leader restarts in the same way, as if it had been resumed from a snapshot. In the second, it had never been paused, and the sign that made it doubt was not traced. |
 | 510002182 | [A step of a follower's clock expires a held write.](bugs/clock-step-expires-held-write.md) |
+| 640007707, 640010229, 640010749, 640013905, 640018058, at 1c1d8044 | A sole voter that was paused restarts at its first move, as above. |
+| 640002789, at 1c1d8044 | The same, for a slow clock and with no pause. That fits 520002749, which passes at that commit. |
+| 640006903, at 1c1d8044 | [A fill is awaited for ever after a load.](bugs/abandoned-fill-is-awaited-for-ever.md) |

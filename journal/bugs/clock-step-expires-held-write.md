@@ -9,3 +9,5 @@
 **Test.** The expected failure `a_held_write_outlasts_the_correction_of_its_followers_clock`.
 
 **Rejected.** The write could be dated by the later of the follower's clock and its shard's. But a primary whose clock is ahead would then hide a real stop, and the write could be made twice.
+
+**Considered.** The session could note the shard's age when it takes the write. But a held write can be rerouted to another shard, and a recovery can set an age back, so it would need the age and the history of each possible shard. A mistake there makes a write twice, to save a very rare refusal.

@@ -10,3 +10,5 @@ A sole voter has no neighbour, so the doubt stays until a move gives it one, and
 **Test.** The expected failure `a_sole_voter_that_was_once_paused_stays_up_when_its_shard_first_moves`.
 
 **Rejected.** The leader could drop the doubt while it has no neighbour. But a snapshot from before the cluster grew has none either, and may have voted since.
+
+**Without a pause.** In seed 640002789 at 1c1d8044, the leader had resumed from its proof with a clock 426 s behind. The right clock of its first neighbour then looked like lost time. The expected failure is `a_sole_voter_that_restarted_with_a_slow_clock_stays_up_when_its_shard_first_moves`.

@@ -1,6 +1,6 @@
 //! A connection's reads go to several followers, and still keep the promises of one connection.
 
-use std::io::Write;
+use std::io::{BufRead, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Signal, kill_process};
@@ -187,4 +187,16 @@ fn a_deep_pipeline_of_misses_leaves_a_follower_that_is_cut_off() {
     }
     let retries = proxy.metric("retries_total");
     assert!(retries < 500, "{retries} reads have waited for that follower, where each first window has 64");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_pipeline_of_large_objects_is_served_in_full_after_many_small_ones() {
+    let env = TestEnv::new();
+    let _server = env.serve("--threads 1");
+    let proxy = super::Proxy::start(&env, "", &[]);
+    proxy.client().put_a_megabyte(1, "x");
+    let replies = proxy.send(&format!("{}{}QUIT\n", "OBJ.GET 2\n".repeat(3000), "OBJ.GET 1\n".repeat(300)));
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    assert_eq!(replies.lines().map(Result::unwrap).find(|line| line.starts_with('-')), None, "the defect");
 }

@@ -3,6 +3,7 @@ use liana_model::Key;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedQuery;
 use liana_model::list::List;
+use liana_model::load::{Load, LoadCommand};
 use liana_model::object::Object;
 use liana_model::query::Query;
 use liana_protocol::peer::{ConnectionEvent, Hedge, Message, StreamEvent};
@@ -257,4 +258,30 @@ fn a_batch_in_a_backlog_reads_few_large_items_and_all_small_ones() {
     let fills = events.iter().filter(|event| matches!(event, StreamEvent::Fill { .. })).count();
     let shed = events.iter().filter(|event| matches!(event, StreamEvent::Busy { .. })).count();
     assert!(fills > 320 && shed > 0 && fills + shed == 330, "{fills} were filled and {shed} shed");
+}
+
+/// A closed shard still applies inverse links, and the leader tries to read the list that they have made hot.
+#[test]
+#[ignore = "a known issue"]
+fn a_list_that_became_hot_while_a_load_had_closed_its_shard_is_filled_afterwards() {
+    let mut cluster = Cluster::one_region();
+    let load = |command| Operation::Load(Load { shard: 0, number: 1, command });
+    let key = Key::list(cluster.an_id(), FRIEND.id);
+    cluster.write(load(LoadCommand::Begin(7)));
+    cluster.write(load(LoadCommand::Close { chunks: 0, types: Vec::new() }));
+    cluster.subscribe(FOLLOWER, LEADER, cluster.replica(LEADER, 0).position(), &[key]);
+    let links = cluster.ids_on(1).map(|friend| add_link(friend, FRIEND, key.id));
+    let from_open_shard = links.filter(|link| cluster.topology.shards_for(link).unwrap().0 == 1);
+    for link in Vec::from_iter(from_open_shard.take(2 * HOT_THRESHOLD as usize)) {
+        cluster.propose(OTHER_FOLLOWER, LEADER, link);
+    }
+    cluster.wait(500);
+    cluster.take_messages(OTHER_FOLLOWER);
+    cluster.write(load(LoadCommand::Abandon));
+
+    cluster.take_events(FOLLOWER);
+    cluster.fetch(FOLLOWER, key);
+    let events = cluster.take_events(FOLLOWER);
+    assert!(!events.is_empty(), "the defect: the fetch gets no answer");
+    assert_eq!(List::decode(&filled_state(&events)).count, 2 * HOT_THRESHOLD);
 }

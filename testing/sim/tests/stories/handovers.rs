@@ -152,16 +152,34 @@ fn a_courier_that_has_just_restarted_lets_no_relayed_write_expire() -> Checked {
 #[test]
 #[ignore = "a known issue"]
 fn a_sole_voter_that_was_once_paused_stays_up_when_its_shard_first_moves() -> Checked {
+    move_sole_voter_after(|cluster, leader| {
+        cluster.world.pause(leader);
+        cluster.run_for(10 * SECOND)?;
+        cluster.world.resume(leader);
+        Ok(())
+    })
+}
+
+/// A process that resumes from its proof expects its peers' clocks to agree with its own.
+#[test]
+#[ignore = "a known issue"]
+fn a_sole_voter_that_restarted_with_a_slow_clock_stays_up_when_its_shard_first_moves() -> Checked {
+    move_sole_voter_after(|cluster, leader| {
+        cluster.world.kill(leader);
+        cluster.world.set_clock(leader, -400 * SECOND as i64);
+        cluster.world.start(leader)
+    })
+}
+
+fn move_sole_voter_after(fault: impl FnOnce(&mut Cluster, liana_model::NodeId) -> Checked) -> Checked {
     let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 2, 1, Survive::Nothing) };
     let mut cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
-    let [paused, follower] = [0, 2];
-    cluster.world.pause(paused);
-    cluster.run_for(10 * SECOND)?;
-    cluster.world.resume(paused);
+    let [leader, follower] = [0, 2];
+    fault(&mut cluster, leader)?;
     cluster.run_for(10 * SECOND)?;
     cluster.clients.allow_failures();
     let mut operator = Operator::new(0, &cluster);
-    operator.edits = vec![Edit::Remove(paused)];
+    operator.edits = vec![Edit::Remove(leader)];
     let mut sent = Vec::new();
     for round in 0..150 {
         operator.act(&mut cluster)?;

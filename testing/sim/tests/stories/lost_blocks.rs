@@ -3,6 +3,7 @@
 
 use liana_model::cluster::{Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::Reply;
@@ -62,25 +63,44 @@ fn fresh(cluster: &mut Cluster, id: Id) -> Checked<Reply> {
     cluster.read(HOME.follower, get_fresh(id))
 }
 
+/// A block writes two objects, and the first one's shard loses it. The second may be written again, with `later`. Returns
+/// the data of both after the recovery.
+fn lose_a_part(format: Format, later: Option<&str>) -> Checked<[String; 2]> {
+    let (mut cluster, home) = start_cluster(in_format(format, voter_and_learner()))?;
+    let (near, nodes) = (cluster.ids_on(1).next().expect("ids do not run out"), cluster.world.nodes());
+    save(&mut cluster, HOME.follower, put(home, "old"))?;
+    cluster.run_for(SECOND)?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    let writes = register(&mut cluster, [block([home, near].map(|id| put(id, "block")))], true);
+    let first_sent = cluster.world.now();
+    assert_eq!(attempt(&mut cluster, writes[0])?.code(), None);
+    if let Some(data) = later {
+        save(&mut cluster, HOME.follower, put(near, data))?;
+    }
+
+    restore_old_disks(&mut cluster, old_disk)?;
+    assert_refuses(&mut cluster, home)?;
+    cluster.model.registry.lose_effect(writes[0]);
+    retry_through_recovery(&mut cluster, (&writes, first_sent), (HOME.leader, &nodes))?;
+    Ok([data_or_error(fresh(&mut cluster, home)?), data_or_error(fresh(&mut cluster, near)?)])
+}
+
 #[test]
 fn the_retry_of_a_lost_block_does_not_make_its_surviving_part_again() -> Checked {
     in_each_format(|format| {
-        let (mut cluster, home) = start_cluster(in_format(format, voter_and_learner()))?;
-        let (near, nodes) = (cluster.ids_on(1).next().expect("ids do not run out"), cluster.world.nodes());
-        save(&mut cluster, HOME.follower, put(home, "old"))?;
-        cluster.run_for(SECOND)?;
-        let old_disk = back_up(&cluster, &[HOME.leader]);
-        let writes = register(&mut cluster, [block([home, near].map(|id| put(id, "block")))], true);
-        let first_sent = cluster.world.now();
-        assert_eq!(attempt(&mut cluster, writes[0])?.code(), None);
-        save(&mut cluster, HOME.follower, put(near, "later"))?;
+        let [home, near] = lose_a_part(format, Some("later"))?;
+        assert_eq!(near, "later", "the defect: a part was made twice");
+        assert_eq!(home, "old");
+        Ok(())
+    })
+}
 
-        restore_old_disks(&mut cluster, old_disk)?;
-        assert_refuses(&mut cluster, home)?;
-        cluster.model.registry.lose_effect(writes[0]);
-        retry_through_recovery(&mut cluster, (&writes, first_sent), (HOME.leader, &nodes))?;
-        assert_eq!(data_or_error(fresh(&mut cluster, near)?), "later", "the defect: a part was made twice");
-        assert_eq!(data_or_error(fresh(&mut cluster, home)?), "old");
+#[test]
+#[ignore = "a known issue"]
+fn a_recovery_that_accepts_a_loss_leaves_all_of_a_block_or_none() -> Checked {
+    in_each_format(|format| {
+        let [home, near] = lose_a_part(format, None)?;
+        assert_eq!(home == "block", near == "block", "the defect: {home} and {near}");
         Ok(())
     })
 }

@@ -241,6 +241,32 @@ fn the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many
     Ok(())
 }
 
+/// The follower has no stream of the lost write's shard, so it folds that entry as it would any other.
+#[test]
+#[ignore = "a known issue"]
+fn the_token_of_a_lost_write_is_refused_although_its_24_newest_shards_have_lost_nothing() -> Checked {
+    let mut setup = single_server();
+    (setup.spec.shards, setup.stream_policy) = (32, StreamPolicy::OnDemand { linger: 10_000 });
+    let (mut cluster, _) = start_cluster(setup)?;
+    let ids = Vec::from_iter((1..32).map(|shard| cluster.ids_on(shard).next().expect("ids do not run out")));
+    write(&mut cluster, ids[0], "kept", "")?;
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    let (_, lost) = write(&mut cluster, ids[0], "lost", "")?;
+    cluster.world.kill(HOME.follower);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    let mut token = lost.clone();
+    for &other in &ids[1..] {
+        (_, token) = write(&mut cluster, other, "later", &token)?;
+    }
+    let is_still_refused = is_refused(&mut cluster, ids[0], &token)?;
+    assert!(is_refused(&mut cluster, ids[0], &lost)?);
+    assert!(is_still_refused, "the defect: the session gets the older value");
+    Ok(())
+}
+
 /// The follower streams only the shards that it is asked for, so it knows nothing of the token's exact entries at first.
 #[test]
 fn a_floor_is_refused_only_after_a_loss_although_the_follower_has_no_stream_of_its_witnesses() -> Checked {

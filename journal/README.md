@@ -261,8 +261,10 @@ Each entry says whether its bug is fixed.
 - [A restore from format 11 counted a partition against TTLs](bugs/restore-counts-partition.md)
 - [A restore after faults seemed to lack an object](bugs/restore-seemed-to-lack-object.md)
 - [A restored TTL gained the time before a stop of the cluster](bugs/restored-ttl-gains-downtime.md)
+- [Blocks that were sent one by one are shed when they are retried together](bugs/retried-pipeline-of-blocks-is-shed.md)
 - [The Rust client could take a new connection for an old one](bugs/rust-connection-numbers-wrap.md)
 - [A short blocking read behind a slow write did not block](bugs/short-block-ends-before-it-begins.md)
+- [Merges into small objects were shed behind large blocks](bugs/small-merges-behind-large-block.md)
 - [A graceful stop lost the receipts that the leader was forwarding](bugs/stopping-forwarder-loses-receipts.md)
 - [Stopping a very distant region's only copy refused a few blocks](bugs/stopping-only-copy-refuses-blocks.md)
 - [An undo did not bring back a link that a late `KEEP` had deleted](bugs/undo-overlooks-late-part.md)

@@ -96,6 +96,24 @@ fn the_rest_of_a_pipeline_of_delegated_blocks_is_retried_together() -> Checked {
     Ok(())
 }
 
+/// Each block's first attempt is decided by its own coordinator, to which its retry must return.
+#[test]
+#[ignore = "a known issue"]
+fn blocks_that_were_sent_one_by_one_are_retried_together() -> Checked {
+    let mut cluster = start_with_round_trips(150.0)?;
+    cluster.clients.allow_failures();
+    let id = |draw| 1 + mix64(draw) % 10;
+    let blocks = (0..200).map(|n| block([put(id(2 * n), n), put(id(2 * n + 1), format!("and {n}"))]));
+    let writes = register(&mut cluster, blocks, true);
+    let mut commands = Vec::new();
+    for &write in &writes {
+        commands.extend(send(&mut cluster, HOME.follower, &[write]));
+        cluster.run_for(100 * MS)?;
+    }
+    assert_eq!(codes(&mut cluster, commands)?, ["ok"; 200]);
+    assert_all_succeed(&mut cluster, &writes)
+}
+
 /// Each id's list is cleared, and then links to the next ids, whose own lists are cleared later.
 #[test]
 fn a_purge_does_not_wait_for_links_that_are_in_none_of_its_lists() -> Checked {
@@ -146,6 +164,20 @@ fn merges_on_two_shards_follow_the_blocks_between_them() -> Checked {
     let round = |n| [block([put_json(home, n), put_json(near, n)]), merge(home, n), merge(near, n)];
     save_pipeline(&mut cluster, (0..100).flat_map(round), false)?;
     cluster.audit()
+}
+
+#[test]
+fn merges_into_small_objects_follow_large_blocks() -> Checked {
+    for (others, bytes) in [(0, 8000), (98, 200)] {
+        let mut cluster = start_with_round_trips(150.0)?;
+        let [home, near, _] = ids_in_each_region(&cluster);
+        let padded = |id, n| put(id, format!(r#"{{"put":{n},"pad":"{}"}}"#, "x".repeat(bytes)));
+        let ids = || [home, near].into_iter().chain(1000..1000 + others);
+        let round = |n| [block(ids().map(|id| padded(id, n))), merge(home, n), merge(near, n)];
+        save_pipeline(&mut cluster, (0..50).flat_map(round), false)?;
+        cluster.audit()?;
+    }
+    Ok(())
 }
 
 /// One entry could not take all of these, and only the object's own log can turn the rest away together.

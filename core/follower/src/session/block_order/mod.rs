@@ -22,9 +22,10 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::Millis;
-use liana_model::access::{Access, Target};
+use liana_model::access::{Access, SingleAccess, Subject, Target};
 use liana_model::command::Operation;
+use liana_model::{Id, Millis};
+use smallvec::SmallVec;
 
 use self::pace::Pace;
 use self::queues::{Places, Predecessor, Queues};
@@ -78,11 +79,18 @@ struct UnansweredWrite {
     held: Option<Box<Held>>,
     /// When the write has started, plus its round trips.
     due_at: Millis,
-    /// The most that an object is expected to hold after this write, or `None` if it may keep data that has not been seen.
-    object_bytes: Option<usize>,
+    object_bytes: ObjectBytes,
 }
 
+/// The most that each object is expected to hold after a write. One that may keep data that has not been seen is left out.
+type ObjectBytes = SmallVec<[(Id, usize); 1]>;
+
 impl UnansweredWrite {
+    /// A block may write an object more than once.
+    fn bytes_of(&self, object: Id) -> Option<usize> {
+        self.object_bytes.iter().filter(|&&(id, _)| id == object).map(|&(_, bytes)| bytes).max()
+    }
+
     fn is_plain(&self) -> bool {
         self.places.kind == WriteKind::Single && self.chain.is_none()
     }
@@ -126,13 +134,20 @@ impl BlockOrder {
     }
 
     /// A merge adds to the earlier data, and any other conditional write may leave it there.
-    fn object_bytes(&self, access: Access, earlier: &[Predecessor]) -> Option<usize> {
-        let cost = access.cost();
-        match (access, earlier) {
-            _ if !access.writes().any(|write| write.is_conditional) => Some(cost.bytes),
-            (Access::Single(_), [last]) => Some(self.writes[&last.reply_id].object_bytes? + cost.bytes),
+    fn object_bytes(&self, access: Access, earlier: &[Predecessor]) -> ObjectBytes {
+        let is_conditional = access.writes().any(|write| write.is_conditional);
+        let kept_bytes = |id| match (access, earlier) {
+            _ if !is_conditional => Some(0),
+            (Access::Single(_), [last]) => self.writes[&last.reply_id].bytes_of(id),
             _ => None,
-        }
+        };
+        let after = |write: SingleAccess| {
+            write.target.subjects().find_map(|subject| match subject {
+                Subject::Object(id) => Some((id, kept_bytes(id)? + write.cost.bytes)),
+                Subject::Link(..) | Subject::Lists(_) => None,
+            })
+        };
+        access.writes().filter_map(after).collect()
     }
 
     /// Takes back a write that has not been made: a block that has learnt of its delegate, or a write of a dissolved chain.

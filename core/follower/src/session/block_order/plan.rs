@@ -63,10 +63,10 @@ impl BlockOrder {
     /// A merge waits once rather than be relayed, since only its own log can make it wait for room in an entry.
     fn may_leave_own_shard(&self, job: &WriteJob, follows_held_write: bool, cluster: &Cluster) -> bool {
         let operation = &job.request.operation;
-        let object_bytes = self.writes[&job.reply_id].object_bytes;
+        let object_bytes = &self.writes[&job.reply_id].object_bytes;
         operation.access().cost().merges == 0
             || (follows_held_write
-                && object_bytes.is_some_and(|bytes| bytes <= MAX_RELAYED_MERGE_BYTES)
+                && matches!(object_bytes[..], [(_, bytes)] if bytes <= MAX_RELAYED_MERGE_BYTES)
                 && operation.format_for_relay() <= cluster.topology.format())
     }
 

@@ -251,6 +251,8 @@ Each entry says whether its bug is fixed.
 - [A burst of logins at a new proxy failed](bugs/proxy-login-burst-fails.md)
 - [One cut-off follower failed deep pipelines of reads through a proxy](bugs/proxy-cut-follower-fails-pipeline.md)
 - [An idle proxy shed the reads of some pipelines](bugs/proxy-sheds-reads-without-load.md)
+- [A long pause beside a lost leader stops writes](bugs/pause-beside-lost-leader-stops-writes.md)
+- [After a power cut, one dead follower keeps the cluster from serving](bugs/power-cut-waits-for-dead-follower.md)
 - [After a bulk load, a leader never answered the misses of one list](bugs/abandoned-fill-is-awaited-for-ever.md)
 - [A proxy's connection stayed slow after a bulk load that one follower had missed](bugs/proxy-stays-slow-after-load.md)
 - [With gevent, eventlet or truststore, Python's check of revocations failed](bugs/python-revocations-under-gevent.md)

@@ -4,10 +4,15 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-None.
+Independent tests saw each of these, with no control.
+
+- A first `liana follow` recreates your own publication of the mapped tables without its row filter and column list.
+- `liana follow` gives a `box[]` as one string, and an array of a domain over `int[]` as an array of strings.
 
 ## Refusals and delays
 
+- An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.
+- By reading, a bulk import after `recover --all --empty` leaves `NX` refused until `liana check --repair`.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.
@@ -80,6 +85,7 @@ No script was changed.
 
 ## Gaps in the tests
 
+- At 1c1d8044, no seed or story caught the planted defect *token-ignored-after-fallback*.
 - Fourteen stories turn off the signs of lost time, which a server cannot do, so that they reach the rules behind those signs.
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
 - No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.

@@ -33,6 +33,20 @@ These ran at ed53cd5e, with priority over the machine's other work.
 `a_standalone_server_grows_to_four_regions_and_is_then_retired` failed in that same minute of slow syncs. Its `liana verify` was still reading back when the harness's 60 s ran out, of which its load takes 25.
 So `while_verifying` depends on the disk's speed. The test was neither changed nor run again, and it had passed under `cargo test`.
 
+## Format 12, at 1c1d8044
+
+The load average was 50 to 160.
+
+| Check | Result |
+|---|---|
+| `make upgrade-trial`, on two shapes of cluster, and once more at 5d700f36 | It passed, with no wrong answer. |
+| 0404238f's Python, TypeScript, Go and cluster clients, its tutorial and its conformance suite | All passed. Its Rust client and Java examples were not run. |
+| `make defects` | 287 of 288 held. `slow_disk_sheds_reads_in_partition.py` had 18,679 of 60,000 reads refused, and none in a second run. That was not traced. |
+| `make planted-defects` | 238 of 239 were caught. *token-ignored-after-fallback* was not. |
+| `make model-check` | It passed. |
+| 20,000 new seeds | Seven failed, all by refusals. Five are [the paused sole voter](bugs/paused-sole-voter-restarts-at-move.md), and one is [an abandoned fill](bugs/abandoned-fill-is-awaited-for-ever.md). |
+| 3,000 new seeds with damage | All passed. |
+
 ## Dead code
 
 A search by name misses a function that shares its name with another. So we marked all 5,578 public functions and constants as deprecated, and collected the compiler's warnings.

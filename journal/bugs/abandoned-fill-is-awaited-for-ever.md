@@ -6,6 +6,6 @@
 
 **The cause.** A closed shard still applies inverse links. They made the list hot, so the leader began a fill for its own cache. The read queue dropped that read, since the shard was closed, but the pending fill stayed. Every later fetch joined it.
 
-**It is open.** A pending fill must end with its abandoned read.
+**The fix.** The queue hands back each job that it drops, and the leader forgets its pending fill, its hedge or its list's unfinished filter. That adds no work to any other read.
 
 **The test.** `a_list_that_became_hot_while_a_load_had_closed_its_shard_is_filled_afterwards`.

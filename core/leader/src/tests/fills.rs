@@ -262,7 +262,6 @@ fn a_batch_in_a_backlog_reads_few_large_items_and_all_small_ones() {
 
 /// A closed shard still applies inverse links, and the leader tries to read the list that they have made hot.
 #[test]
-#[ignore = "a known issue"]
 fn a_list_that_became_hot_while_a_load_had_closed_its_shard_is_filled_afterwards() {
     let mut cluster = Cluster::one_region();
     let load = |command| Operation::Load(Load { shard: 0, number: 1, command });
@@ -282,6 +281,6 @@ fn a_list_that_became_hot_while_a_load_had_closed_its_shard_is_filled_afterwards
     cluster.take_events(FOLLOWER);
     cluster.fetch(FOLLOWER, key);
     let events = cluster.take_events(FOLLOWER);
-    assert!(!events.is_empty(), "the defect: the fetch gets no answer");
+    assert!(!events.is_empty(), "the fetch gets no answer");
     assert_eq!(List::decode(&filled_state(&events)).count, 2 * HOT_THRESHOLD);
 }

@@ -1,5 +1,6 @@
 """Every node is killed and has no proof, as after a power cut. Every leader returns on its intact disk, but one follower (a cache)
 does not. Every read and write is refused in every region. CONTROL=1 starts that follower too."""
+
 from harness import *
 
 os.environ["LIANA_PROOF"] = "none"
@@ -13,4 +14,7 @@ began = time.time()
 time.sleep(4)
 while isinstance(write := C()("OBJ.PUT", 1, "o", "2"), Err) and time.time() < began + 30:
     time.sleep(0.2)
-verdict(isinstance(write, Err), f"{time.time() - began:.0f} s after every leader is back: write {write}, read {C()('OBJ.GET', 1)}")
+verdict(
+    isinstance(write, Err),
+    f"{time.time() - began:.0f} s after every leader is back: write {write}, read {C()('OBJ.GET', 1)}",
+)

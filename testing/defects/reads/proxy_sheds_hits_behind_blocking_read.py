@@ -10,7 +10,9 @@ from harness import PORT, C, Err, enc, ready, serve, spawn, verdict
 assert serve().ok
 assert ready(spawn(["proxy", "--connect", f"127.0.0.1:{PORT}", "--port", PORT + 900], "proxy.log")).ok
 C()("OBJ.PUT", 1, "t", "x")
-cmds = [enc("XREAD", "BLOCK", 0, "STREAMS", "changes:0", "$")] * (not os.environ.get("CONTROL")) + [enc("OBJ.GET", 1)] * 30_000
+cmds = [enc("XREAD", "BLOCK", 0, "STREAMS", "changes:0", "$")] * (not os.environ.get("CONTROL")) + [
+    enc("OBJ.GET", 1)
+] * 30_000
 
 
 def errors(port):

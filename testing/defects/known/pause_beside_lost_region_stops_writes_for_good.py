@@ -1,8 +1,12 @@
-"""One region is down, which the cluster survives. Another region's leader is paused for 8 s, and resumed.
-Nothing was rebooted, and two of three voters run on intact disks, but no write succeeds until the lost region returns.
-CONTROL=1 kills that leader for those 8 s instead, which is the harder fault."""
+"""One region is down, which the cluster survives. Another region's leader is paused for 8 s, and
+resumed. Nothing was rebooted, and two of three voters run on intact disks, but no write succeeds until
+the lost region returns. CONTROL=1 kills that leader for those 8 s instead, which is the harder fault.
+"""
 
-from harness import *
+import os
+import time
+
+from harness import TMP, C, Err, dev, enc, fault, verdict
 
 dev("--regions", "a,b,c", "--shards", 6)
 ports = {n[2].decode(): int(n[3].split(b":")[1]) for n in C()("TOPOLOGY") if n[3]}
@@ -29,5 +33,6 @@ while (errors := refused("b", "OBJ.PUT", "o", "3")) and time.time() < began + 30
 print(*[line for line in open(f"{TMP}/dev/a-leader-1/log") if "snapshot" in line][:1])
 verdict(
     errors,
-    f"{time.time() - began:.0f} s after the {go}, {len(errors)} of 24 writes are refused, and {len(refused('a', 'OBJ.GET'))} reads in a {errors[:1]}",
+    f"{time.time() - began:.0f} s after the {go}, {len(errors)} of 24 writes are refused, "
+    f"and {len(refused('a', 'OBJ.GET'))} reads in a {errors[:1]}",
 )

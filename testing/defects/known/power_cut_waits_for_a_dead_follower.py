@@ -1,7 +1,12 @@
-"""Every node is killed and has no proof, as after a power cut. Every leader returns on its intact disk, but one follower (a cache)
-does not. Every read and write is refused in every region. CONTROL=1 starts that follower too."""
+"""Every node is killed and has no proof, as after a power cut. Every leader returns on its intact disk,
+but one follower (a cache) does not. Every read and write is refused in every region. CONTROL=1 starts
+that follower too.
+"""
 
-from harness import *
+import os
+import time
+
+from harness import C, Err, dev, fault, verdict
 
 os.environ["LIANA_PROOF"] = "none"
 dev("--regions", "a,b,c", "--shards", 6)

@@ -1,5 +1,7 @@
-"""No fault, idle cluster. One pipeline through a proxy: an XREAD that blocks for its 4 s, then 30,000 cached reads.
-A follower, and the previous release's proxy, answer all of them in 4.2 s. CONTROL=1 leaves out the XREAD."""
+"""No fault, idle cluster. One pipeline through a proxy: an XREAD that blocks for its 4 s, then 30,000
+cached reads. A follower, and the previous release's proxy, answer all of them in 4.2 s. CONTROL=1 leaves
+out the XREAD.
+"""
 
 import collections
 import os

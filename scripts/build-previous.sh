@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=0404238f
+commit=d8c3579b
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 source=$target/previous-$commit
 

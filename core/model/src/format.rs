@@ -81,10 +81,10 @@ pub struct Formats {
 
 impl Formats {
     /// The formats in which this program serves.
-    pub const KNOWN: Formats = Formats { oldest: Format::FLEET, newest: Format::STRICT };
+    pub const KNOWN: Formats = Formats { oldest: Format::FLEET, newest: Format::EXACT };
 
     /// The formats that the program knew before the newest was added. Upgrades are tested from these.
-    pub const PREVIOUS: Formats = Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET };
+    pub const PREVIOUS: Formats = Formats { oldest: Format::FLEET, newest: Format::STRICT };
 
     /// Whether the format lies in the range.
     pub const fn contains(self, format: Format) -> bool {

@@ -156,7 +156,11 @@ fn a_wrong_deadline_is_a_mismatch_unless_an_upgrade_explains_it_and_is_always_re
         (true, later, None, 1),
         (true, None, later, 0),
     ] {
-        let config = if may_be_upgraded { first_config().finalized(format).unwrap() } else { first_config() };
+        let config = if may_be_upgraded {
+            first_config().finalized(liana_model::format::Formats::KNOWN.newest).unwrap()
+        } else {
+            first_config()
+        };
         let mut fixture = Fixture::in_cluster(config, POST, &story(cached));
         fixture.wait_until_asked_for(POST);
         assert_eq!(fixture.fill(POST, &story(truth)), (1, mismatches), "{cached:?} for {truth:?}");

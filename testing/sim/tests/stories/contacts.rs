@@ -45,7 +45,9 @@ fn a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off() ->
 
 #[test]
 fn a_follower_beside_a_leader_of_the_last_release_refuses_while_remote_leaders_hang() -> Checked {
-    remote_leaders_hang_during_an_upgrade(|world| world.install(FAR.leader, Formats::PREVIOUS))
+    remote_leaders_hang_during_an_upgrade(|world| {
+        world.install(FAR.leader, Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET })
+    })
 }
 
 #[test]
@@ -61,7 +63,7 @@ fn behind_a_proxy_a_follower_refuses_while_remote_leaders_hang() -> Checked {
 fn behind_a_proxy_a_follower_beside_a_leader_of_the_last_release_refuses_too() -> Checked {
     remote_leaders_hang_during_an_upgrade(|world| {
         world.dial_through_proxies();
-        world.install(FAR.leader, Formats::PREVIOUS)
+        world.install(FAR.leader, Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET })
     })
 }
 

@@ -100,7 +100,7 @@ pub fn term(cluster: &Cluster) -> Option<u64> {
 }
 
 pub fn in_each_format(story: impl FnMut(Format) -> Checked) -> Checked {
-    [Format::FLEET, Format::STRICT].into_iter().try_for_each(story)
+    [Format::FLEET, Format::STRICT, Format::EXACT].into_iter().try_for_each(story)
 }
 
 pub fn in_format(format: Format, mut setup: Setup) -> Setup {

@@ -46,7 +46,7 @@ fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others
 fn voters_restart_beside_a_leader_of_the_previous_release() -> Checked {
     let (mut cluster, id) = start_cluster(in_format(Format::FLEET, three_regions()))?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
-    cluster.world.install(FAR.leader, Formats::PREVIOUS)?;
+    cluster.world.install(FAR.leader, Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET })?;
     cluster.await_healthy()?;
     for leader in [HOME.leader, NEAR.leader] {
         cluster.world.cut_power(leader);
@@ -62,7 +62,7 @@ fn voters_restart_beside_a_leader_of_the_previous_release() -> Checked {
 fn a_leader_that_has_not_heard_of_the_finalising_passes_nothing_new_to_the_previous_release() -> Checked {
     let (mut cluster, id) = start_cluster(in_format(Format::FLEET, three_regions()))?;
     let (unaware, old) = (FAR.leader, FAR.follower);
-    cluster.world.install(old, Formats::PREVIOUS)?;
+    cluster.world.install(old, Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET })?;
     cluster.await_healthy()?;
     cluster.world.withhold_configs(unaware);
     cluster.world.withhold_configs(old);

@@ -6,7 +6,7 @@
 
 **Cause.** The writer and every HTTP connection must see what that merge found, so the replica's copy is no answer. The follower [keeps the state](cut-region-refuses-evicted-objects.md) of each object that it writes through another region, but not an absence, which has no version.
 
-**Fix.** It [keeps an absence too](../../core/follower/src/kept_items.rs), with the last watermark at which its stream showed it. That answers any reader who needs no later version.
+**Fix.** It [keeps an absence too](../../core/follower/src/fallback/kept_items.rs), with the last watermark at which its stream showed it. That answers any reader who needs no later version.
 
 The write's own reply would not do. A retry with `ONCE` repeats an old result, and a block may create the object again, so the reply does not say at which version the object was absent.
 

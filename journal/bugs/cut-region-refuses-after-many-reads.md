@@ -6,7 +6,7 @@ It was found after [an earlier fix](cut-region-refuses-whole-shards.md).
 
 **The cause.** The one Bloom filter was full. The object 0 also had only one bit in it, because zero is its own hash.
 
-**The fix.** [A further filter](../../core/follower/src/source/dropped_items.rs) is added for every 65,536 dropped items, up to sixteen.
+**The fix.** [A further filter](../../core/follower/src/fallback/dropped_items.rs) is added for every 65,536 dropped items, up to sixteen.
 
 **The test.** `a_million_dropped_items_stand_for_hardly_any_other_and_more_take_no_further_memory`, which failed without the fix.
 

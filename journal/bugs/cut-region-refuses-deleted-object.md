@@ -6,7 +6,7 @@
 
 **Cause.** An absence has no version, so the connection recorded the shard's watermark, which the replica had not reached. Only the connection's own deletion counted as a known state.
 
-**Fix.** An absence that came from the stream [was true at exactly that watermark](../../core/follower/src/source/seen_versions.rs), so the follower gives the same answer again. A hedge's absence does not count, since its version is only an upper bound.
+**Fix.** An absence that came from the stream [was true at exactly that watermark](../../core/follower/src/fallback/seen_versions.rs), so the follower gives the same answer again. A hedge's absence does not count, since its version is only an upper bound.
 
 **Tests.** `after_a_fallback_an_object_that_its_reader_had_deleted_before_the_fault_is_answered`. Three tests that expected the refusal now expect nil.
 

@@ -17,8 +17,8 @@ It only moves the limit, and sends up to twenty times as much between regions wh
 | Ask the remote source for the list's changes. | Its replay buffer holds seconds, and the feed names neither a list's previous version nor a replaced link's time. |
 | Answer from the older replica. | That would keep promises 2 and 8, but not what [the HTTP API](../../docs/reference/http.md) adds to them. |
 
-**Fix.** A [detour](../../core/follower/src/source/detour.rs) now begins whenever a follower leaves its region's replica, and not only if that still answers and the shard is being read. In a region of up to four followers, it covers every slot.
-All of its changes are [kept](../../core/follower/src/kept_items.rs), whoever has made them. The items of other writers stop at 8 MiB, and give way to the follower's own.
+**Fix.** A [detour](../../core/follower/src/fallback/detour.rs) now begins whenever a follower leaves its region's replica, and not only if that still answers and the shard is being read. In a region of up to four followers, it covers every slot.
+All of its changes are [kept](../../core/follower/src/fallback/kept_items.rs), whoever has made them. The items of other writers stop at 8 MiB, and give way to the follower's own.
 
 **Tests.** The script holds. `after_a_fallback_a_reader_is_answered_the_evicted_items_that_another_region_had_changed` covers a reader that only saw such changes.
 Six stories of refusals now restart the follower first, so that it has no detour, and so does `cut_region_refuses_list_never_shown.py`.

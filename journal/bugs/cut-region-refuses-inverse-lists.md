@@ -6,8 +6,8 @@ It was found after [an earlier fix](cut-region-refuses-written-items.md).
 
 **The cause.** A reply names no version of the inverse list, so the shard's watermark stood for it, even if the list had never changed. And a written list could be answered only from its cached first page.
 
-**The fix.** The follower [remembers](../../core/follower/src/kept_items.rs) the true version of each list that it fetches for a write, and the changes that the stream then brings. After a fallback it asks the older replica for a
-few more links than the client wants, and [applies those changes](../../core/follower/src/reads/patched_queries.rs). That works at any depth, and after an eviction. An inverse list of another partition is now fetched before the write too.
+**The fix.** The follower [remembers](../../core/follower/src/fallback/kept_items.rs) the true version of each list that it fetches for a write, and the changes that the stream then brings. After a fallback it asks the older replica for a
+few more links than the client wants, and [applies those changes](../../core/follower/src/fallback/patched_queries.rs). That works at any depth, and after an eviction. An inverse list of another partition is now fetched before the write too.
 
 Fetching each written list whole would have been simpler. But it would send up to 256 KiB across regions for each list, and would still refuse long lists and evicted ones.
 

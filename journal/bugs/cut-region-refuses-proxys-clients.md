@@ -8,7 +8,7 @@
 
 **Cause.** The proxy's clients share its connections, and so their seen versions. It also demands a version of a whole slot with `UPTO`, which a follower compared with the shard's watermark.
 
-**Fix.** The follower [knows which items changed on its detour](../../core/follower/src/source/detour.rs), and [keeps those](cut-region-refuses-http-after-missed-change.md). So `UPTO` a version that it had reached becomes a demand on the one item.
+**Fix.** The follower [knows which items changed on its detour](../../core/follower/src/fallback/detour.rs), and [keeps those](cut-region-refuses-http-after-missed-change.md). So `UPTO` a version that it had reached becomes a demand on the one item.
 The same knowledge spares the unchanged items of a connection whose seen versions have overflowed into floors. An object that was overdue by the detour's end counts as changed.
 
 **Tests.** `a_connection_is_not_refused_for_what_another_has_seen`, `a_writer_is_answered_its_own_write_and_the_other_items_of_that_slot`, and `after_a_fallback_upto_binds_only_the_item_that_is_read`, which catches *changed-item-passes-for-unchanged*.

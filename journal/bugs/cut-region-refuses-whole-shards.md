@@ -4,7 +4,7 @@
 
 **The cause.** A full table of seen versions replaced its oldest entries with a floor, which stood for every item of the shard.
 
-**The fix.** [A Bloom filter](../../core/follower/src/source/dropped_items.rs) remembers which items were dropped, and whether they were absent. The floor applies only to those.
+**The fix.** [A Bloom filter](../../core/follower/src/fallback/dropped_items.rs) remembers which items were dropped, and whether they were absent. The floor applies only to those.
 
 **The tests.** `a_floor_stands_only_for_the_items_that_were_dropped_until_the_table_collapses`, and `cut_region_refuses_whole_shards.py`.
 

@@ -4,7 +4,7 @@
 
 **The cause.** A write recorded the shard's watermark for each of its items, whether or not they changed. And a follower did not cache what it wrote, so it had no answer that was new enough.
 
-**The fix.** [A write records](../../core/follower/src/writes/written_items.rs) the version that its reply names. While its stream is remote, a follower fetches each item just before it writes it, so the change reaches the cache before the
+**The fix.** [A write records](../../core/follower/src/fallback/written_items.rs) the version that its reply names. While its stream is remote, a follower fetches each item just before it writes it, so the change reaches the cache before the
 acknowledgment. A new object, a block's items, and an inverse list of another partition are fetched after the commit. An object that the follower deleted is answered as absent.
 
 **The tests.** The story `after_a_fallback_a_writer_is_answered_what_it_deleted_added_or_left_unchanged`, and `cut_region_refuses_unchanged_items.py`. A story and a process test that expected the refusal now expect the written value.

@@ -15,4 +15,4 @@
 **Review.** With every replay forced to be invalidations, 400 seeds and 150 seeds of damage passed. Followers of this release and of a2adec98 then lost their connections 22 times, while objects, links and link types were written.
 In 457,000 reads none went back or missed its own write, and nothing stayed stale. Without the forcing, 90 followers each missed 200,000 different items, which cannot be merged, and no connection was closed.
 The test failed without the fix. By reading, a follower keeps its part of the budget only while it is congested, so stalled followers can cost the others misses, but no delay.
-Also by reading, an invalidation is not [kept](../../core/follower/src/kept_items.rs) for a fallback, so a cut that follows at once may refuse more reads of the items that the follower has just written.
+Also by reading, an invalidation is not [kept](../../core/follower/src/fallback/kept_items.rs) for a fallback, so a cut that follows at once may refuse more reads of the items that the follower has just written.

@@ -9,7 +9,7 @@ The checker dated all of a `READ`'s items by the last one. It now dates each by 
 
 **Without tickets, it was a bug.** The hit's reply waits in the follower behind the miss, for 2.4 s or more in a partition. Its version was recorded at once, so a deeper read of that list in the meantime was refused after the fallback.
 
-**Fix.** A version whose reply waits behind another [is recorded when that reply can be sent](../../core/follower/src/session/unsent_versions.rs). A connection's own writes are recorded at once, as before.
+**Fix.** A version whose reply waits behind another [is recorded when that reply can be sent](../../core/follower/src/fallback/unsent_versions.rs). A connection's own writes are recorded at once, as before.
 
 **Test.** The story `a_hit_counts_as_seen_once_its_reply_has_been_sent` stages both cases, and failed without the fix.
 

@@ -12,15 +12,14 @@ use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
+use crate::fallback::{Fallbacks, SeenVersion};
 use crate::job::{
     Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReadJob, ReplyBytes, ReplyId,
 };
-use crate::kept_items::KeptItems;
 use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
-use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
-use crate::source::{CatalogWords, Contacts, HeartbeatRequests, LocalLeaders, Outage, Source};
+use crate::source::{CatalogWords, Choice, Contacts, HeartbeatRequests, LocalLeaders, Outage, Source};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK};
 
@@ -60,12 +59,9 @@ pub struct PartitionContext {
     /// The period of [`INACTIVE_HEARTBEAT_EVERY`] in which the inactive shards were last polled.
     inactive_polled_in: u64,
     pub heartbeat_requests: HeartbeatRequests,
-    /// The writes to this partition's shards that the follower has acknowledged. Every read over HTTP must
-    /// see them.
-    pub written: SeenVersions,
-    /// The items that have been added to `written` in this iteration.
+    pub fallbacks: Fallbacks,
+    /// The items that have been recorded as written in this iteration.
     pub just_written: Vec<Key>,
-    pub kept_items: KeptItems,
     pub admission: Admission,
     /// Outgoing answers for sessions.
     pub answers: Vec<Answer>,
@@ -111,9 +107,8 @@ impl PartitionContext {
             changed_holds: BTreeSet::new(),
             inactive_polled_in: 0,
             heartbeat_requests: HeartbeatRequests::default(),
-            written: SeenVersions::new(CONNECTION_ITEMS.max(FOLLOWER_ITEMS / shared.partitions())),
+            fallbacks: Fallbacks::new(topology.shards().len(), shared.partitions()),
             just_written: Vec::new(),
-            kept_items: KeptItems::new(shared.partitions()),
             admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
             answers: Vec::new(),
             answer_bytes: 0,
@@ -180,12 +175,6 @@ impl PartitionContext {
         }
     }
 
-    /// Forgets all that was kept for a fallback of the shard.
-    pub fn forget_kept(&mut self, shard: ShardId) {
-        self.kept_items.forget_shard(shard);
-        self.sources[usize::from(shard)].forget_broken_detour();
-    }
-
     pub fn catalog_shard(&self) -> ShardId {
         (self.sources.len() - 1) as ShardId
     }
@@ -239,17 +228,22 @@ impl PartitionContext {
         for shard in std::mem::take(&mut self.to_poll) {
             let source = &mut self.sources[usize::from(shard)];
             if self.active_shards.contains(shard) {
-                source.poll(
-                    view,
+                let choice = source.poll(
+                    &view.topology,
                     &mut self.heartbeat_requests,
                     &self.shared.scouts,
                     &mut self.contacts,
                     &mut self.connections,
                     self.now,
                 );
+                if let Some(choice) = choice {
+                    self.subscribe(shard, choice, view);
+                }
                 // The view is updated on the next tick at the latest.
                 let soon = self.now.steady + 2 * TICK;
-                if source.reads_held().contains(&soon) != view.shard(shard).reads_held.contains(&soon) {
+                if self.source(shard).reads_held().contains(&soon)
+                    != view.shard(shard).reads_held.contains(&soon)
+                {
                     self.changed_holds.insert(shard);
                 }
             } else {
@@ -267,6 +261,22 @@ impl PartitionContext {
             let others = (0..self.shared.partitions()).filter(|&partition| partition != self.partition);
             self.jobs.extend(others.map(|partition| PartitionJob(JobKind::Retry { partition })));
         }
+    }
+
+    fn subscribe(&mut self, shard: ShardId, choice: Choice, view: &PartitionView) {
+        let source = &mut self.sources[usize::from(shard)];
+        let mut subscriptions = view.subscriptions(shard).clone();
+        if view.topology.distance(self.me, choice.node) > 0 {
+            let few_followers = view.unsubscribe_policy.few_followers;
+            self.fallbacks.detours.go_remote(
+                source,
+                &mut subscriptions,
+                &view.topology,
+                self.me,
+                few_followers,
+            );
+        }
+        source.subscribe(choice, subscriptions, &mut self.connections);
     }
 
     /// Lets the other threads see the shard's present route.
@@ -364,7 +374,7 @@ impl PartitionContext {
         fail::fail_point!("write-not-recorded", |_| false);
         let is_unstable = seen.version > self.source(seen.shard).stable();
         if is_unstable {
-            self.written.note(key, seen);
+            self.fallbacks.written.note(key, seen);
             self.just_written.push(key);
         }
         is_unstable

@@ -44,12 +44,12 @@
 //! | `writes` | The path of a write, and the order of a connection's writes. |
 //! | `auditor` | The background comparison of the cache with the leaders. |
 //! | `context` | The state that all parts of one partition use. |
-//! | `kept_items` | What a follower keeps of the items that it has written, in case it falls back. |
 //! | `shared` | The memory that all threads use, including the caches. |
 //! | `overload` | When to shed load, and which commands to refuse. |
 //! | `admission` | Fair queueing of the connections' misses for each leader. |
 //! | `job` | The messages between sessions and partitions. |
-//! | `source` | How a shard's source is chosen, and how a fallback keeps each connection from going back. |
+//! | `fallback` | What keeps each reader from going back when a shard's watermark must fall. |
+//! | `source` | How a shard's source is chosen. |
 //! | `subscriptions` | Which shards have a stream, and when a subscription is dropped. |
 //! | `monitoring` | Counters, status, the slow log and the list of clients. |
 //! | `timeouts` | The timeouts, with the reason for the length of each. |
@@ -60,9 +60,9 @@ mod admission;
 mod auditor;
 mod charges;
 mod context;
+mod fallback;
 mod feed;
 mod job;
-mod kept_items;
 mod monitoring;
 mod mutex;
 mod overload;

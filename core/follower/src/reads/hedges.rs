@@ -38,12 +38,11 @@ use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
 
 use super::leader_health::LeaderHealth;
-use super::patched_queries::{patched, widened};
 use super::request::RequestStatus;
 use crate::context::PartitionContext;
+use crate::fallback::patched_queries::{patched, widened};
+use crate::fallback::{HedgeTarget, SeenVersion};
 use crate::job::{ClientId, ReadJob, ReplyId};
-use crate::source::HedgeTarget;
-use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY};
 
 /// With this many misses waiting, the region's leaders may all be overloaded, and hedges would add to that.
@@ -124,7 +123,7 @@ impl Hedges {
     /// is the number of misses.
     pub fn diverts(&mut self, read: &ReadJob, waiting: usize, context: &PartitionContext) -> bool {
         let source = context.source(read.shard);
-        if source.is_on_detour() {
+        if context.fallbacks.detours.is_on(read.shard) {
             self.has_detours = true;
             if waiting < MAX_MISSES_FOR_HEDGING {
                 self.search_at = 0;
@@ -173,7 +172,7 @@ impl Hedges {
         (status, asked_at): (RequestStatus, Millis),
         context: &mut PartitionContext,
     ) {
-        if context.source(read.shard).is_on_detour() {
+        if context.fallbacks.detours.is_on(read.shard) {
             return self.consider_on_detour(read, waiting_at, context);
         }
         let is_due = match status {
@@ -221,7 +220,9 @@ impl Hedges {
             return;
         }
         read.is_hedged = true;
-        if let Some(copy) = context.source(read.shard).local_copy_of(read.key, context.now) {
+        if let Some(copy) =
+            context.fallbacks.detours.local_copy_of(read.key, context.source(read.shard), context.now)
+        {
             self.allowance -= 1;
             context.activity.hedges.sent += 1;
             self.send(read, waiting_at, None, copy, context);

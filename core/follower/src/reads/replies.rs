@@ -2,17 +2,16 @@
 
 use liana_model::catalog::Catalog;
 use liana_model::query::{MAX_ANSWER, Query};
-use liana_model::{Key, Version, expiry};
+use liana_model::{Key, Version, Watermark, expiry};
 use liana_protocol::resp::{Code, Error, Reply};
 
 use super::pages::{Pages, Paging};
 use crate::admission::LARGE_ANSWER;
 use crate::context::PartitionContext;
+use crate::fallback::SeenVersion;
 use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, ReplyBytes, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::ItemState;
-use crate::source::BrokenDetour;
-use crate::source::seen_versions::SeenVersion;
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
 const BYTES_PER_LINK_WALKED: u64 = 160;
@@ -113,14 +112,7 @@ impl ReadJob {
     pub fn min_version(&self, context: &PartitionContext) -> Version {
         let must_see = |seen: SeenVersion| if seen.is_absent { 0 } else { seen.version };
         let version = must_see(self.seen).max(must_see(self.written(context)));
-        self.version_at(version, context)
-    }
-
-    /// A version from which on the item is known to be no older than it was at `watermark`.
-    fn version_at(&self, watermark: Version, context: &PartitionContext) -> Version {
-        let detour = context.source(self.shard).broken_detour();
-        let version = context.kept_items.version_at(self.key, watermark);
-        detour.map_or(version, |detour| detour.version_at(self.key, version))
+        context.fallbacks.version_at(self.shard, self.key, version)
     }
 
     /// The newest version that this reader must see, and whether that is a deletion.
@@ -130,7 +122,11 @@ impl ReadJob {
 
     /// The item's writes through this follower, if this reader must see them all.
     fn written(&self, context: &PartitionContext) -> SeenVersion {
-        if self.sees_all_writes { context.written.get(self.shard, self.key) } else { SeenVersion::default() }
+        if self.sees_all_writes {
+            context.fallbacks.written.get(self.shard, self.key)
+        } else {
+            SeenVersion::default()
+        }
     }
 
     /// Fails the read, because the follower has fallen back to an older version of the item than this reader
@@ -169,13 +165,12 @@ impl ReadJob {
         let mut seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
         seen.is_exact_absence &= origin != Origin::Hedge;
         // An object is hidden when it is overdue, with no change.
-        let was_hidden =
-            |detour: &BrokenDetour| expiry::is_hidden(self.key, state.bytes, detour.ended_at.age);
+        let was_hidden = |from: &Watermark| expiry::is_hidden(self.key, state.bytes, from.age);
         let goes_back = |known: SeenVersion| {
             known.version > state.as_of
                 && !(seen.is_absent && known.is_absent)
-                && (self.version_at(known.version, context) > state.as_of
-                    || context.source(self.shard).broken_detour().is_some_and(was_hidden))
+                && (context.fallbacks.version_at(self.shard, self.key, known.version) > state.as_of
+                    || context.fallbacks.fell_from(self.shard).is_some_and(was_hidden))
         };
         let written = self.written(context);
         if goes_back(self.seen) || (written.is_absent && goes_back(written)) {

@@ -53,7 +53,6 @@ mod tests;
 mod thread_state;
 mod time_slice;
 mod unanswered;
-mod unsent_versions;
 mod writes;
 
 pub use config::{SessionConfig, SizeLimits};

@@ -15,8 +15,8 @@ use liana_model::token::Entry;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark, expiry};
 use liana_protocol::peer::StreamEvent;
 
+use crate::fallback::SeenVersion;
 use crate::source::Source;
-use crate::source::seen_versions::SeenVersion;
 use crate::subscriptions::UnsubscribePolicy;
 use crate::timeouts::SILENT_AFTER;
 
@@ -68,7 +68,7 @@ struct StreamedVersions {
 #[derive(Clone, Default)]
 pub(crate) struct ShardFreshness {
     pub watermark: Watermark,
-    /// Connections [record](crate::source::seen_versions) only the versions above this.
+    /// Connections [record](crate::fallback) only the versions above this.
     pub stable: Version,
     /// The watermark is lower than it has been, so a connection may have seen a newer version than the cache
     /// holds.

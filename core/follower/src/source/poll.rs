@@ -1,25 +1,26 @@
-//! Moves a shard's stream to the replica that the [rule] has chosen.
+//! Runs a shard's timers, and applies the [rule].
 
 use std::sync::Mutex;
 
 use liana_model::Now;
+use liana_model::cluster::Topology;
 use liana_protocol::peer::Connections;
 
-use super::{Contacts, HeartbeatRequests, Scouts, Source, Stream, rule};
-use crate::shared::PartitionView;
+use super::{Choice, Contacts, HeartbeatRequests, Scouts, Source, Stream, rule};
 
 impl Source {
-    /// Requests the heartbeats that are due, and moves the stream if the rule says so. Call this on each
-    /// tick, and after any event that the rule depends on.
+    /// Requests the heartbeats that are due, and returns the replica to [subscribe](Source::subscribe) to, if the rule
+    /// moves the stream. Call this on each tick, and after any event that the rule depends on.
+    #[must_use]
     pub fn poll(
         &mut self,
-        view: &PartitionView,
+        topology: &Topology,
         requests: &mut HeartbeatRequests,
         scouts: &Mutex<Scouts>,
         contacts: &mut Contacts,
         connections: &mut Connections,
         now: Now,
-    ) {
+    ) -> Option<Choice> {
         if self.route(now).is_some() {
             self.routed_at = now.steady;
         }
@@ -28,18 +29,14 @@ impl Source {
         }
         self.request_heartbeats(requests, scouts, connections, now);
         self.request_contacts(contacts, connections, now);
-        self.review_contacts(contacts, &view.topology, now);
+        self.review_contacts(contacts, topology, now);
         if self.reads_held().contains(&now.steady) {
             self.held_at = Some(now.steady);
         }
-        match (rule::choose(self, now), self.stream) {
-            (None, _) => {}
-            (Some(choice), Stream::Open { from }) if choice.node == from => {}
-            (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
-            (Some(choice), _) => {
-                let subscriptions = self.subscriptions_for(choice.node, view);
-                self.subscribe(choice, subscriptions, connections)
-            }
-        }
+        rule::choose(self, now).filter(|&choice| match self.stream {
+            Stream::Absent => true,
+            Stream::Opening { choice: awaited, .. } => choice != awaited,
+            Stream::Open { from } => choice.node != from,
+        })
     }
 }

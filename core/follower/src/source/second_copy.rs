@@ -1,12 +1,17 @@
 //! Orders a shard's replicas by preference, and names those that may be sent a hedge when the source is slow.
 
+use liana_model::history::ShardPosition;
 use liana_model::{NodeId, Now};
 
 use super::Source;
-use super::replica::Replica;
+use super::replica::{Replica, reaches};
 use crate::timeouts::AVOID_FOR;
 
 impl Source {
+    pub fn has_local_replica(&self) -> bool {
+        self.replicas[0].is_local()
+    }
+
     /// Whether the follower's region has at least two replicas of the shard.
     #[inline]
     pub fn has_second_copy(&self) -> bool {
@@ -24,8 +29,14 @@ impl Source {
             .map(|replica| replica.node)
     }
 
+    /// A local replica that has reached this position, and may be sent a hedge although it need not be current.
+    pub fn local_copy_at(&self, position: &ShardPosition, now: Now) -> Option<NodeId> {
+        let will_do = |it: &&Replica| it.is_local() && it.may_answer(now) && reaches(&it.reported, position);
+        self.replicas.iter().find(will_do).filter(|_| self.may_hedge() && !self.is_lost()).map(|it| it.node)
+    }
+
     /// A hedge is answered at the follower's watermark, so no connection may have seen beyond that watermark.
-    pub(super) fn may_hedge(&self) -> bool {
+    fn may_hedge(&self) -> bool {
         !self.awaits_first_stream && self.position.version >= self.furthest.version
     }
 

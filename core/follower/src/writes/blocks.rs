@@ -11,8 +11,8 @@ use liana_model::command::Operation;
 use liana_model::{Key, ShardId, Version};
 use liana_protocol::resp::{Protocol, Reply};
 
-use super::written_items::versions_written;
 use crate::context::PartitionContext;
+use crate::fallback::versions_written;
 use crate::job::{CommittedBlock, JobKind, PartitionJob, PendingWrite};
 use crate::shared::PartitionView;
 

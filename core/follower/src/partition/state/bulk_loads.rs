@@ -42,7 +42,7 @@ impl PartitionState {
         if load < view.shard(shard).bulk_load {
             // What is kept for a fallback would show the later load.
             view.forget_states_before_fallback(shard);
-            self.context.forget_kept(shard);
+            self.context.fallbacks.forget_changes(shard);
         }
         view.set_bulk_load(shard, load);
         self.context.bulk_loads[usize::from(shard)] = load;

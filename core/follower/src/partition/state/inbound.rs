@@ -147,6 +147,8 @@ impl PartitionState {
         let source = &mut context.sources[usize::from(shard)];
         if source.leave_fork(&view.topology, view.me, &mut context.connections, context.now) {
             view.sync_with_source(shard, source);
+            context.fallbacks.detours.end(shard);
+            context.fallbacks.detours.forget_broken(shard);
             context.to_poll.insert(shard);
             self.drop_cache(shard, view);
             if shard == view.topology.catalog_shard() {

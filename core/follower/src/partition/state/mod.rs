@@ -207,8 +207,7 @@ impl PartitionState {
                 .shards()
                 .filter(|&shard| self.freshness_queues[usize::from(shard)].len() > 0),
         );
-        self.context.written.prune(|shard| view.shard(shard).stable);
-        self.context.kept_items.prune(|shard| view.shard(shard).stable);
+        self.context.fallbacks.prune(|shard| view.shard(shard).stable);
         self.deep_pipelines.review(&mut self.freshness_queues, &self.shards_to_check, &mut self.context);
         for &shard in &self.shards_to_check {
             self.freshness_queues[usize::from(shard)].expire(&mut self.context, now);

@@ -11,11 +11,11 @@ use liana_protocol::resp::Code;
 
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
+use crate::fallback::SeenVersion;
 use crate::job::{AnswerContent, ReadJob, RequiredFreshness};
 use crate::reads::lost_floors::Witnesses;
 use crate::reads::{not_fresh_enough, unanswered};
 use crate::shared::{Gauge, PartitionView};
-use crate::source::seen_versions::SeenVersion;
 use crate::source::shard_is_lost;
 
 /// With this many reads waiting for one shard's watermark, further reads are shed.
@@ -63,8 +63,7 @@ impl PartitionState {
     /// Whether the read lacks only an `UPTO` version that the stream had reached before it fell back. Only the read's own item must
     /// then be that new. A token is not treated so, because only a watermark shows that its write has not been lost.
     fn was_fresh_before_fallback(&self, read: &ReadJob, view: &PartitionView) -> bool {
-        let detour = self.context.source(read.shard).broken_detour();
-        detour.is_some_and(|detour| read.required.floor <= detour.ended_at.version)
+        self.context.fallbacks.fell_from(read.shard).is_some_and(|from| read.required.floor <= from.version)
             && read.token.is_empty()
             && RequiredFreshness { floor: 0, ..read.required }.is_met(&view.watermark(read.shard))
     }

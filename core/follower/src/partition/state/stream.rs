@@ -30,6 +30,7 @@ impl PartitionState {
             StreamEvent::Opened { stream, watermark, applied, missed, health } => {
                 if applied.version == watermark.version && source.on_opened(from, stream, &applied, now) {
                     source.on_advanced(applied, health, now);
+                    self.context.fallbacks.detours.note_advanced(shard, applied.version);
                     self.on_opened(shard, (from, have), watermark, missed, view, now);
                 }
             }
@@ -50,7 +51,8 @@ impl PartitionState {
                     && applied.version == watermark.version =>
             {
                 source.on_advanced(applied, health, now);
-                source.sift_changes(&mut changes, view.subscriptions(shard), &mut self.context.kept_items);
+                self.context.fallbacks.detours.note_advanced(shard, applied.version);
+                self.context.fallbacks.sift_changes(shard, &mut changes, view.subscriptions(shard));
                 self.on_advanced(shard, watermark, &changes, view, now);
             }
             // An advance that does not continue from the follower's position leaves a gap, so the stream is
@@ -77,7 +79,7 @@ impl PartitionState {
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::SubscriptionDropped(subscription) => {
-                source.note_dropped(subscription);
+                self.context.fallbacks.detours.note_dropped(shard, subscription);
                 view.drop_subscription(shard, subscription)
             }
             StreamEvent::Loading => {
@@ -100,7 +102,7 @@ impl PartitionState {
             self.context.active_shards.filled(shard);
         }
         view.fill(shard, key, state);
-        self.context.kept_items.note_state(key, state, as_of);
+        self.context.fallbacks.kept_items.note_state(key, state, as_of);
         self.needs_catalog &= key != Key::CATALOG;
         let state = state.slice_ref(visible_state(key, state, &view.watermark(shard)));
         self.fills.push(Fill { state, ..fill });
@@ -150,14 +152,13 @@ impl PartitionState {
         let is_same_history = self.context.source(shard).position().history == had.history;
         let falls_back = watermark.version < had.version;
         let mut missed = usable_replay(missed, is_same_history, falls_back);
-        let source = &mut self.context.sources[usize::from(shard)];
         if falls_back && is_same_history {
-            source.break_detour(view.watermark(shard));
-        } else if missed.is_none() || !source.is_remote() {
-            source.end_detour();
+            self.context.fallbacks.detours.break_off(shard, view.watermark(shard));
+        } else if missed.is_none() || !self.context.source(shard).is_remote() {
+            self.context.fallbacks.detours.end(shard);
         }
         if let Some(missed) = &mut missed {
-            source.sift_changes(missed, view.subscriptions(shard), &mut self.context.kept_items);
+            self.context.fallbacks.sift_changes(shard, missed, view.subscriptions(shard));
         }
         let from = &view.topology.node(from).name;
         if falls_back {
@@ -174,7 +175,7 @@ impl PartitionState {
             self.drop_cache(shard, view);
         }
         if !is_same_history {
-            self.context.forget_kept(shard);
+            self.context.fallbacks.forget_changes(shard);
             self.load_barriers.remove(&shard);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {

@@ -12,9 +12,9 @@ use liana_protocol::peer::{self, ConnectionEvent, Health, HeartbeatEntry, Messag
 use liana_protocol::resp::Protocol;
 
 use super::PartitionState;
+use crate::fallback::SeenVersion;
 use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, RequiredFreshness};
 use crate::shared::PartitionView;
-use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::READ_TIMEOUT;
 use crate::{Input, PartitionLayout, Settings, Shared, StreamPolicy, TICK};
 

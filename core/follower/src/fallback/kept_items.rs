@@ -1,10 +1,10 @@
 //! What the follower learns of the items that change while its stream comes from another region, so that it can still answer them
-//! after a [fallback](crate::source). If memory runs short, the items that it writes itself come first.
+//! after a [fallback](super). If memory runs short, the items that it writes itself come first.
 //!
 //! A cached entry is not enough: it may be evicted, and it holds only the newest links. So the follower keeps two things
 //! for each such list, until its region's replicas have caught up.
 //!
-//! - **The list's changes**, which turn the older replica's answer to any query [into the newer one](crate::reads).
+//! - **The list's changes**, which turn the older replica's answer to any query [into the newer one](super::patched_queries).
 //! - **The list's true version.** A write's reply names no version of an inverse list, so the shard's watermark is recorded
 //!   in its place. The list may be far older than that, as after a delete that found nothing.
 //!

@@ -1,11 +1,11 @@
 //! Remembers the versions that a connection has written or read, so that its reads stay monotonic after a
 //! fallback. A read *goes back* if it returns an older version than its connection has seen.
 //!
-//! After a [fallback](crate::source), a follower serves a shard from a lower watermark than before. That is
+//! After a [fallback](super), a follower serves a shard from a lower watermark than before. That is
 //! allowed for every item, except those that the reader has already written or read at a higher version
 //! (read-your-writes and monotonic reads, promises 2 and 8). So each connection records the version of each
 //! item. A read that would go back is answered from the entry that was cached before the fallback, or from what was
-//! [kept](crate::kept_items) of the item. If neither is new enough, it gets `UNAVAILABLE`.
+//! [kept](super::kept_items) of the item. If neither is new enough, it gets `UNAVAILABLE`.
 //!
 //! A follower never falls back below the version that all of its local replicas have reached, which is the
 //! shard's *stable* version. So only versions above that are recorded. With one local replica and a stream

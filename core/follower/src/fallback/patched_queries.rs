@@ -1,5 +1,5 @@
 //! Answers a list at a newer version than the source has, from the source's answer and the [kept
-//! changes](crate::kept_items::KeptItems) that follow it.
+//! changes](super::kept_items) that follow it.
 //!
 //! Each change moves a link's index by one at most. So the source is asked for a *margin* of that many more links at either
 //! end, and the answer is cut from those once the changes have been applied.

@@ -17,7 +17,7 @@ from conftest import ADDRESS
 import liana
 import liana.asyncio
 from liana import query
-from liana._io import asyncio_runner, blocking_runner
+from liana._io import asyncio_runner, thread_runner
 
 
 def succeeds_in_a_child(check):
@@ -31,7 +31,7 @@ def succeeds_in_a_child(check):
 
 
 def test_no_thread_of_a_child_sends_before_the_child_has_connections_of_its_own(id, monkeypatch):
-    make_loop, send = blocking_runner.SelectorLoop, blocking_runner.Pool.send
+    make_loop, send = thread_runner.SelectorLoop, thread_runner.Pool.send
     pools, is_resetting = [], threading.Event()
 
     def slow_loop(*args):
@@ -42,13 +42,13 @@ def test_no_thread_of_a_child_sends_before_the_child_has_connections_of_its_own(
     def read_in_two_threads():
         parents = pools[0]
         pools.clear()
-        monkeypatch.setattr(blocking_runner, "SelectorLoop", slow_loop)
+        monkeypatch.setattr(thread_runner, "SelectorLoop", slow_loop)
         first = ThreadPoolExecutor().submit(graph.session().get, query.obj(id))
         is_resetting.wait()
         return graph.session().get(query.obj(id)) is first.result() is None and parents not in pools
 
     monkeypatch.setattr(
-        blocking_runner.Pool, "send", lambda pool, *rest: pools.append(pool) or send(pool, *rest)
+        thread_runner.Pool, "send", lambda pool, *rest: pools.append(pool) or send(pool, *rest)
     )
     with liana.Client(ADDRESS) as graph:
         graph.session().get(query.obj(id))
@@ -90,7 +90,7 @@ def test_a_child_writes_through_a_session_in_which_its_parent_was_writing(id):
 
     with liana.Client(ADDRESS) as graph:
         session = graph.session()
-        assert session._in_order(fork_during_a_write())
+        assert session._in_order(fork_during_a_write(), None)
 
 
 @pytest.mark.parametrize("iterations", range(1, 7))

@@ -126,7 +126,7 @@ def test_a_call_is_made_although_no_thread_can_be_started(monkeypatch):
 
     monkeypatch.setattr(interrupts, "_idle", PerProcess(list))
     monkeypatch.setattr(threading.Thread, "start", refuse)
-    assert interrupts.shielded(lambda: "made", contextlib.nullcontext()) == "made"
+    assert interrupts.shielded(lambda: "made") == "made"
 
 
 def test_a_poll_keeps_its_timeout_after_an_endless_one_was_interrupted(id, request):

@@ -6,6 +6,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -66,6 +67,20 @@ def rotate_authority(cluster, step):
     deadline = time.monotonic() + 60
     while loaded() in ([], before):
         assert time.monotonic() < deadline
+
+
+@pytest.mark.parametrize("patch_at", range(3))
+def test_tls_works_under_gevent_whenever_that_patches(closed, id, patch_at):
+    lines = [
+        "import liana, sys",
+        f"graph = liana.Client('127.0.0.1:{PORT}', ssl_ca_certs=sys.argv[1], password=sys.argv[2])"
+        "; graph.topology()",
+        f"graph.session().put_object({id}, 'post', 'x' * 500_000)",
+        f"assert len(graph.session().get(liana.query.obj({id}), fresh=True).data) == 500_000",
+    ]
+    lines.insert(patch_at, "from gevent import monkey; monkey.patch_all()")
+    command = [sys.executable, "-W", "ignore", "-c", "\n".join(lines), closed[0], closed[1]["write"]]
+    subprocess.run(command, check=True, timeout=60)
 
 
 def test_passwords_roles_and_certificates_are_all_checked(connect, closed, id):

@@ -1,20 +1,19 @@
 """The client for asyncio. Its methods are those of the blocking client, awaited."""
 
-import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
-from ._core.feed import LONGEST_BLOCK_SECONDS, FeedReader, Start
+from ._core.feed import POLL_SLACK_SECONDS, FeedReader, Start
 from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
 from ._core.type_hints import A, B, C, D, ReadOptions
 from ._io.asyncio_runner import Runner
-from ._io.forks import PerProcess
+from ._io.job import within
 from ._io.settings import Settings, seeds_of
-from .errors import LianaError
+from .errors import LianaError, TimedOut
 from .query import Query, page
 from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
 
@@ -22,7 +21,7 @@ Later = Coroutine[Any, Any, A]
 
 
 class Client:
-    """The followers of one region. Make one for each event loop."""
+    """The followers of one region. Any number of event loops may share it, and each connects anew."""
 
     def __init__(
         self,
@@ -33,30 +32,37 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._settings = Settings(**options)
-        self._runner = Runner(self._settings, self._calls.monitor)
+        self._settings = Settings.of(**options)
+        self._runner = Runner(self._settings, self._calls.roster)
 
     def session(self, token: str | None = None) -> "Session":
         return Session(self._calls, self._runner, token)
 
     async def changes(
-        self, cursor: str | bytes | None = None, *, start: Start = "now", page_size: int = 1000
+        self,
+        cursor: str | bytes | None = None,
+        *,
+        start: Start = "now",
+        page_size: int = 1000,
+        timeout: float | None = None,
     ) -> "Changes":
         reader = FeedReader(self._calls, page_size, self._settings.socket_timeout)
-        await self._runner.run(reader.open(cursor, start))
+        await self._runner.run(reader.open(cursor, start), within(timeout))
         return Changes(reader, self._runner)
 
-    async def define_link(self, type: str, inverse: str | None = None) -> None:
-        await self._runner.run(self._calls.define_link(type, inverse))
+    async def define_link(
+        self, type: str, inverse: str | None = None, *, timeout: float | None = None
+    ) -> None:
+        await self._runner.run(self._calls.define_link(type, inverse), within(timeout))
 
-    async def link_types(self) -> dict[str, str | None]:
-        return await self._runner.run(self._calls.link_types())
+    async def link_types(self, *, timeout: float | None = None) -> dict[str, str | None]:
+        return await self._runner.run(self._calls.link_types(), within(timeout))
 
-    async def topology(self) -> list[Node]:
-        return await self._runner.run(self._calls.topology())
+    async def topology(self, *, timeout: float | None = None) -> list[Node]:
+        return await self._runner.run(self._calls.topology(), within(timeout))
 
-    async def locate(self, id: int) -> Location:
-        return await self._runner.run(self._calls.locate(id))
+    async def locate(self, id: int, *, timeout: float | None = None) -> Location:
+        return await self._runner.run(self._calls.locate(id), within(timeout))
 
     async def close(self) -> None:
         await self._runner.close()
@@ -76,7 +82,6 @@ class Session(
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._write_lock = PerProcess(asyncio.Lock)
 
     async def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return (await self.read(query, **options))[0]
@@ -94,7 +99,9 @@ class Session(
     @overload
     async def read(self, *queries: Query[A], **options: Unpack[ReadOptions]) -> tuple[A, ...]: ...
     async def read(self, *queries: Query[Any], **options: Unpack[ReadOptions]) -> tuple[Any, ...]:
-        return await self._runner.run(self._calls.read(queries, self.token, **options))
+        return await self._runner.run(
+            self._calls.read(queries, self._token, **options), within(options.get("timeout"))
+        )
 
     async def links(
         self, id1: int, type: str, *, page_size: int = 1000, **options: Unpack[ReadOptions]
@@ -113,28 +120,23 @@ class Session(
     def batch(self) -> "Batch":
         return Batch(self)
 
-    async def _in_order(self, plan: Plan[Any]) -> Any:
-        # A write that has been sent cannot be called back, so it keeps its turn if its caller is cancelled.
-        lock = self._write_lock.get()
-        await lock.acquire()
-        write = self._runner.start(plan)
-        write.add_done_callback(lambda _: lock.release())
-        return await asyncio.shield(write)
+    async def _in_order(self, plan: Plan[Any], timeout: float | None) -> Any:
+        return await self._runner.run(plan, within(timeout, turn=self))
 
 
 class Block(BaseBlock):
     """Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`."""
 
-    async def commit(self, *, once: str | None = None) -> list[WriteResult]:
-        results: list[WriteResult] = await self._commit(once)
+    async def commit(self, *, once: str | None = None, timeout: float | None = None) -> list[WriteResult]:
+        results: list[WriteResult] = await self._commit(once, timeout)
         return results
 
 
 class Batch(BaseBatch):
     """Writes that succeed or fail each by itself, in any order. Nothing is sent until `send`."""
 
-    async def send(self) -> list[WriteResult | LianaError]:
-        results: list[WriteResult | LianaError] = await self._send()
+    async def send(self, *, timeout: float | None = None) -> list[WriteResult | LianaError]:
+        results: list[WriteResult | LianaError] = await self._send(timeout)
         return results
 
 
@@ -143,7 +145,6 @@ class Changes:
 
     def __init__(self, reader: FeedReader, runner: Runner) -> None:
         self._reader, self._runner = reader, runner
-        self._fetching: asyncio.Task[None] | None = None
 
     @property
     def cursor(self) -> str:
@@ -151,28 +152,26 @@ class Changes:
         return self._reader.cursor()
 
     async def poll(self, timeout: float | None = 1) -> list[Change]:
-        await self._fetch(timeout)
-        return self._reader.take_all()
+        return self._reader.take_all() if await self._fetch(timeout) else []
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Change:
-        await self._fetch(None)
+        if not self._reader.has_changes():
+            await self._fetch(None)
         return self._reader.take()
 
-    async def _fetch(self, timeout: float | None) -> None:
-        """Goes on with the read of a call that was cancelled. Many of those would hold up the connection."""
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
-        while not self._reader.has_changes():
-            seconds = min(deadline - time.monotonic(), LONGEST_BLOCK_SECONDS)
-            if self._fetching:
-                await asyncio.wait([self._fetching], timeout=seconds)
-            else:
-                self._fetching = self._runner.start(self._reader.fetch(seconds))
-                await asyncio.wait([self._fetching])
-            if self._fetching.done():
-                fetched, self._fetching = self._fetching, None
-                fetched.result()
-            if time.monotonic() >= deadline:
-                return
+    async def _fetch(self, timeout: float | None) -> bool:
+        """Fetches take turns, since one whose caller has left may still be under way."""
+        seconds = math.inf if timeout is None else max(timeout, 0)
+        deadline = time.monotonic() + seconds
+        terms = within(seconds + POLL_SLACK_SECONDS, turn=self, outlives_deadline=True)
+        while True:
+            try:
+                await self._runner.run(self._reader.fetch_until(deadline), terms)
+            except TimedOut:
+                return False
+            self._reader.check()
+            if self._reader.has_changes() or time.monotonic() >= deadline:
+                return self._reader.has_changes()

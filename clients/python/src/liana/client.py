@@ -1,32 +1,30 @@
 """The blocking client."""
 
 import math
-import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
-from ._core.feed import LONGEST_BLOCK_SECONDS, FeedReader, Start
+from ._core.feed import POLL_SLACK_SECONDS, FeedReader, Start
 from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
 from ._core.type_hints import A, B, C, D, ReadOptions
 from ._io.blocking_runner import Runner
-from ._io.forks import PerProcess
+from ._io.job import within
 from ._io.settings import Settings, seeds_of
-from .errors import LianaError
+from .errors import LianaError, TimedOut
 from .query import Query, page
 from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
 
 
 class Client:
-    """The followers of one region. Make one for the program; threads and forked children may share it.
+    """The followers of one region. Make one for the program; threads, greenlets and forks may share it.
 
     The first call finds them through any of `addresses`. The region is that of the first to answer, unless
     `region` names another. A call stops trying again after `retry_for` seconds. The other options are
     `username`, `password`, `ssl`, `ssl_ca_certs`, `ssl_crl`, `socket_timeout`, `socket_connect_timeout` and
-    `client_name`, which appears in `SLOWLOG` and `CLIENT LIST`.
+    `client_name`, which appears in `SLOWLOG` and `CLIENT LIST`. Every call takes a `timeout`, in seconds.
     """
 
     def __init__(
@@ -38,15 +36,20 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._settings = Settings(**options)
-        self._runner = Runner(self._settings, self._calls.monitor)
+        self._settings = Settings.of(**options)
+        self._runner = Runner(self._settings, self._calls.roster)
 
     def session(self, token: str | None = None) -> "Session":
         """A new session, or the one that `token` came from. It costs no round trip."""
         return Session(self._calls, self._runner, token)
 
     def changes(
-        self, cursor: str | bytes | None = None, *, start: Start = "now", page_size: int = 1000
+        self,
+        cursor: str | bytes | None = None,
+        *,
+        start: Start = "now",
+        page_size: int = 1000,
+        timeout: float | None = None,
     ) -> "Changes":
         """Follows the change feed from a saved `cursor`, or from `start` if there is none.
 
@@ -54,22 +57,22 @@ class Client:
         One request fetches at most `page_size` changes of each shard.
         """
         reader = FeedReader(self._calls, page_size, self._settings.socket_timeout)
-        self._runner.run(reader.open(cursor, start))
+        self._runner.run(reader.open(cursor, start), within(timeout))
         return Changes(reader, self._runner)
 
-    def define_link(self, type: str, inverse: str | None = None) -> None:
+    def define_link(self, type: str, inverse: str | None = None, *, timeout: float | None = None) -> None:
         """Makes a link type usable in every region. To repeat a definition is harmless."""
-        self._runner.run(self._calls.define_link(type, inverse))
+        self._runner.run(self._calls.define_link(type, inverse), within(timeout))
 
-    def link_types(self) -> dict[str, str | None]:
+    def link_types(self, *, timeout: float | None = None) -> dict[str, str | None]:
         """Every link type, with its inverse."""
-        return self._runner.run(self._calls.link_types())
+        return self._runner.run(self._calls.link_types(), within(timeout))
 
-    def topology(self) -> list[Node]:
-        return self._runner.run(self._calls.topology())
+    def topology(self, *, timeout: float | None = None) -> list[Node]:
+        return self._runner.run(self._calls.topology(), within(timeout))
 
-    def locate(self, id: int) -> Location:
-        return self._runner.run(self._calls.locate(id))
+    def locate(self, id: int, *, timeout: float | None = None) -> Location:
+        return self._runner.run(self._calls.locate(id), within(timeout))
 
     def close(self) -> None:
         self._runner.close()
@@ -87,7 +90,6 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._write_lock = PerProcess(threading.Lock)
 
     def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return self.read(query, **options)[0]
@@ -106,7 +108,9 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
     def read(self, *queries: Query[A], **options: Unpack[ReadOptions]) -> tuple[A, ...]: ...
     def read(self, *queries: Query[Any], **options: Unpack[ReadOptions]) -> tuple[Any, ...]:
         """Answers any number of queries in one round trip. Those about one list see one version of it."""
-        return self._runner.run(self._calls.read(queries, self.token, **options))
+        return self._runner.run(
+            self._calls.read(queries, self._token, **options), within(options.get("timeout"))
+        )
 
     def links(
         self, id1: int, type: str, *, page_size: int = 1000, **options: Unpack[ReadOptions]
@@ -127,25 +131,25 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
         """Collects independent writes, to be sent together."""
         return Batch(self)
 
-    def _in_order(self, plan: Plan[Any]) -> Any:
-        return self._runner.run(plan, self._write_lock.get())
+    def _in_order(self, plan: Plan[Any], timeout: float | None) -> Any:
+        return self._runner.run(plan, within(timeout, turn=self))
 
 
 class Block(BaseBlock):
     """Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`."""
 
-    def commit(self, *, once: str | None = None) -> list[WriteResult]:
+    def commit(self, *, once: str | None = None, timeout: float | None = None) -> list[WriteResult]:
         """Gives each write's result, in order. An error speaks of the whole block."""
-        results: list[WriteResult] = self._commit(once)
+        results: list[WriteResult] = self._commit(once, timeout)
         return results
 
 
 class Batch(BaseBatch):
     """Writes that succeed or fail each by itself, in any order. Nothing is sent until `send`."""
 
-    def send(self) -> list[WriteResult | LianaError]:
+    def send(self, *, timeout: float | None = None) -> list[WriteResult | LianaError]:
         """Gives each write's result or error, in order. Look at them: a failed write raises nothing."""
-        results: list[WriteResult | LianaError] = self._send()
+        results: list[WriteResult | LianaError] = self._send(timeout)
         return results
 
 
@@ -154,8 +158,6 @@ class Changes:
 
     def __init__(self, reader: FeedReader, runner: Runner) -> None:
         self._reader, self._runner = reader, runner
-        # A fetch that was interrupted may still be under way.
-        self._fetch_lock = PerProcess(threading.Lock)
 
     @property
     def cursor(self) -> str:
@@ -164,44 +166,26 @@ class Changes:
 
     def poll(self, timeout: float | None = 1) -> list[Change]:
         """Gives the next changes, or an empty list if none comes within about `timeout` seconds."""
-        deadline = math.inf if timeout is None else time.monotonic() + timeout
-        while True:
-            try:
-                self._runner.run(self._fetch(deadline), self._turn(deadline))
-            except _StillFetching:
-                pass
-            else:
-                if self._reader.has_changes():
-                    return self._reader.take_all()
-            if time.monotonic() >= deadline:
-                return []
+        return self._reader.take_all() if self._fetch(timeout) else []
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Change:
-        while not self._reader.has_changes():
-            self._runner.run(self._reader.fetch(LONGEST_BLOCK_SECONDS), self._fetch_lock.get())
+        if not self._reader.has_changes():
+            self._fetch(None)
         return self._reader.take()
 
-    def _fetch(self, deadline: float) -> Plan[None]:
-        yield from self._reader.fetch(_next_wait(deadline))
-
-    @contextmanager
-    def _turn(self, deadline: float) -> Iterator[None]:
-        lock = self._fetch_lock.get()
-        if not lock.acquire(timeout=_next_wait(deadline)):
-            raise _StillFetching
-        try:
-            yield
-        finally:
-            lock.release()
-
-
-class _StillFetching(Exception):
-    """An interrupted poll's fetch is still waiting for a change."""
-
-
-def _next_wait(deadline: float) -> float:
-    """A fetch goes on after an interrupt, so each must be short."""
-    return min(max(deadline - time.monotonic(), 0), LONGEST_BLOCK_SECONDS)
+    def _fetch(self, timeout: float | None) -> bool:
+        """Fetches take turns, since one whose caller has left may still be under way."""
+        seconds = math.inf if timeout is None else max(timeout, 0)
+        deadline = time.monotonic() + seconds
+        terms = within(seconds + POLL_SLACK_SECONDS, turn=self, outlives_deadline=True)
+        while True:
+            try:
+                self._runner.run(self._reader.fetch_until(deadline), terms)
+            except TimedOut:
+                return False
+            self._reader.check()
+            if self._reader.has_changes() or time.monotonic() >= deadline:
+                return self._reader.has_changes()

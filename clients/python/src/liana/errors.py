@@ -29,6 +29,10 @@ class Unavailable(LianaError):
     code = "UNAVAILABLE"
 
 
+class TimedOut(Unavailable, TimeoutError):
+    """The call's `timeout` ran out. A write that ends so was never sent, or was refused."""
+
+
 class Overloaded(LianaError):
     """The cluster is shedding load. A refused write never takes effect."""
 

@@ -4,8 +4,8 @@ import math
 import random
 import time
 
-from ..errors import LianaError, Overloaded, Unavailable, UnknownOutcome
-from .steps import NoAnswer, Pause
+from ..errors import LianaError, Overloaded, TimedOut, Unavailable, UnknownOutcome
+from .steps import HungUp, NoAnswer, Pause
 
 FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
@@ -25,7 +25,7 @@ class Stopwatch:
 
 def is_transient(error: LianaError) -> bool:
     """Whether the same command may succeed later."""
-    return isinstance(error, Unavailable | Overloaded | UnknownOutcome)
+    return isinstance(error, Unavailable | Overloaded | UnknownOutcome) and not isinstance(error, TimedOut)
 
 
 class Attempts:
@@ -36,8 +36,14 @@ class Attempts:
         self._deadline = time.monotonic() + seconds
         self._refusals_left = refusals
         self._pause = FIRST_PAUSE
+        self._last_error: LianaError | None = None
 
     def failed_at(self, address: str, error: LianaError) -> None:
+        if isinstance(error, TimedOut):
+            error.__cause__ = self._last_error
+        if isinstance(error, TimedOut | HungUp):
+            return
+        self._last_error = error
         self.tried.add(address)
         if isinstance(error, Unavailable | UnknownOutcome) and not isinstance(error, NoAnswer):
             self.first_cut_off = self.first_cut_off or address
@@ -46,6 +52,9 @@ class Attempts:
         """How long to wait before the next attempt, or None if there is to be none."""
         if not is_transient(error):
             return None
+        # Another caller's interrupt costs this one no attempt.
+        if isinstance(error, HungUp) and time.monotonic() < self._deadline + LONGEST_PAUSE:
+            return Pause(0)
         if not isinstance(error, NoAnswer):
             self._refusals_left -= 1
         pause = self._pause * random.uniform(0.5, 1)

@@ -19,6 +19,8 @@ from .writes import Write, present
 READ_REFUSALS = 3
 # A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 MAX_RETRY_SECONDS = 240
+# Tokens that stay unmerged may be too long to use, so a batch overruns its deadline to merge them.
+MERGE_GRACE = 0.1
 
 
 class Calls:
@@ -28,7 +30,7 @@ class Calls:
         self._region = Region(seeds, region)
         self._reads = Reads(self._region)
         self._retry_for = retry_for
-        self.monitor = self._region.monitor
+        self.roster = self._region.roster
 
     def read(
         self,
@@ -37,7 +39,9 @@ class Calls:
         fresh: bool = False,
         max_age_ms: int | None = None,
         priority: int | None = None,
+        timeout: float | None = None,
     ) -> Plan[tuple[Any, ...]]:
+        """The runner enforces the timeout."""
         options: Words = ("SESSION", token) if token else ()
         if max_age_ms is not None:
             options += ("MAXAGE", max_age_ms)
@@ -70,7 +74,9 @@ class Calls:
 
     def merge_tokens(self, id: int, tokens: Sequence[str]) -> Plan[str]:
         """Gives one short token that covers them all. The follower needs no other node for this."""
-        merged: bytes = yield from self._ask(Command(id, "write", ("SESSION.MERGE", *tokens)))
+        merged: bytes = yield from self._ask(
+            Command(id, "write", ("SESSION.MERGE", *tokens), grace=MERGE_GRACE)
+        )
         return merged.decode()
 
     def define_link(self, type: str, inverse: str | None) -> Plan[None]:

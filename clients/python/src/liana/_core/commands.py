@@ -6,7 +6,7 @@ from typing import NamedTuple
 from ..errors import LianaError, UnknownOutcome
 from .attempts import LAST_RETRY_SECONDS, Attempts, Stopwatch, is_transient
 from .region import Region
-from .steps import ConnectionKind, NoAnswer, Outcome, Plan, Request, Words
+from .steps import ConnectionKind, CutShort, NoAnswer, Outcome, Plan, Request, Words
 
 
 class Command(NamedTuple):
@@ -18,6 +18,7 @@ class Command(NamedTuple):
     queued: Sequence[Words] = ()
     is_write: bool = False
     once: str | None = None
+    grace: float = 0
 
 
 def send_with_retries(region: Region, commands: Sequence[Command], attempts: Attempts) -> Plan[list[Outcome]]:
@@ -40,9 +41,10 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
             outcomes[at] = outcome
             if not isinstance(outcome, LianaError):
                 is_outcome_unknown.discard(at)
-            elif is_transient(outcome):
+            elif is_transient(outcome) or isinstance(outcome, CutShort):
                 attempts.failed_at(request.address, outcome)
-                again.append(at)
+                if is_transient(outcome):
+                    again.append(at)
                 if commands[at].is_write and _may_have_applied(outcome):
                     is_outcome_unknown.add(at)
         waiting = again
@@ -62,11 +64,14 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
 def _route(region: Region, commands: list[Command], attempts: Attempts) -> list[Request]:
     shares = region.divide([command.id for command in commands], attempts)
     addresses = {at: address for address, share in shares.items() for at in share}
-    return [Request(addresses[at], it.kind, it.words, queued=it.queued) for at, it in enumerate(commands)]
+    return [
+        Request(addresses[at], it.kind, it.words, queued=it.queued, grace=it.grace)
+        for at, it in enumerate(commands)
+    ]
 
 
 def _may_have_applied(error: LianaError) -> bool:
-    return error.sent if isinstance(error, NoAnswer) else isinstance(error, UnknownOutcome)
+    return error.sent if isinstance(error, NoAnswer | CutShort) else isinstance(error, UnknownOutcome)
 
 
 def _unknown_outcome(last: LianaError, once: str | None) -> UnknownOutcome:

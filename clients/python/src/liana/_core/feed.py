@@ -26,6 +26,8 @@ Start = Literal["now", "oldest", "beginning"]
 LONGEST_BLOCK_SECONDS = 3
 # A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long.
 FOLLOWER_SECONDS = 30
+# A poll leaves its request to the next poll, if that overruns the timeout by this much.
+POLL_SLACK_SECONDS = 0.25
 # How many XINFO commands are in flight. At 64, a follower would hold up the whole connection.
 INFO_WINDOW = 32
 
@@ -46,6 +48,7 @@ class FeedReader:
         self._spelled: list[str] = []
         self._moved: set[int] = set()
         self._fetched: deque[tuple[Position, int, Change]] = deque()
+        self._failure: LianaError | None = None
 
     def open(self, cursor: str | bytes | None, start: Start) -> Plan[None]:
         if start not in ("now", "oldest", "beginning"):
@@ -92,6 +95,19 @@ class FeedReader:
         self._positions, self._moved, self._fetched = positions, moved, deque()
         return changes
 
+    def fetch_until(self, deadline: float) -> Plan[None]:
+        """A fetch goes on when its caller has left, so it is short, and keeps its error for `check`."""
+        try:
+            if not self._failure:
+                yield from self.fetch(min(max(deadline - time.monotonic(), 0), LONGEST_BLOCK_SECONDS))
+        except LianaError as error:
+            self._failure = error
+
+    def check(self) -> None:
+        failure, self._failure = self._failure, None
+        if failure:
+            raise failure
+
     def fetch(self, timeout: float | None) -> Plan[None]:
         """Ends when there is a change to take, or the time is over."""
         deadline = math.inf if timeout is None else time.monotonic() + timeout
@@ -108,8 +124,9 @@ class FeedReader:
                 # An older follower has no stamps.
                 [reply] = yield from self._ask([("XREAD", *words)])
             yield from self._check_cluster()
-            self._fetched.extend(_decode_streams(reply or {}))
-            if time.monotonic() >= deadline:
+            changes = _decode_streams(reply or {})
+            self._fetched.extend(changes)
+            if changes or time.monotonic() >= deadline:
                 return
 
     def _check_cluster(self) -> Plan[None]:

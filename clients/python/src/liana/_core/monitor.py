@@ -4,7 +4,7 @@ The monitor counts ticks, not time, so a client that was itself stalled does not
 """
 
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -95,6 +95,15 @@ class Follower:
                 self._last_penalty //= 2
 
 
+class Roster:
+    """What a client's plans share with the monitor of each of its pools."""
+
+    def __init__(self) -> None:
+        self.addresses: Sequence[str] = ()
+        # The monitor that has ticked last avoids these.
+        self.avoided: set[str] = set()
+
+
 class Monitor:
     def __init__(self) -> None:
         self.followers: dict[str, Follower] = {}
@@ -104,12 +113,6 @@ class Monitor:
 
     def progress(self, address: str) -> Progress:
         return self._ever_seen[address].progress
-
-    def reset(self) -> None:
-        """Forgets every follower's record, for when all connections are new."""
-        self._ever_seen.clear()
-        self.avoided.clear()
-        self.watch(self.followers)
 
     def watch(self, addresses: Iterable[str]) -> None:
         self.followers = {address: self._ever_seen[address] for address in addresses}

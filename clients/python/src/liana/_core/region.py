@@ -9,9 +9,9 @@ from ..errors import InvalidCommand, LianaError
 from ..values import Node
 from .attempts import Attempts
 from .health import Health
-from .monitor import Monitor
+from .monitor import Roster
 from .routing import Router
-from .steps import Background, NoAnswer, Origin, Outcome, Plan, Request
+from .steps import Background, CutShort, HungUp, NoAnswer, Origin, Outcome, Plan, Request, error_in
 
 REDISCOVER_SECONDS = 60
 # The blocking client reads its sockets only during calls, so a quiet one would otherwise need many calls.
@@ -24,7 +24,7 @@ class Region:
         # The number of the last bulk load, or None if some follower may not know the LOAD option.
         self.load: int | None = None
         self._seeds = seeds
-        self.monitor = Monitor()
+        self.roster = Roster()
         self._health = Health()
         self._router: Router | None = None
         self._rediscover_at = -math.inf
@@ -41,7 +41,10 @@ class Region:
             yield Background(self._rediscover(self._router), REDISCOVERY_WAIT_SECONDS)
         tried: set[str] = set()
         while self._router is None:
-            if error := (yield from self._discover(self._seeds, tried)):
+            # The search outlives a deadline, or a client whose calls are all in a hurry might never end one.
+            errors: list[LianaError | None] = []
+            waited = yield Background(self._ask_seed(tried, errors), math.inf)
+            if error := errors[0] if errors else error_in(waited):
                 if not (pause := attempts.after(error)):
                     raise error
                 yield pause
@@ -51,7 +54,7 @@ class Region:
     ) -> dict[str, list[int]]:
         """Gives each follower's share of the ids, as positions. A usable `preferred` follower gets all."""
         assert self._router
-        usable = self._health.usable(self._router.addresses, attempts.tried, self.monitor.avoided)
+        usable = self._health.usable(self._router.addresses, attempts.tried, self.roster.avoided)
         if preferred and preferred.address in usable:
             return {preferred.address: list(range(len(ids)))}
         shares: dict[str, list[int]] = {}
@@ -68,7 +71,7 @@ class Region:
     def second_choice(self, id: int, late: str) -> str | None:
         """The follower to hedge a read of the id at, if any is healthy."""
         assert self._router
-        healthy = self._health.healthy(self._router.addresses) - self.monitor.avoided - {late}
+        healthy = self._health.healthy(self._router.addresses) - self.roster.avoided - {late}
         return self._router.choose(id, healthy) if healthy else None
 
     def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
@@ -79,14 +82,18 @@ class Region:
         outcomes = yield requests
         for position, outcome in enumerate(outcomes):
             if isinstance(outcome, NoAnswer):
-                self._health.failed(requests[position].origin.address)
-            elif self._health.has_failures():
+                if not isinstance(outcome, HungUp):
+                    self._health.failed(requests[position].origin.address)
+            elif self._health.has_failures() and not isinstance(outcome, CutShort):
                 self._health.answered(requests[position].origin.address)
         return outcomes
 
     def succeeded(self, attempts: Attempts) -> None:
         if attempts.first_cut_off:
             self._health.suspect(attempts.first_cut_off)
+
+    def _ask_seed(self, tried: set[str], errors: list[LianaError | None]) -> Plan[None]:
+        errors.append((yield from self._discover(self._seeds, tried)))
 
     def _rediscover(self, known: Router) -> Plan[None]:
         """Asks one of the known followers, and then each seed once."""
@@ -109,6 +116,8 @@ class Region:
             self._learn(address, info, nodes, _decode_owners(slots), names)
         except LianaError as error:
             return error
+        except (AttributeError, LookupError, TypeError, ValueError):
+            return InvalidCommand(f"the server at {address} does not answer as Liana does")
         return None
 
     def _ask(self, address: str, *words: str) -> Plan[Any]:
@@ -141,7 +150,7 @@ class Region:
         if self.load is None and "bulk_load" in info:
             self.load = int(info["bulk_load"])
         self._router = Router(addresses, owners, cells)
-        self.monitor.watch(addresses)
+        self.roster.addresses = list(addresses)
 
 
 def decode_nodes(reply: Any) -> list[Node]:

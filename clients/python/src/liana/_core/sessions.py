@@ -43,50 +43,60 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         """The token that covers the session's writes so far. It needs no escaping in a cookie."""
         return self._token
 
-    def _submit(self, write: Write) -> Any:
-        return self._in_order(self._write(write))
+    def _submit(self, write: Write, timeout: float | None) -> Any:
+        return self._in_order(self._write(write), timeout)
 
     def _write(self, write: Write) -> Plan[Any]:
-        result, version, token = yield from self._calls.write(write.id, write.words, self._token, write.once)
-        self._token = token.decode()
+        before = self._token
+        result, version, token = yield from self._calls.write(write.id, write.words, before, write.once)
+        self._advance_token(before, token.decode())
         return write.decode(result, version)
 
     def _write_block(self, writes: Sequence[Write], once: str | None) -> Plan[list[WriteResult]]:
         if not writes:
             return []
-        replies = yield from self._calls.write_block(writes, self._token, once)
-        self._token = replies[-1][2].decode()
+        before = self._token
+        replies = yield from self._calls.write_block(writes, before, once)
+        self._advance_token(before, replies[-1][2].decode())
         return [write.decode(reply[0], reply[1]) for write, reply in zip(writes, replies, strict=True)]
 
     def _write_batch(self, writes: Sequence[Write]) -> Plan[list[WriteResult | LianaError]]:
         results: list[WriteResult | LianaError] = []
         windows = FIRST_WINDOWS
         while sent := next_round(writes, len(results), windows):
-            began = time.monotonic()
-            outcomes = yield from self._calls.write_batch(sent, self._token)
+            began, before = time.monotonic(), self._token
+            outcomes = yield from self._calls.write_batch(sent, before)
             affordable = len(sent) * ROUND_SECONDS / max(time.monotonic() - began, 0.001)
             windows = min(max(int(affordable) // WINDOW_WRITES, 1), MAX_WINDOWS)
             for write, it in zip(sent, outcomes, strict=True):
                 results.append(it if isinstance(it, LianaError) else write.decode(it[0], it[1]))
             for start in range(0, len(sent), WINDOW_WRITES):
-                window = outcomes[start : start + WINDOW_WRITES]
-                tokens = {it[2].decode() for it in window if not isinstance(it, LianaError)}
+                window = range(start, min(start + WINDOW_WRITES, len(sent)))
+                saved = [at for at in window if not isinstance(outcomes[at], LianaError)]
+                tokens = {outcomes[at][2].decode() for at in saved}
                 # These writes were sent without the tokens of the round's earlier windows.
-                if start and self._token:
+                if self._token != before:
                     tokens.add(self._token)
-                if tokens:
-                    yield from self._adopt_tokens(sent[start].id, list(tokens))
+                if saved:
+                    # The follower of a write that was saved is known to answer.
+                    yield from self._adopt_tokens(sent[saved[0]].id, list(tokens))
         return results
 
     def _adopt_tokens(self, id: int, tokens: list[str]) -> Plan[None]:
+        before = self._token
         try:
-            self._token = (yield from self._calls.merge_tokens(id, tokens)) if len(tokens) > 1 else tokens[0]
+            token = (yield from self._calls.merge_tokens(id, tokens)) if len(tokens) > 1 else tokens[0]
         except LianaError:
             # Joined tokens cover the same writes, so the results are not lost. They may be too long to use.
-            self._token = ".".join(tokens)
+            token = ".".join(tokens)
+        self._advance_token(before, token)
+
+    def _advance_token(self, before: str, token: str) -> None:
+        """Writes take turns only within one event loop, so another may have changed the token meanwhile."""
+        self._token = token if self._token == before else f"{self._token}.{token}"
 
     @abstractmethod
-    def _in_order(self, plan: Plan[Any]) -> Any:
+    def _in_order(self, plan: Plan[Any], timeout: float | None) -> Any:
         """Runs the plan after the session's earlier writes, so that its token covers them and stays short."""
 
 
@@ -98,7 +108,9 @@ class _Collector(Writes[None, None, None, None, None, None]):
     def __len__(self) -> int:
         return len(self._writes)
 
-    def _submit(self, write: Write) -> None:
+    def _submit(self, write: Write, timeout: float | None) -> None:
+        if timeout is not None:
+            raise InvalidCommand("these writes are sent together; pass `timeout` to `commit` or `send`")
         if not isinstance(write.id, int):
             raise InvalidCommand(f"an id must be an int, not {write.id!r}")
         if write.id.bit_length() > 64:
@@ -112,19 +124,19 @@ class _Collector(Writes[None, None, None, None, None, None]):
 class BaseBlock(_Collector):
     def check_link(self, id1: int, type: str, id2: int, *, exists: bool) -> None:
         """The block raises Conflict unless the link, after its earlier writes, is as `exists` says."""
-        self._change(id1, ("LINK.CHECK", id1, type, id2, "EXISTS" if exists else "ABSENT"), None)
+        self._change(id1, ("LINK.CHECK", id1, type, id2, "EXISTS" if exists else "ABSENT"), None, None)
 
-    def _submit(self, write: Write) -> None:
+    def _submit(self, write: Write, timeout: float | None) -> None:
         if write.once is not None:
             raise InvalidCommand("a block has one key for all of its writes; pass `once` to `commit`")
-        super()._submit(write)
+        super()._submit(write, timeout)
 
-    def _commit(self, once: str | None) -> Any:
+    def _commit(self, once: str | None, timeout: float | None) -> Any:
         # The writes stay, so that the caller can commit them again after an UnknownOutcome.
-        return self._session._in_order(self._session._write_block(tuple(self._writes), once))
+        return self._session._in_order(self._session._write_block(tuple(self._writes), once), timeout)
 
 
 class BaseBatch(_Collector):
-    def _send(self) -> Any:
+    def _send(self, timeout: float | None) -> Any:
         writes, self._writes = self._writes, []
-        return self._session._in_order(self._session._write_batch(writes))
+        return self._session._in_order(self._session._write_batch(writes), timeout)

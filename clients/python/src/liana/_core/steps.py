@@ -4,7 +4,7 @@ from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, TypeAlias, TypeVar
 
-from ..errors import LianaError, Unavailable
+from ..errors import LianaError, TimedOut, Unavailable
 
 T = TypeVar("T")
 # A command's name and arguments.
@@ -33,6 +33,8 @@ class Request:
     queued: Sequence[Words] = ()
     # The region that the follower must be in. An address can move, and a ONCE key is good in one region only.
     region: str | None = None
+    # If the call's deadline passes, the request is still sent, and gets this many seconds more.
+    grace: float = 0
     # The runner sets this to where the outcome came from.
     answered_by: Origin | None = None
 
@@ -48,7 +50,10 @@ class Pause:
 
 @dataclass(frozen=True, slots=True)
 class Background:
-    """Starts another plan, and waits for at most `seconds`. That plan goes on, and must raise nothing."""
+    """Starts another plan, and waits for at most `seconds`. That plan goes on, and must raise nothing.
+
+    If the call's deadline ends the wait, the outcome is a `CutShort`.
+    """
 
     plan: "Plan[None]"
     seconds: float
@@ -59,6 +64,21 @@ class NoAnswer(Unavailable):
 
     def __init__(self, message: str, sent: bool = True) -> None:
         super().__init__(message)
+        self.sent = sent
+
+
+class HungUp(NoAnswer):
+    """The client closed the connection for a reason of its own, so the follower is not to blame."""
+
+    def __init__(self, sent: bool) -> None:
+        super().__init__("the connection was closed, since one of its callers was interrupted", sent)
+
+
+class CutShort(TimedOut):
+    """The call's deadline has passed. `sent` says whether the follower may have got the request."""
+
+    def __init__(self, sent: bool = False) -> None:
+        super().__init__("the call's timeout ran out")
         self.sent = sent
 
 

@@ -15,3 +15,5 @@ class ReadOptions(TypedDict, total=False):
     max_age_ms: int | None
     # From 0 to 99. Under overload the lowest are refused first, so give all of a page's reads the same.
     priority: int | None
+    # Raise `TimedOut` after this many seconds. A walk of a list has that long for each page.
+    timeout: float | None

@@ -30,7 +30,10 @@ class Write(NamedTuple):
 
 
 class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
-    """Each write makes up its own ONCE key. Pass `once` to make a retry of your own safe too."""
+    """Each write makes up its own ONCE key. Pass `once` to make a retry of your own safe too.
+
+    After `timeout` seconds, a write that has been sent raises `UnknownOutcome`, and any other `TimedOut`.
+    """
 
     def add_object(
         self,
@@ -41,15 +44,23 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         near: int | None = None,
         ttl_ms: int | None = None,
         once: str | None = None,
+        timeout: float | None = None,
     ) -> AddedT:
         """Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`."""
         words = ("OBJ.ADD", type, data, *present(HOME=home, NEAR=near, TTL=ttl_ms))
-        return cast(AddedT, self._submit(Write(_route(near), words, once, Added)))
+        return cast(AddedT, self._submit(Write(_route(near), words, once, Added), timeout))
 
-    def new_id(self, *, home: str | None = None, near: int | None = None, once: str | None = None) -> IdT:
+    def new_id(
+        self,
+        *,
+        home: str | None = None,
+        near: int | None = None,
+        once: str | None = None,
+        timeout: float | None = None,
+    ) -> IdT:
         """Gives an id as `add_object` would, but with no object yet, so that a block can name it."""
         words = ("OBJ.NEWID", *present(HOME=home, NEAR=near))
-        return cast(IdT, self._submit(Write(_route(near), words, once, lambda id, _: id)))
+        return cast(IdT, self._submit(Write(_route(near), words, once, lambda id, _: id), timeout))
 
     def put_object(
         self,
@@ -60,25 +71,42 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         if_version: int | None = None,
         ttl_ms: int | None = None,
         once: str | None = None,
+        timeout: float | None = None,
     ) -> PutT:
         """Creates or replaces the object with your id. With `ttl_ms`, it is purged after that time."""
-        return self._put(id, ("OBJ.PUT", id, type, data, *present(IFVERSION=if_version, TTL=ttl_ms)), once)
+        return self._put(
+            id, ("OBJ.PUT", id, type, data, *present(IFVERSION=if_version, TTL=ttl_ms)), once, timeout
+        )
 
     def update_object(
-        self, id: int, data: Data, *, if_version: int | None = None, once: str | None = None
+        self,
+        id: int,
+        data: Data,
+        *,
+        if_version: int | None = None,
+        once: str | None = None,
+        timeout: float | None = None,
     ) -> ChangedT:
         """Replaces an existing object's data."""
-        return self._change(id, ("OBJ.UPDATE", id, data, *present(IFVERSION=if_version)), once)
+        return self._change(id, ("OBJ.UPDATE", id, data, *present(IFVERSION=if_version)), once, timeout)
 
     def merge_object(
-        self, id: int, patch: Data, *, if_version: int | None = None, once: str | None = None
+        self,
+        id: int,
+        patch: Data,
+        *,
+        if_version: int | None = None,
+        once: str | None = None,
+        timeout: float | None = None,
     ) -> ChangedT:
         """Applies a JSON merge patch (RFC 7396) to an existing object's JSON."""
-        return self._change(id, ("OBJ.MERGE", id, patch, *present(IFVERSION=if_version)), once)
+        return self._change(id, ("OBJ.MERGE", id, patch, *present(IFVERSION=if_version)), once, timeout)
 
-    def delete_object(self, id: int, *, if_version: int | None = None, once: str | None = None) -> ChangedT:
+    def delete_object(
+        self, id: int, *, if_version: int | None = None, once: str | None = None, timeout: float | None = None
+    ) -> ChangedT:
         """Deletes an object, and leaves its links."""
-        return self._change(id, ("OBJ.DEL", id, *present(IFVERSION=if_version)), once)
+        return self._change(id, ("OBJ.DEL", id, *present(IFVERSION=if_version)), once, timeout)
 
     def add_link(
         self,
@@ -91,6 +119,7 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         if_absent: bool = False,
         keep: int | None = None,
         once: str | None = None,
+        timeout: float | None = None,
     ) -> PutT:
         """Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds.
 
@@ -98,42 +127,60 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         last links, until it has that many; the type must have no inverse.
         """
         options = present(TIME=time, DATA=data, KEEP=keep) + (("NX",) if if_absent else ())
-        return self._put(id1, ("LINK.ADD", id1, type, id2, *options), once)
+        return self._put(id1, ("LINK.ADD", id1, type, id2, *options), once, timeout)
 
     def increment_link(
-        self, id1: int, type: str, id2: int, delta: int = 1, *, once: str | None = None
+        self,
+        id1: int,
+        type: str,
+        id2: int,
+        delta: int = 1,
+        *,
+        once: str | None = None,
+        timeout: float | None = None,
     ) -> IncrementedT:
         """Adds to a link's time, which starts at 0 and never goes below it. The type must have no inverse."""
         words = ("LINK.INCR", id1, type, id2, delta)
-        return cast(IncrementedT, self._submit(Write(id1, words, once, Incremented)))
+        return cast(IncrementedT, self._submit(Write(id1, words, once, Incremented), timeout))
 
-    def delete_link(self, id1: int, type: str, id2: int, *, once: str | None = None) -> ChangedT:
-        return self._change(id1, ("LINK.DEL", id1, type, id2), once)
+    def delete_link(
+        self, id1: int, type: str, id2: int, *, once: str | None = None, timeout: float | None = None
+    ) -> ChangedT:
+        return self._change(id1, ("LINK.DEL", id1, type, id2), once, timeout)
 
     def retype_link(
-        self, id1: int, type: str, id2: int, new_type: str, *, once: str | None = None
+        self,
+        id1: int,
+        type: str,
+        id2: int,
+        new_type: str,
+        *,
+        once: str | None = None,
+        timeout: float | None = None,
     ) -> ChangedT:
         """Moves a link to another of id1's lists, in one step."""
-        return self._change(id1, ("LINK.RETYPE", id1, type, id2, new_type), once)
+        return self._change(id1, ("LINK.RETYPE", id1, type, id2, new_type), once, timeout)
 
-    def clear_links(self, id1: int, type: str, *, once: str | None = None) -> ClearedT:
+    def clear_links(
+        self, id1: int, type: str, *, once: str | None = None, timeout: float | None = None
+    ) -> ClearedT:
         """Deletes all of a list's links, and their inverses, in the background. Not for blocks."""
-        return cast(ClearedT, self._submit(Write(id1, ("LINK.CLEAR", id1, type), once, Cleared)))
+        return cast(ClearedT, self._submit(Write(id1, ("LINK.CLEAR", id1, type), once, Cleared), timeout))
 
-    def purge_object(self, id: int, *, once: str | None = None) -> ChangedT:
+    def purge_object(self, id: int, *, once: str | None = None, timeout: float | None = None) -> ChangedT:
         """Deletes an object at once, and clears all of its lists in the background. Not for blocks."""
-        return self._change(id, ("OBJ.PURGE", id), once)
+        return self._change(id, ("OBJ.PURGE", id), once, timeout)
 
-    def _put(self, id: int, words: Words, once: str | None) -> PutT:
+    def _put(self, id: int, words: Words, once: str | None, timeout: float | None) -> PutT:
         write = Write(id, words, once, lambda result, version: Put(bool(result), version))
-        return cast(PutT, self._submit(write))
+        return cast(PutT, self._submit(write, timeout))
 
-    def _change(self, id: int, words: Words, once: str | None) -> ChangedT:
+    def _change(self, id: int, words: Words, once: str | None, timeout: float | None) -> ChangedT:
         write = Write(id, words, once, lambda result, version: Changed(bool(result), version))
-        return cast(ChangedT, self._submit(write))
+        return cast(ChangedT, self._submit(write, timeout))
 
     @abstractmethod
-    def _submit(self, write: Write) -> Any:
+    def _submit(self, write: Write, timeout: float | None) -> Any:
         """Sends the write, or collects it."""
 
 

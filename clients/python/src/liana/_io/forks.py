@@ -1,10 +1,9 @@
 """Keeps a forked child off its parent's connections, where each process would get the other's replies."""
 
-import asyncio
 import os
 import socket
-import threading
 import weakref
+from _thread import RLock
 from collections.abc import Callable
 from typing import Generic
 
@@ -22,16 +21,19 @@ class PerProcess(Generic[T]):
     def __init__(self, make: Callable[[], T]) -> None:
         self._make = make
         # A lock that was inherited may be held by a thread that the child does not have.
-        self._locks: dict[_Process, threading.Lock] = {}
+        self._locks: dict[_Process, RLock] = {}
         self._values: dict[_Process, T] = {}
 
     def get(self) -> T:
         process = this_process()
         if process not in self._values:
-            with self._locks.setdefault(process, threading.Lock()):
+            with self._locks.setdefault(process, RLock()):
                 if process not in self._values:
                     self._values[process] = self._make()
         return self._values[process]
+
+    def made(self) -> T | None:
+        return self._values.get(this_process())
 
 
 def this_process() -> _Process:
@@ -39,14 +41,14 @@ def this_process() -> _Process:
 
 
 class ForkGuard:
-    """Keeps a transport from children, for as long as the guard is referred to.
+    """Keeps a socket from children, for as long as the guard is referred to.
 
     A child may go on running its parent's event loop, which would read the socket without being asked.
-    The transport itself may not allow a weak reference, as with TLS under uvloop.
+    A transport itself may not allow a weak reference, as with TLS under uvloop.
     """
 
-    def __init__(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = transport
+    def __init__(self, find_socket: Callable[[], socket.socket | None]) -> None:
+        self.find_socket = find_socket
         _guards.add(self)
 
 
@@ -54,8 +56,7 @@ def _after_fork_in_child() -> None:
     global _forks
     _forks += 1
     # The descriptors stay open, so that their numbers are not given to other files while the loop knows them.
-    for transport in [guard.transport for guard in _guards]:
-        stream = None if transport.is_closing() else transport.get_extra_info("socket")
+    for stream in [guard.find_socket() for guard in _guards]:
         if stream and stream.fileno() >= 0:
             with socket.socket() as unconnected:
                 os.dup2(unconnected.fileno(), stream.fileno(), inheritable=False)

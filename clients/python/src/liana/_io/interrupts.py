@@ -7,7 +7,7 @@ No lock or `finally` is proof against that. So the main thread only waits, while
 import sys
 import threading
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from queue import SimpleQueue
 from typing import Any, cast
 
@@ -20,23 +20,13 @@ _Job = tuple[Callable[[], Any], SimpleQueue[tuple[Any, BaseException | None]]]
 _idle = PerProcess(list[SimpleQueue[_Job]])
 
 
-def shielded(call: Callable[[], T], turn: AbstractContextManager[Any]) -> T:
-    """Makes the call in its `turn`. After an interrupt, it is finished only if it has begun."""
+def shielded(call: Callable[[], T]) -> T:
+    """The call goes on after an interrupt."""
     if threading.current_thread() is not threading.main_thread() or sys.is_finalizing() or not _has_helper():
-        with turn:
-            return call()
-
-    def call_if_wanted() -> T | None:
-        with turn:
-            return call() if is_wanted else None
-
-    is_wanted, idle = True, _idle.get()
-    job: _Job = call_if_wanted, SimpleQueue()
-    try:
-        idle.pop().put(job)
-        result, error = job[1].get()
-    finally:
-        is_wanted = False
+        return call()
+    job: _Job = call, SimpleQueue()
+    _idle.get().pop().put(job)
+    result, error = job[1].get()
     if error:
         raise error
     return cast(T, result)

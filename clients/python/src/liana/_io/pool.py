@@ -1,13 +1,16 @@
 """Keeps two connections to each follower, and hedges the reads that wait for a late follower."""
 
 import itertools
-from collections.abc import Callable
-from typing import Any
+from _thread import RLock
+from collections import deque
+from collections.abc import Sequence
+from typing import Any, Protocol
 
-from .._core.monitor import TICK_SECONDS, Monitor, Progress
-from .._core.steps import Background, ConnectionKind, Origin, Outcome, Plan, PlanStep, Request
+from .._core.monitor import TICK_SECONDS, Monitor, Progress, Roster
+from .._core.steps import ConnectionKind, Origin, Plan, Request
 from ..errors import InvalidCommand
-from .connection import Call, Connection, Step, encode_request
+from .connection import Call, Connection, encode_request
+from .job import Job
 from .loop import Cancellable, Loop
 from .settings import Settings
 
@@ -15,87 +18,145 @@ _numbers = itertools.count(1)
 
 
 class Pool:
-    def __init__(self, loop: Loop, settings: Settings, monitor: Monitor) -> None:
-        self._loop, self._settings, self._monitor = loop, settings, monitor
-        # After a fork, the monitor still counts the commands of the parent's pool.
-        monitor.reset()
+    """The connections of one event loop, and the jobs that use them."""
+
+    def __init__(self, loop: Loop, pools: "Pools") -> None:
+        self.loop, self.settings, self.plan_lock = loop, pools.settings, pools.plan_lock
+        self.jobs: set[Job[Any]] = set()
+        self.turns: dict[object, deque[Job[Any]]] = {}
+        self._pools, self._roster = pools, pools.roster
+        self._monitor = Monitor()
+        self._watched: Sequence[str] = ()
+        self._roster.avoided = set()
         self._connections: dict[tuple[str, ConnectionKind], Connection] = {}
         self._next_tick: Cancellable | None = None
-        self._is_closed = False
         self._region: str | None = None
 
-    def take_step(self, step: PlanStep, on_done: Callable[[], None]) -> list[Outcome]:
-        """Like `send`, for any step of a plan. `on_done` may be called twice."""
-        if isinstance(step, list):
-            return self.send(step, on_done)
-        self._loop.call_later(step.seconds, on_done)
-        if isinstance(step, Background):
-            self._advance(step.plan, None, on_done)
-        return []
-
-    def send(self, requests: list[Request], on_answered: Callable[[], None]) -> list[Outcome]:
-        """The list that it returns is filled in by the time of `on_answered`."""
-        if self._is_closed:
-            on_answered()
-            return [InvalidCommand("the client is closed")] * len(requests)
-        step = Step(len(requests), on_answered)
-        for place, request in enumerate(requests):
+    def send(self, calls: Sequence[Call]) -> None:
+        for call in calls:
+            request = call.request
             try:
-                call = Call(request, encode_request(request), step, place)
+                if self._pools.is_closed:
+                    raise InvalidCommand("the client is closed")
+                call.command = encode_request(request)
             except InvalidCommand as error:
-                step.settle(place, error)
+                call.job.settle(call, error, request.origin)
             else:
                 self._connection(request.address, request.kind, request.region).send(call)
-        if not self._next_tick and requests[0].choose_second:
-            self._next_tick = self._loop.call_later(TICK_SECONDS, self._tick)
-        return step.outcomes
+        if not self._next_tick and calls[0].request.choose_second:
+            self._next_tick = self.loop.call_later(TICK_SECONDS, self._tick)
 
-    def hang_up(self, reason: str) -> None:
+    def note_unanswered(self, request: Request) -> None:
+        """Callers that always leave early would never learn that a follower has stalled. A ping shows it."""
+        progress = self._monitor.progress(request.address)
+        if request.kind == "write" and progress.replied == progress.sent:
+            self._ping(request.address)
+            self._next_tick = self._next_tick or self.loop.call_later(TICK_SECONDS, self._tick)
+
+    def replace(self, dead: Connection) -> None:
+        """Moves the calls of a connection that died while it was idle to a new one."""
+        for call in dead.give_up():
+            self._connection(dead.origin.address, dead.kind).send(call)
+
+    def recover(self) -> None:
+        """Starts afresh with the same jobs, when an interrupt may have left anything half done."""
+        for job in list(self.jobs):
+            job.recover()
+        self._hang_up("another caller was interrupted")
+        self._monitor, self._watched = Monitor(), ()
+
+    def wind_down(self) -> None:
+        """The loop is about to end. Only the jobs that have a caller may still use it."""
+        for job in [job for job in self.jobs if not job.has_caller]:
+            job.drop()
+        self.recover()
+
+    def close(self) -> None:
+        self._hang_up("the client was closed")
+
+    def _hang_up(self, reason: str) -> None:
         if self._next_tick:
             self._next_tick.cancel()
             self._next_tick = None
-        for connection in self._connections.values():
+        for connection in list(self._connections.values()):
             connection.close(reason)
-
-    def close(self) -> None:
-        self._is_closed = True
-        self.hang_up("the client was closed")
-
-    def _advance(self, plan: Plan[None], outcomes: Any, on_end: Callable[[], None]) -> None:
-        def resume() -> None:
-            # A connection is in the middle of taking replies, or of closing.
-            self._loop.call_soon(lambda: self._advance(plan, outcomes, on_end))
-
-        try:
-            outcomes = self.take_step(plan.send(outcomes), resume)
-        except StopIteration:
-            on_end()
 
     def _connection(self, address: str, kind: ConnectionKind, region: str | None = None) -> Connection:
         self._region = region or self._region
         connection = self._connections.get((address, kind))
         if connection is None or connection.is_closed:
             progress = self._monitor.progress(address) if kind == "read" else Progress()
-            origin = Origin(address, next(_numbers))
             region = None if kind == "seed" else self._region
-            connection = Connection(origin, self._loop, self._settings, progress, region, kind == "write")
+            connection = Connection(self, Origin(address, next(_numbers)), kind, progress, region)
             self._connections[address, kind] = connection
+            connection.open()
         return connection
 
     def _tick(self) -> None:
+        if self._watched is not self._roster.addresses:
+            self._watched = self._roster.addresses
+            self._monitor.watch(self._watched)
         self._monitor.tick()
+        self._roster.avoided = self._monitor.avoided
+        self._next_tick = None if self._monitor.is_idle() else self.loop.call_later(TICK_SECONDS, self._tick)
         for address, follower in self._monitor.followers.items():
             if follower.hedge:
                 self._hedge_reads_at(address)
             if follower.ping:
-                self.send([Request(address, "read", ("PING",))], lambda: None)
-        self._next_tick = None if self._monitor.is_idle() else self._loop.call_later(TICK_SECONDS, self._tick)
+                self._ping(address)
+
+    def _ping(self, address: str) -> None:
+        def ping() -> Plan[None]:
+            yield [Request(address, "read", ("PING",))]
+
+        job = Job(ping())
+        job.start(self)
+        job.advance()
+        job.leave_to_pool()
 
     def _hedge_reads_at(self, address: str) -> None:
-        for attempt in self._connections[address, "read"].attempts():
+        for attempt in list(self._connections[address, "read"].attempts()):
             choose_second = attempt.call.request.choose_second
             if attempt.is_hedged or attempt.call.request.answered_by or not choose_second:
                 continue
-            if second := choose_second(address):
+            with self.plan_lock:
+                second = choose_second(address)
+            if second:
                 attempt.is_hedged = True
                 self._connection(second, "read").send(attempt.call)
+
+
+class HostLoop(Loop, Protocol):
+    """One of several loops that may use a client, each in its own thread or at its own time."""
+
+    def has_ended(self) -> bool: ...
+    def close_pool(self, pool: Pool) -> None:
+        """Any thread may call this."""
+
+
+class Pools:
+    """A client's pools in one process. No socket is used by two event loops."""
+
+    def __init__(self, settings: Settings, roster: Roster) -> None:
+        self.settings, self.roster = settings, roster
+        # The plans of all pools share what the client knows. This is never held while anything waits.
+        self.plan_lock = RLock()
+        self.is_closed = False
+        self._pools: dict[object, Pool] = {}
+        self._loops: dict[object, HostLoop] = {}
+        self.get = self._pools.get
+
+    def add(self, key: object, loop: HostLoop) -> Pool:
+        with self.plan_lock:
+            for ended in [key for key, it in self._loops.items() if it.has_ended()]:
+                del self._loops[ended], self._pools[ended]
+            self._loops[key] = loop
+            self._pools[key] = pool = Pool(loop, self)
+        return pool
+
+    def close(self) -> None:
+        with self.plan_lock:
+            self.is_closed = True
+            pools = [(loop, self._pools[key]) for key, loop in self._loops.items() if not loop.has_ended()]
+        for loop, pool in pools:
+            loop.close_pool(pool)

@@ -1,23 +1,21 @@
-"""A small event loop, which runs only while a caller's thread polls it. Every method needs the lock."""
+"""A small event loop, which runs only while a caller's thread polls it. Only `select` needs no lock."""
 
+import _thread
 import heapq
 import selectors
 import socket
-import ssl
-import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from .._core.monitor import TICK_SECONDS
-from .loop import NO_LINGER, Receiver
-from .revocations import refuse_if_listed
+from .loop import Receiver
 from .settings import Settings
+from .sockets import Transport, dial
 
-_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
-# It is more than a TLS record holds, so no bytes stay behind where the selector cannot see them.
-_READ_SIZE = 1 << 16
-_READ_AND_WRITE = selectors.EVENT_READ | selectors.EVENT_WRITE
+Events = list[tuple[selectors.SelectorKey, int]]
+_FEW_TIMERS = 256
 
 
 @dataclass(order=True, slots=True)
@@ -30,25 +28,31 @@ class _Timer:
 
 
 class SelectorLoop:
-    def __init__(self, settings: Settings, lock: threading.Lock) -> None:
-        self.is_polling = False
-        self._settings, self._lock = settings, lock
+    def __init__(self, settings: Settings, run_locked: Callable[[Callable[[], None]], None]) -> None:
+        self._settings, self._run_locked = settings, run_locked
         self._selector = selectors.DefaultSelector()
         self._ready: list[Callable[[], None]] = []
         self._timers: list[_Timer] = []
+        self._sweep_at = _FEW_TIMERS
         self._polled_at = 0.0
+        self._bell = _Bell()
+        self._selector.register(self._bell.heard, selectors.EVENT_READ, self._bell)
 
     def call_soon(self, callback: Callable[[], None]) -> None:
         self._ready.append(callback)
 
     def call_later(self, seconds: float, callback: Callable[[], None]) -> _Timer:
+        # Nearly every deadline is cancelled, long before it is due.
+        if len(self._timers) >= self._sweep_at:
+            self._timers = sorted(timer for timer in self._timers if timer.callback)
+            self._sweep_at = _FEW_TIMERS + 2 * len(self._timers)
         timer = _Timer(time.monotonic() + seconds, callback)
         heapq.heappush(self._timers, timer)
         return timer
 
     def connect(self, receiver: Receiver, host: str, port: int) -> None:
         # Looking up a name blocks, so this has a thread of its own.
-        threading.Thread(target=self._connect, args=(receiver, host, port), daemon=True).start()
+        self._start_dialling([(receiver, host, port)])
 
     def run_ready(self) -> None:
         while self._ready:
@@ -56,19 +60,21 @@ class SelectorLoop:
 
     def catch_up(self) -> None:
         """After a pause, finds the connections that were closed meanwhile, before a write is sent on one."""
-        if not self.is_polling and time.monotonic() > self._polled_at + TICK_SECONDS:
-            self.poll(0)
+        if time.monotonic() > self._polled_at + TICK_SECONDS:
+            self.handle(self.select(0))
 
-    def poll(self, longest: float = TICK_SECONDS) -> None:
-        """The wait is short, so that other threads can add timers and sockets without waking this one."""
-        timeout = min(longest, self._timers[0].due - time.monotonic()) if self._timers else longest
-        self.is_polling = True
-        self._lock.release()
-        try:
-            events = self._selector.select(timeout)
-        finally:
-            self._lock.acquire()
-            self.is_polling = False
+    def longest_wait(self) -> float:
+        """It is short, so that other threads can add timers and sockets without waking the one that polls."""
+        return min(TICK_SECONDS, self._timers[0].due - time.monotonic()) if self._timers else TICK_SECONDS
+
+    def select(self, timeout: float) -> Events:
+        """Changes nothing, so its caller may be interrupted."""
+        return self._selector.select(timeout)
+
+    def end_select(self) -> None:
+        self._bell.ring()
+
+    def handle(self, events: Events) -> None:
         for key, mask in events:
             key.data.handle(mask)
         self._polled_at = time.monotonic()
@@ -77,67 +83,59 @@ class SelectorLoop:
                 callback()
         self.run_ready()
 
-    def _connect(self, receiver: Receiver, host: str, port: int) -> None:
-        try:
-            lists = self._settings.revocation_lists
-            stream = socket.create_connection((host, port), self._settings.socket_connect_timeout)
-            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-            stream.setsockopt(*NO_LINGER)
-            if context := self._settings.tls_context:
-                stream = context.wrap_socket(stream, server_hostname=host)
-                try:
-                    refuse_if_listed(stream, lists)
-                except OSError:
-                    stream.close()
-                    raise
-            stream.setblocking(False)
-        except OSError as error:
-            with self._lock:
-                return receiver.connection_lost(error)
-        with self._lock:
-            receiver.connection_made(_Transport(stream, receiver, self._selector))
+    def _start_dialling(self, wanted: list[tuple[Receiver, str, int]]) -> None:
+        """An exception that is raised in a thread can strike the thread that it has just started instead.
 
-
-class _Transport:
-    def __init__(self, stream: socket.socket, receiver: Receiver, selector: selectors.BaseSelector) -> None:
-        self._stream, self._receiver, self._selector = stream, receiver, selector
-        self._unsent = bytearray()
-        self._interest = selectors.EVENT_READ
-        selector.register(stream, self._interest, self)
-
-    def write(self, data: bytes) -> None:
-        self._unsent += data
-        self._send()
-
-    def abort(self) -> None:
-        self._selector.unregister(self._stream)
-        self._stream.close()
-        self._interest = 0
-
-    def handle(self, events: int) -> None:
-        if events & selectors.EVENT_WRITE:
-            self._send()
-        if events & selectors.EVENT_READ and self._interest:
-            try:
-                if data := self._stream.recv(_READ_SIZE):
-                    self._receiver.data_received(data)
-                else:
-                    self._receiver.connection_lost(None)
-            except _WOULD_BLOCK:
-                pass
-            except OSError as error:
-                self._receiver.connection_lost(error)
-
-    def _send(self) -> None:
-        if not (self._interest and self._unsent):
+        `Thread.start` would then wait for ever. So this waits for nothing, and looks again later.
+        """
+        if not wanted:
             return
         try:
-            del self._unsent[: self._stream.send(self._unsent)]
-        except _WOULD_BLOCK:
-            pass
-        except OSError as error:
-            return self._receiver.connection_lost(error)
-        interest = _READ_AND_WRITE if self._unsent else selectors.EVENT_READ
-        if interest != self._interest:
-            self._interest = interest
-            self._selector.modify(self._stream, interest, self)
+            _thread.start_new_thread(self._dial, (wanted, self._run_locked))
+            self.call_later(10 * TICK_SECONDS, lambda: self._start_dialling(wanted))
+        except RuntimeError:
+            # Python 3.12 starts no thread once the program has begun to exit.
+            self._dial(wanted, self.call_soon)
+
+    def _dial(
+        self, wanted: list[tuple[Receiver, str, int]], run: Callable[[Callable[[], None]], None]
+    ) -> None:
+        try:
+            receiver, host, port = wanted.pop()
+        except IndexError:
+            return
+        stream = dial(self._settings, host, port)
+        run(lambda: self._hand_over(stream, receiver))
+
+    def _hand_over(self, stream: socket.socket | Exception, receiver: Receiver) -> None:
+        if isinstance(stream, Exception):
+            receiver.connection_lost(stream)
+        else:
+            receiver.connection_made(Transport(stream, receiver, self._watch))
+
+    def _watch(self, transport: Transport, events: int) -> None:
+        with suppress(KeyError):
+            self._selector.unregister(transport.stream)
+        if events:
+            self._selector.register(transport.stream, events, transport)
+
+
+class _Bell:
+    """Wakes the thread that polls."""
+
+    def __init__(self) -> None:
+        self.heard, self._rung = socket.socketpair()
+        self.heard.setblocking(False)
+        self._rung.setblocking(False)
+
+    def ring(self) -> None:
+        with suppress(BlockingIOError):
+            self._rung.send(b"!")
+
+    def handle(self, _: int) -> None:
+        with suppress(BlockingIOError):
+            self.heard.recv(4096)
+
+    def __del__(self) -> None:
+        self.heard.close()
+        self._rung.close()

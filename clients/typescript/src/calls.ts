@@ -3,7 +3,8 @@
 import { randomUUID } from "node:crypto";
 import { Attempts } from "./attempts.js";
 import type { ConnectionKind, Queued } from "./connections.js";
-import { LianaError, NoAnswer, UnknownOutcome } from "./errors.js";
+import type { Deadline } from "./deadline.js";
+import { CutShort, LianaError, NoAnswer, UnknownOutcome } from "./errors.js";
 import type { Query } from "./query.js";
 import { type Options, Reads } from "./reads.js";
 import type { Region } from "./region.js";
@@ -15,8 +16,10 @@ import type { PendingWrite } from "./writes.js";
 const READ_REFUSALS = 3;
 // A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 const MAX_RETRY_MS = 240_000;
+// Tokens that stay unmerged may be too long to use, so a batch overruns its deadline to merge them.
+const MERGE_GRACE_MS = 100;
 
-type AskOptions = { isWrite?: boolean; once?: string; queued?: Queued };
+type AskOptions = { isWrite?: boolean; once?: string; queued?: Queued; deadline?: Deadline };
 
 export class Calls {
   readonly #reads: Reads;
@@ -30,59 +33,78 @@ export class Calls {
     this.#reads = new Reads(region);
   }
 
-  read(queries: readonly Query<unknown>[], options: Options): Promise<unknown[]> {
-    const attempts = new Attempts(this.retryForMs, READ_REFUSALS);
+  read(queries: readonly Query<unknown>[], options: Options, deadline?: Deadline): Promise<unknown[]> {
+    const attempts = new Attempts(this.retryForMs, READ_REFUSALS, deadline);
     if (queries.length > MAX_ITEMS) return this.#reads.readLarge(queries, options, attempts);
     return this.#reads.read(queries, options, attempts);
   }
 
   /** Every attempt carries the same key, so at most one of them takes effect. */
-  write(id: bigint, words: Word[], token: string, once: string = randomUUID()): Promise<Reply> {
-    return this.ask(id, "write", withOptions(words, token, once), { isWrite: true, once });
+  write(
+    id: bigint,
+    words: Word[],
+    token: string,
+    once: string = randomUUID(),
+    deadline?: Deadline,
+  ): Promise<Reply> {
+    return this.ask(id, "write", withOptions(words, token, once), { isWrite: true, once, deadline });
   }
 
   /** Sends the writes together, and gives a reply or an error for each. */
-  async writeBatch(writes: readonly PendingWrite[], token: string): Promise<(Reply | LianaError)[]> {
+  async writeBatch(
+    writes: readonly PendingWrite[],
+    token: string,
+    deadline?: Deadline,
+  ): Promise<(Reply | LianaError)[]> {
     // Otherwise each write of a new client would look for the followers.
     if (!this.region.isKnown) {
-      const error = await this.region.discover(new Attempts(this.retryForMs)).catch(asOutcome);
+      const error = await this.region
+        .discover(new Attempts(this.retryForMs, Infinity, deadline))
+        .catch(asOutcome);
       if (error) return writes.map(() => error);
     }
     return Promise.all(
-      writes.map(({ id, words, once }) => this.write(id, words, token, once).catch(asOutcome)),
+      writes.map(({ id, words, once }) => this.write(id, words, token, once, deadline).catch(asOutcome)),
     );
   }
 
   /** The first write carries the token and the key for the whole block. */
-  writeBlock(writes: readonly PendingWrite[], token: string, once: string = randomUUID()): Promise<Reply> {
+  writeBlock(
+    writes: readonly PendingWrite[],
+    token: string,
+    once: string = randomUUID(),
+    deadline?: Deadline,
+  ): Promise<Reply> {
     const commands = writes.map(({ words }, at) =>
       at === 0 ? withOptions(words, token, once) : [...words, "SESSION", ""],
     );
     return this.ask(writes[0]!.id, "write", ["EXEC"], {
       isWrite: true,
       once,
+      deadline,
       queued: [["MULTI"], ...commands],
     });
   }
 
   /** Gives one short token that covers them all. The follower needs no other node for this. */
-  async mergeTokens(id: bigint, tokens: readonly string[]): Promise<string> {
-    return String(await this.ask(id, "write", ["SESSION.MERGE", ...tokens]));
+  async mergeTokens(id: bigint, tokens: readonly string[], deadline?: Deadline): Promise<string> {
+    const merge = (deadline?: Deadline) => this.ask(id, "write", ["SESSION.MERGE", ...tokens], { deadline });
+    return String(await (deadline?.withGrace(MERGE_GRACE_MS, merge) ?? merge()));
   }
 
   async ask(
     id: bigint,
     kind: ConnectionKind,
     words: Word[],
-    { isWrite = false, once, queued }: AskOptions = {},
+    { isWrite = false, once, queued, deadline }: AskOptions = {},
   ): Promise<Reply> {
-    const attempts = new Attempts(this.retryForMs);
+    const attempts = new Attempts(this.retryForMs, Infinity, deadline);
     let isOutcomeUnknown = false;
     try {
       if (!this.region.isKnown) await this.region.discover(attempts);
       for (;;) {
         const address = this.region.chooser(attempts)(id);
-        const { error, reply } = await this.region.send(address, kind, words, undefined, queued);
+        const { error, reply } = await this.region.send(address, kind, words, undefined, queued, deadline);
         if (!error) {
           this.region.succeeded(attempts);
           return reply;
@@ -100,7 +122,9 @@ export class Calls {
 }
 
 function mayHaveApplied(error: unknown): boolean {
-  return error instanceof NoAnswer ? error.sent : error instanceof UnknownOutcome;
+  return error instanceof NoAnswer || error instanceof CutShort
+    ? error.sent
+    : error instanceof UnknownOutcome;
 }
 
 /** SESSION is sent even when it is empty, or the shared connection would become the session. */

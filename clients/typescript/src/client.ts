@@ -1,11 +1,12 @@
 import { Calls } from "./calls.js";
 import { SOCKET_TIMEOUT_MS, type SocketOptions, split } from "./connection.js";
-import { Connections } from "./connections.js";
+import { type ConnectionKind, Connections } from "./connections.js";
+import { Deadline, type Limits } from "./deadline.js";
 import { Changes, type ChangesOptions } from "./feed.js";
 import { Region } from "./region.js";
 import { Session } from "./session.js";
 import { type Int, type Location, type Node, exact } from "./values.js";
-import { type Reply, decodeNodes, option, text } from "./wire.js";
+import { type Reply, type Word, decodeNodes, option, text } from "./wire.js";
 
 export interface ClientOptions extends SocketOptions {
   /** By default, the region of the first address to answer. */
@@ -42,29 +43,32 @@ export class Client {
   }
 
   /** Makes a link type usable in every region. To repeat a definition is harmless. */
-  async defineLink(type: string, { inverse }: { inverse?: string } = {}): Promise<void> {
-    await this.#calls.ask(0n, "write", ["LINK.DEFINE", type, ...option("INVERSE", inverse)], {
-      isWrite: true,
-    });
+  async defineLink(type: string, options: { inverse?: string } & Limits = {}): Promise<void> {
+    await this.#ask(0n, "write", ["LINK.DEFINE", type, ...option("INVERSE", options.inverse)], options);
   }
 
   /** Every link type, with its inverse. */
-  async linkTypes(): Promise<Map<string, string | null>> {
-    const reply = await this.#calls.ask(0n, "read", ["LINK.TYPES"]);
+  async linkTypes(limits?: Limits): Promise<Map<string, string | null>> {
+    const reply = await this.#ask(0n, "read", ["LINK.TYPES"], limits);
     return new Map(reply.map(([type, inverse]: Reply) => [String(type), text(inverse)]));
   }
 
-  async topology(): Promise<Node[]> {
-    return decodeNodes(await this.#calls.ask(0n, "read", ["TOPOLOGY"]));
+  async topology(limits?: Limits): Promise<Node[]> {
+    return decodeNodes(await this.#ask(0n, "read", ["TOPOLOGY"], limits));
   }
 
-  async locate(id: Int): Promise<Location> {
-    const [shard, home, leader] = await this.#calls.ask(exact(id), "read", ["LOCATE", exact(id)]);
+  async locate(id: Int, limits?: Limits): Promise<Location> {
+    const [shard, home, leader] = await this.#ask(exact(id), "read", ["LOCATE", exact(id)], limits);
     return { shard: Number(shard), home: String(home), leader: text(leader) };
   }
 
   /** Lets the process end. Calls that are under way may fail. */
   close(): void {
     this.#connections.close();
+  }
+
+  #ask(id: bigint, kind: ConnectionKind, words: Word[], limits?: Limits): Promise<Reply> {
+    const isWrite = kind === "write";
+    return Deadline.run(limits, (deadline) => this.#calls.ask(id, kind, words, { isWrite, deadline }));
   }
 }

@@ -1,5 +1,6 @@
 // Blocks and batches, which collect writes for their session to send.
 
+import type { Limits } from "./deadline.js";
 import { InvalidCommand, type LianaError } from "./errors.js";
 import type { Int } from "./values.js";
 import { type PendingWrite, type Write, type WriteResult, Writes, check } from "./writes.js";
@@ -8,22 +9,23 @@ import { type PendingWrite, type Write, type WriteResult, Writes, check } from "
 export class Block extends Writes<"collects"> {
   readonly #writes: PendingWrite[] = [];
 
-  constructor(private readonly run: (writes: PendingWrite[], once?: string) => Promise<WriteResult[]>) {
+  constructor(private readonly run: (writes: PendingWrite[], options: Write) => Promise<WriteResult[]>) {
     super();
   }
 
   /** The block fails with `Conflict` unless the link, after the block's earlier writes, is as `exists` says. */
   checkLink(id1: Int, type: string, id2: Int, { exists }: { exists: boolean }): void {
-    this.submit(() => check(id1, type, id2, exists));
+    this.submit({}, () => check(id1, type, id2, exists));
   }
 
   /** Gives each write's result, in order. An error speaks of the whole block. */
-  commit({ once }: Write = {}): Promise<WriteResult[]> {
+  commit(options: Write = {}): Promise<WriteResult[]> {
     // The writes stay, so that the caller can commit them again after an UnknownOutcome.
-    return this.run([...this.#writes], once);
+    return this.run([...this.#writes], options);
   }
 
-  protected submit(make: () => PendingWrite): void {
+  protected submit(limits: Limits, make: () => PendingWrite): void {
+    refuse(limits);
     const write = make();
     if (write.once !== undefined)
       throw new InvalidCommand("a block has one key for all of its writes; pass `once` to `commit`");
@@ -35,16 +37,26 @@ export class Block extends Writes<"collects"> {
 export class Batch extends Writes<"collects"> {
   readonly #writes: PendingWrite[] = [];
 
-  constructor(private readonly run: (writes: PendingWrite[]) => Promise<(WriteResult | LianaError)[]>) {
+  constructor(
+    private readonly run: (writes: PendingWrite[], limits?: Limits) => Promise<(WriteResult | LianaError)[]>,
+  ) {
     super();
   }
 
   /** Gives each write's result or error, in order. Look at them: a failed write rejects nothing. */
-  send(): Promise<(WriteResult | LianaError)[]> {
-    return this.run(this.#writes.splice(0));
+  send(limits?: Limits): Promise<(WriteResult | LianaError)[]> {
+    return this.run(this.#writes.splice(0), limits);
   }
 
-  protected submit(make: () => PendingWrite): void {
+  protected submit(limits: Limits, make: () => PendingWrite): void {
+    refuse(limits);
     this.#writes.push(make());
   }
+}
+
+function refuse({ timeoutMs, signal }: Limits): void {
+  if (timeoutMs !== undefined || signal)
+    throw new InvalidCommand(
+      "these writes are sent together; pass `timeoutMs` or `signal` to `commit` or `send`",
+    );
 }

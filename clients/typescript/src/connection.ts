@@ -4,7 +4,7 @@ import { type Socket, connect, isIP } from "node:net";
 import { type ConnectionOptions, connect as connectTls } from "node:tls";
 import { Stopwatch } from "./attempts.js";
 import { NoAnswer, Overloaded, errorFor } from "./errors.js";
-import type { Progress } from "./monitor.js";
+import { type Progress, TICK_MS } from "./monitor.js";
 import { Parser, encode } from "./resp.js";
 import { withRevocationLists } from "./revocations.js";
 import { type Reply, infoField } from "./wire.js";
@@ -20,6 +20,15 @@ const HANDSHAKE_MS = 20_000;
 
 /** A follower takes a connection's writes for only 45 s after its last lease, so no proxy can hold one for long. */
 const RENEW_LEASE_MS = 15_000;
+
+/** A firewall, or a freeze of the process, may have ended a connection that has been idle for this long. */
+const IDLE_MS = 1000;
+
+/**
+ * Such a connection is replaced if its next command gets no reply in this many ticks, and two round trips. Ticks are
+ * counted, so that a client that was itself stalled gives up nothing.
+ */
+const TICKS_IN_DOUBT = 5;
 
 export const SOCKET_TIMEOUT_MS = 6000;
 
@@ -52,9 +61,12 @@ export interface Call {
   /** How many replies come before the one that counts: those to MULTI and to a block's writes. */
   readonly acknowledgments: number;
   readonly chooseSecond?: ChooseSecond;
-  readonly settle: (outcome: Outcome) => void;
+  settle: (outcome: Outcome) => void;
+  /** For a call that was settled before its attempt ended. */
+  onLateEnd?: () => void;
   attempts: number;
   isSettled: boolean;
+  wasSent: boolean;
 }
 
 export type Attempt = {
@@ -86,7 +98,12 @@ export class Connection {
   #timer?: NodeJS.Timeout;
   /** No command leaves until the handshake is answered, so any that fail before then were not sent. */
   #handshakeRepliesLeft: number;
-  #unsent: (string | Buffer)[] = [];
+  /** This is the wall clock's time, which goes on while the machine is suspended. */
+  #usedAt = Date.now();
+  #greetedAt = 0;
+  #roundTripMs = 0;
+  #doubt?: NodeJS.Timeout;
+  #unsent: Attempt[] = [];
   #waiting: Attempt[] = [];
   /** Each ticket has its item's position in the reply, unless it replaces the whole reply. */
   readonly #tickets = new Map<number, { attempt: Attempt; place?: number }>();
@@ -98,6 +115,8 @@ export class Connection {
     /** The region that the follower must be in. An address can move, and a ONCE key is good in one region only. */
     private readonly region: string | undefined,
     private readonly needsLease: boolean,
+    /** Takes the calls that are still awaited, if the connection turns out to have died while it was idle. */
+    private readonly resend: (calls: Call[]) => void,
   ) {
     const { username, password, tls, connectionName } = options;
     const { host, port } = split(origin.address);
@@ -131,6 +150,7 @@ export class Connection {
           );
           this.#listen(connectTimeout);
         }
+        this.#greetedAt = performance.now();
         this.#socket.write(handshake.map(encode).join(""));
       } catch (error) {
         this.close(error as Error, error as Error);
@@ -139,35 +159,73 @@ export class Connection {
   }
 
   send(call: Call): void {
+    if (this.#waiting.length === 0 && this.#unsent.length === 0) this.#doubtIfIdle();
     call.attempts++;
     this.progress.sent++;
-    this.#waiting.push(newAttempt(call, performance.now()));
     // A tick comes after the promises that are ready have run, so all of their commands share a packet.
-    if (this.#unsent.push(call.command) === 1) process.nextTick(() => this.#flush());
+    if (this.#unsent.push(newAttempt(call, performance.now())) === 1) process.nextTick(() => this.#flush());
     this.#timer ??= setTimeout(() => this.#checkDeadline(), this.#timeout);
   }
 
   /** The attempts that have no answer yet, oldest first. */
   attempts(): Set<Attempt> {
-    return new Set([...[...this.#tickets.values()].map(({ attempt }) => attempt), ...this.#waiting]);
+    return new Set([
+      ...[...this.#tickets.values()].map(({ attempt }) => attempt),
+      ...this.#waiting,
+      ...this.#unsent,
+    ]);
   }
 
   close(cause: Error, refusal?: Error): void {
-    if (this.isClosed) return;
+    for (const attempt of this.#hangUp())
+      this.#finish(attempt, refusal ?? new NoAnswer(this.origin.address, cause, attempt.call.wasSent));
+  }
+
+  #doubtIfIdle(): void {
+    const now = Date.now();
+    if (Math.abs(now - this.#usedAt) >= IDLE_MS && !this.#tickets.size && !this.#handshakeRepliesLeft) {
+      // A write waits for a new lease, so it is not sent on a dead connection, to an unknown end.
+      this.#leased = undefined;
+      this.#awaitSignOfLife(TICKS_IN_DOUBT + Math.floor((2 * this.#roundTripMs) / TICK_MS));
+    }
+    this.#usedAt = now;
+  }
+
+  #awaitSignOfLife(ticks: number): void {
+    if (ticks > 0) this.#doubt = setTimeout(() => this.#awaitSignOfLife(ticks - 1), TICK_MS);
+    else this.#giveUp();
+  }
+
+  #giveUp(): void {
+    const calls = [...this.#hangUp()].map(({ call }) => call);
+    for (const call of calls) {
+      call.attempts--;
+      call.onLateEnd?.();
+    }
+    this.progress.finished += calls.length;
+    this.resend(calls.filter((call) => !call.isSettled));
+  }
+
+  #lose(cause: Error): void {
+    if (this.#doubt) this.#giveUp();
+    else this.close(cause);
+  }
+
+  /** Returns the attempts that had no answer. */
+  #hangUp(): Iterable<Attempt> {
+    if (this.isClosed) return [];
     this.isClosed = true;
     // A reset makes the kernel drop what it has not delivered. It could otherwise deliver a write after a long
     // partition, when the write's ONCE key has expired.
     if (this.#handshakeRepliesLeft === 0 && this.#tcp.readyState === "open") this.#tcp.resetAndDestroy();
     this.#socket.destroy();
     clearTimeout(this.#timer);
-    this.progress.replied += this.#waiting.length;
-    for (const attempt of this.attempts())
-      this.#finish(
-        attempt,
-        refusal ?? new NoAnswer(this.origin.address, cause, this.#handshakeRepliesLeft === 0),
-      );
-    this.#waiting = [];
+    this.#doubt = void clearTimeout(this.#doubt);
+    this.progress.replied += this.#waiting.length + this.#unsent.length;
+    const attempts = this.attempts();
+    [this.#waiting, this.#unsent] = [[], []];
     this.#tickets.clear();
+    return attempts;
   }
 
   /** Returns the function that takes each read's bytes. */
@@ -176,9 +234,11 @@ export class Connection {
       if (this.isClosed) return;
       if (this.#handshakeRepliesLeft > 0) this.#takeHandshake(reply);
       else if (isPush) this.#takePush(reply[1], reply[2]);
-      else this.#takeReply(reply);
+      else if (this.#waiting.length > 0) this.#takeReply(reply);
+      else this.#takeLease();
     });
     return (chunk) => {
+      if (this.#doubt) this.#doubt = void clearTimeout(this.#doubt);
       try {
         parser.feed(chunk);
       } catch (error) {
@@ -191,8 +251,8 @@ export class Connection {
   #listen(connectTimeout: number): void {
     this.#socket.setTimeout(connectTimeout);
     this.#socket.on("timeout", () => this.close(new Error("it took too long to connect")));
-    this.#socket.on("error", (error) => this.close(error));
-    this.#socket.on("close", () => this.close(new Error("it closed the connection")));
+    this.#socket.on("error", (error) => this.#lose(error));
+    this.#socket.on("close", () => this.#lose(new Error("it closed the connection")));
   }
 
   #takeHandshake(reply: Reply): void {
@@ -202,6 +262,7 @@ export class Connection {
     if (this.#opened.elapsedMs() > HANDSHAKE_MS) return this.close(new Error("it took too long to connect"));
     if (this.region && this.#handshakeRepliesLeft === 1 && infoField(reply, "region") !== this.region)
       return this.close(new Error(`it is no longer in the region '${this.region}'`));
+    this.#roundTripMs ||= performance.now() - this.#greetedAt;
     if (--this.#handshakeRepliesLeft > 0) return;
     this.#socket.setTimeout(0);
     this.#flush();
@@ -244,7 +305,8 @@ export class Connection {
     call.attempts--;
     this.progress.finished++;
     if (error instanceof Overloaded) this.progress.overloaded++;
-    if (call.isSettled || (error && call.attempts > 0)) return;
+    if (call.isSettled) return call.onLateEnd?.();
+    if (error && call.attempts > 0) return;
     call.isSettled = true;
     call.settle({ error, reply, origin: this.origin });
   }
@@ -254,7 +316,18 @@ export class Connection {
       return;
     if (this.needsLease && (this.#leased?.elapsedMs() ?? Infinity) > RENEW_LEASE_MS)
       return this.#renewLease();
-    const commands = this.#unsent;
+    const commands: (string | Buffer)[] = [];
+    for (const attempt of this.#unsent) {
+      if (attempt.call.isSettled) {
+        // Nobody awaits it, and its caller may have been told that it was never sent.
+        this.progress.replied++;
+        this.#finish(attempt, undefined);
+      } else {
+        attempt.call.wasSent = true;
+        this.#waiting.push(attempt);
+        commands.push(attempt.call.command);
+      }
+    }
     this.#unsent = [];
     let [start, size] = [0, 0];
     commands.forEach((command, at) => {
@@ -266,19 +339,18 @@ export class Connection {
 
   /** Nothing is sent until the reply, so the follower knows how old the later writes can be. */
   #renewLease(): void {
-    const asked = (this.#leased = new Stopwatch());
+    this.#leased = new Stopwatch();
     this.#awaitsLease = true;
-    // An older follower replies with an error, and takes writes without a lease.
-    const settle = () => {
-      this.#awaitsLease = false;
-      if (asked.elapsedMs() > HANDSHAKE_MS) this.close(new Error("it took too long to renew the lease"));
-      this.#flush();
-    };
-    const command = encode(["CLIENT", "LEASE"]);
-    const call = { command, hasItems: false, acknowledgments: 0, settle, attempts: 1, isSettled: false };
-    const firstUnsent = this.#waiting.length - this.#unsent.length;
-    this.#waiting.splice(firstUnsent, 0, newAttempt(call, this.#waiting[firstUnsent]!.sentAt));
-    this.#socket.write(command);
+    this.#socket.write(encode(["CLIENT", "LEASE"]));
+  }
+
+  /** An older follower replies with an error, and takes writes without a lease. */
+  #takeLease(): void {
+    if (!this.#awaitsLease) return this.close(new Error("it replied to no command"));
+    this.#awaitsLease = false;
+    if (this.#leased!.elapsedMs() > HANDSHAKE_MS)
+      this.close(new Error("it took too long to renew the lease"));
+    this.#flush();
   }
 
   #write(commands: (string | Buffer)[]): void {

@@ -1,6 +1,7 @@
 // Keeps two connections to each follower, and hedges the reads that wait for a late follower.
 
-import { type ChooseSecond, Connection, type Outcome, type SocketOptions } from "./connection.js";
+import { type Call, type ChooseSecond, Connection, type Outcome, type SocketOptions } from "./connection.js";
+import type { Deadline } from "./deadline.js";
 import { InvalidCommand } from "./errors.js";
 import { Monitor, Progress, TICK_MS } from "./monitor.js";
 import { encode, sizeOf } from "./resp.js";
@@ -39,6 +40,7 @@ export class Connections {
     chooseSecond?: ChooseSecond,
     queued?: Queued,
     region?: string,
+    deadline?: Deadline,
   ): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
     if (sizeOf(queued ? [...queued.flat(), ...words] : words) > MAX_COMMAND_BYTES)
@@ -48,17 +50,24 @@ export class Connections {
       ? Buffer.concat([...queued, words].map((it) => Buffer.from(encode(it))))
       : encode(words);
     const hasItems = words[0] === "READ";
+    if (deadline?.hasPassed)
+      return Promise.resolve({ error: deadline.error(false), reply: null, origin: { address } });
     if (chooseSecond && !this.#nextTick) this.#scheduleTick();
     return new Promise((settle) => {
-      this.#connection(address, kind, region).send({
+      const acknowledgments = queued?.length ?? 0;
+      const call: Call = {
         command,
         hasItems,
-        acknowledgments: queued?.length ?? 0,
+        acknowledgments,
         chooseSecond,
         settle,
         attempts: 0,
         isSettled: false,
-      });
+        wasSent: false,
+      };
+      this.#connection(address, kind, region).send(call);
+      const forget = deadline?.listen(() => this.#cutShort(call, address, kind, deadline));
+      if (forget) call.settle = (outcome) => (forget(), settle(outcome));
     });
   }
 
@@ -66,6 +75,17 @@ export class Connections {
     this.#closed = true;
     for (const connection of Object.values(this.#byKind).flatMap((all) => [...all.values()]))
       connection.close(new Error("the client was closed"));
+  }
+
+  #cutShort(call: Call, address: string, kind: ConnectionKind, deadline: Deadline): void {
+    call.isSettled = true;
+    if (call.wasSent) deadline.stragglers.push(new Promise((ended) => (call.onLateEnd = ended)));
+    call.settle({ error: deadline.error(call.wasSent), reply: null, origin: { address } });
+    // Callers that always leave early would never learn that a follower has stalled. A ping shows it.
+    const { sent, replied } = this.monitor.progress(address);
+    if (kind !== "write" || this.#closed || replied < sent) return;
+    void this.send(address, "read", ["PING"]);
+    if (!this.#nextTick) this.#scheduleTick();
   }
 
   #connection(address: string, kind: ConnectionKind, region?: string): Connection {
@@ -79,6 +99,7 @@ export class Connections {
         progress,
         kind === "seed" ? undefined : this.#region,
         kind === "write",
+        (calls) => calls.forEach((call) => this.#connection(address, kind).send(call)),
       );
       this.#byKind[kind].set(address, connection);
     }

@@ -23,6 +23,25 @@ export class Unavailable extends LianaError {
   override readonly code = "UNAVAILABLE";
 }
 
+/** The caller has stopped waiting. A write that ends so was never sent, or was refused. */
+export abstract class CutShort extends Unavailable {
+  constructor(
+    message: string,
+    readonly sent: boolean,
+    cause: unknown,
+  ) {
+    super(message, cause === undefined ? undefined : { cause });
+  }
+}
+
+/** The call's `timeoutMs` ran out, or its signal from `AbortSignal.timeout`. */
+export class TimedOut extends CutShort {}
+
+/** The call's `signal` was aborted, with the reason in `cause`. It has the name that Node gives to such errors. */
+export class Aborted extends CutShort {
+  override readonly name = "AbortError";
+}
+
 /** The cluster is shedding load. A refused write never takes effect. */
 export class Overloaded extends LianaError {
   override readonly code = "OVERLOADED";

@@ -8,7 +8,8 @@
 import { randomInt } from "node:crypto";
 import type { Calls } from "./calls.js";
 import { type Position, decodeCursor, encodeCursor, encodePosition, positionOf, spell } from "./cursor.js";
-import { InvalidCommand, Trimmed } from "./errors.js";
+import { Deadline, type Limits } from "./deadline.js";
+import { InvalidCommand, TimedOut, Trimmed } from "./errors.js";
 import { type Change, exact } from "./values.js";
 import { type Reply, type Word, infoField, intOption } from "./wire.js";
 
@@ -16,11 +17,14 @@ import { type Reply, type Word, infoField, intOption } from "./wire.js";
 const LONGEST_BLOCK_MS = 3000;
 /** A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long. */
 const FOLLOWER_MS = 30_000;
+/** A poll leaves its request to the next poll, if that overruns the timeout by this much. */
+const POLL_SLACK_MS = 250;
 /** How many XINFO commands are in flight. At 64, a follower would hold up the whole connection. */
 const INFO_WINDOW = 32;
 const BEGINNING: Position = { version: 0n, sequence: 0n };
 
-export interface ChangesOptions {
+/** `timeoutMs` limits only the opening of the feed. The `signal` also ends its iterations and polls. */
+export interface ChangesOptions extends Limits {
   /** Without a cursor: "now" (the default), "oldest" (whatever is still kept) or "beginning" (all, or `Trimmed`). */
   start?: "now" | "oldest" | "beginning";
   /** One request fetches at most this many changes of each shard: 1,000 by default. */
@@ -41,34 +45,55 @@ export class Changes implements AsyncIterable<Change> {
   #fetched: Entry[] = [];
   /** Concurrent callers share one request, or they would get the same changes. */
   #fetching?: Promise<void>;
+  /** The error of the last request, until a caller has got it. Its own caller may have left. */
+  #failure?: unknown;
 
   private constructor(
     private readonly calls: Calls,
     private readonly cluster: { id: string; shards: number },
     private readonly pageSize: bigint,
     private readonly longestBlockMs: number,
+    private readonly signal?: AbortSignal,
   ) {
     this.#streams = Array.from({ length: cluster.shards }, (_, shard) => `changes:${shard}`);
   }
 
   /** Use `Client.changes`. */
-  static async open(
+  static open(
     calls: Calls,
     cursor: string | undefined,
-    { start = "now", pageSize = 1000 }: ChangesOptions,
+    options: ChangesOptions,
     socketTimeout: number,
+  ): Promise<Changes> {
+    return Deadline.run(options, (deadline) =>
+      Changes.#open(calls, cursor, options, socketTimeout, deadline),
+    );
+  }
+
+  static async #open(
+    calls: Calls,
+    cursor: string | undefined,
+    { start = "now", pageSize = 1000, signal }: ChangesOptions,
+    socketTimeout: number,
+    deadline?: Deadline,
   ): Promise<Changes> {
     if (!["now", "oldest", "beginning"].includes(start))
       throw new InvalidCommand(`start must be 'now', 'oldest' or 'beginning', not '${start}'`);
     if (pageSize < 1) throw new InvalidCommand("pageSize must be at least 1");
     // The cluster may have been replaced since the client found its followers.
-    const info = await calls.ask(0n, "write", ["INFO"]);
+    const info = await calls.ask(0n, "write", ["INFO"], { deadline });
     const cluster = { id: infoField(info, "cluster_id"), shards: Number(infoField(info, "shards")) };
     // A longer wait would look like a silent follower.
-    const feed = new Changes(calls, cluster, exact(pageSize), Math.min(LONGEST_BLOCK_MS, socketTimeout / 2));
+    const feed = new Changes(
+      calls,
+      cluster,
+      exact(pageSize),
+      Math.min(LONGEST_BLOCK_MS, socketTimeout / 2),
+      signal,
+    );
     if (cursor !== undefined) feed.#positions = decodeCursor(cursor, cluster.id, cluster.shards);
     else if (start === "beginning") feed.#positions = Array(cluster.shards).fill(BEGINNING);
-    else feed.#positions = await feed.#findEnds(start);
+    else feed.#positions = await (deadline?.race(feed.#findEnds(start)) ?? feed.#findEnds(start));
     return feed;
   }
 
@@ -81,19 +106,24 @@ export class Changes implements AsyncIterable<Change> {
   }
 
   /** Gives the next changes, or an empty array if none comes within about `timeoutMs`. */
-  async poll(timeoutMs = 1000): Promise<Change[]> {
-    const deadline = performance.now() + timeoutMs;
-    while (this.#fetched.length === 0) {
-      await this.#fetch(deadline - performance.now());
-      if (performance.now() >= deadline) break;
+  async poll(timeoutMs = 1000, { signal = this.signal }: Pick<Limits, "signal"> = {}): Promise<Change[]> {
+    const until = performance.now() + timeoutMs;
+    try {
+      while (this.#fetched.length === 0) {
+        const waitMs = Math.max(until - performance.now(), 0);
+        await this.#fetch(waitMs, { timeoutMs: waitMs + POLL_SLACK_MS, signal });
+        if (performance.now() >= until) break;
+      }
+    } catch (error) {
+      if (signal?.aborted || !(error instanceof TimedOut)) throw error;
     }
     return Array.from({ length: this.#fetched.length }, () => this.#take());
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Change, never> {
     for (;;) {
-      if (this.#fetched.length > 0) yield this.#take();
-      else await this.#fetch(Infinity);
+      if (this.#fetched.length > 0 && !this.signal?.aborted) yield this.#take();
+      else await this.#fetch(Infinity, { signal: this.signal });
     }
   }
 
@@ -104,8 +134,18 @@ export class Changes implements AsyncIterable<Change> {
     return change;
   }
 
-  #fetch(waitMs: number): Promise<void> {
-    return (this.#fetching ??= this.#readPage(waitMs).finally(() => (this.#fetching = undefined)));
+  async #fetch(waitMs: number, limits: Limits): Promise<void> {
+    await Deadline.run(limits, async (deadline) => {
+      if (deadline?.hasPassed) throw deadline.error(false);
+      if (this.#failure) return;
+      this.#fetching ??= this.#readPage(waitMs)
+        .catch((error) => void (this.#failure = error))
+        .finally(() => (this.#fetching = undefined));
+      await (deadline?.race(this.#fetching) ?? this.#fetching);
+    });
+    const failure = this.#failure;
+    this.#failure = undefined;
+    if (failure) throw failure;
   }
 
   async #readPage(waitMs: number): Promise<void> {

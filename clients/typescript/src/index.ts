@@ -1,5 +1,6 @@
 export { Client, type ClientOptions } from "./client.js";
 export {
+  Aborted,
   Conflict,
   InvalidCommand,
   InvalidToken,
@@ -7,6 +8,7 @@ export {
   NoAuth,
   NoPermission,
   Overloaded,
+  TimedOut,
   Trimmed,
   Unavailable,
   UnknownOutcome,
@@ -16,6 +18,7 @@ export { keyId } from "./keys.js";
 export * as query from "./query.js";
 export type { Query } from "./query.js";
 export type { Batch, Block } from "./collectors.js";
+export type { Limits } from "./deadline.js";
 export type { Changes, ChangesOptions } from "./feed.js";
 export type { Answers, ReadOptions, Session } from "./session.js";
 export type { Expiring, NewLink, ObjectWrite, Placement, Write, WriteResult } from "./writes.js";

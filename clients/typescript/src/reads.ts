@@ -125,12 +125,19 @@ export class Reads {
     const before = fresh ? queries.map((query) => this.#versions.known(query.item)) : undefined;
     const chooseSecond = kind === "read" ? (late: string) => this.#chooseSecond(queries, late) : undefined;
 
-    const { error, reply, origin } = await this.region.send(address, kind, words, chooseSecond);
+    const { error, reply, origin } = await this.region.send(
+      address,
+      kind,
+      words,
+      chooseSecond,
+      undefined,
+      attempts.deadline,
+    );
     if (error) {
       if (namesLaterLoad(error, batch)) throw error;
       // Another follower would miss, and add to the load.
       if (batch.options.failsIfShed && error instanceof Overloaded) throw error;
-      const own = attempts.fork();
+      const own = attempts.fork(attempts.deadline);
       await own.after(origin.address, error);
       await this.#scatter(batch, places, own, discards);
       return this.region.succeeded(own);

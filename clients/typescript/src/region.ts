@@ -3,7 +3,8 @@
 import { Attempts } from "./attempts.js";
 import type { ChooseSecond, Outcome } from "./connection.js";
 import type { Connections, ConnectionKind, Queued } from "./connections.js";
-import { InvalidCommand, NoAnswer } from "./errors.js";
+import type { Deadline } from "./deadline.js";
+import { CutShort, InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
 import { type Reply, type Word, decodeNodes, infoField } from "./wire.js";
@@ -29,8 +30,10 @@ export class Region {
     return this.#router !== undefined;
   }
 
+  /** The search outlives a deadline, or a client whose calls are all in a hurry might never end one. */
   async discover(attempts: Attempts): Promise<void> {
-    this.#router ??= await this.#discover(this.seeds, attempts.fork());
+    const found = this.#discover(this.seeds, attempts.fork(undefined)).then((it) => (this.#router ??= it));
+    await (attempts.deadline?.race(found) ?? found);
   }
 
   /** Gives the means to choose a follower for each id of one attempt. The region must be known. */
@@ -57,16 +60,17 @@ export class Region {
     words: readonly Word[],
     chooseSecond?: ChooseSecond,
     queued?: Queued,
+    deadline?: Deadline,
   ): Promise<Outcome> {
     this.#health.asking(address);
     return this.connections
-      .send(address, kind, words, chooseSecond, queued, this.name)
+      .send(address, kind, words, chooseSecond, queued, this.name, deadline)
       .then(this.#noteOutcome);
   }
 
   readonly #noteOutcome = (outcome: Outcome): Outcome => {
     if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.origin.address);
-    else this.#health.answered(outcome.origin.address);
+    else if (!(outcome.error instanceof CutShort)) this.#health.answered(outcome.origin.address);
     return outcome;
   };
 

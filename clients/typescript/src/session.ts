@@ -1,5 +1,6 @@
 import type { Calls } from "./calls.js";
 import { Batch, Block } from "./collectors.js";
+import { Deadline, type Limits } from "./deadline.js";
 import { LianaError } from "./errors.js";
 import { type Query, page } from "./query.js";
 import { sizeOf } from "./resp.js";
@@ -19,7 +20,8 @@ export function nextRound(writes: readonly PendingWrite[], start: number, window
   return writes.slice(start, end);
 }
 
-export interface ReadOptions {
+/** A walk of a list has `timeoutMs` for each page. */
+export interface ReadOptions extends Limits {
   /** See every write acknowledged to anyone so far. This may cross regions. */
   fresh?: boolean;
   /** See every write acknowledged to anyone longer ago than this. */
@@ -55,18 +57,17 @@ export class Session extends Writes<"sends"> {
   /** Answers any number of queries in one round trip. Those about one list see one version of it. */
   async read<const Q extends readonly Query<unknown>[]>(
     queries: Q,
-    { fresh, maxAgeMs, priority }: ReadOptions = {},
+    options: ReadOptions = {},
   ): Promise<Answers<Q>> {
+    const { fresh, maxAgeMs, priority } = options;
     const words = option("SESSION", this.#token || undefined);
     words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
     // A short MAXAGE is met in the same way as FRESH.
     const kind = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
-    return (await this.calls.read(queries, {
-      kind,
-      words,
-      fresh,
-      failsIfShed: priority !== undefined,
-    })) as Answers<Q>;
+    const read = { kind, words, fresh, failsIfShed: priority !== undefined } as const;
+    return (await Deadline.run(options, (deadline) =>
+      this.calls.read(queries, read, deadline),
+    )) as Answers<Q>;
   }
 
   /** Walks a whole list, newest first. Each link that does not change meanwhile comes exactly once. */
@@ -85,62 +86,82 @@ export class Session extends Writes<"sends"> {
 
   /** Collects writes that take effect all together or not at all. */
   block(): Block {
-    return new Block((writes, once) => this.#inOrder(() => this.#writeBlock(writes, once)));
+    return new Block((writes, { once, ...limits }) =>
+      this.#inOrder(limits, (deadline) => this.#writeBlock(writes, once, deadline)),
+    );
   }
 
   /** Collects independent writes, to be sent together. */
   batch(): Batch {
-    return new Batch((writes) => this.#inOrder(() => this.#writeBatch(writes)));
+    return new Batch((writes, limits) =>
+      this.#inOrder(limits, (deadline) => this.#writeBatch(writes, deadline)),
+    );
   }
 
-  protected async submit<T extends WriteResult>(make: () => PendingWrite<T>): Promise<T> {
+  protected async submit<T extends WriteResult>(limits: Limits, make: () => PendingWrite<T>): Promise<T> {
     const { id, words, once, decode } = make();
-    return this.#inOrder(async () => {
-      const reply = await this.calls.write(id, words, this.#token, once);
+    return this.#inOrder(limits, async (deadline) => {
+      const reply = await this.calls.write(id, words, this.#token, once, deadline);
       this.#token = String(reply[2]);
       return decode(BigInt(reply[0]), BigInt(reply[1]));
     });
   }
 
-  async #writeBlock(writes: readonly PendingWrite[], once?: string): Promise<WriteResult[]> {
+  async #writeBlock(
+    writes: readonly PendingWrite[],
+    once?: string,
+    deadline?: Deadline,
+  ): Promise<WriteResult[]> {
     if (writes.length === 0) return [];
-    const replies = await this.calls.writeBlock(writes, this.#token, once);
+    const replies = await this.calls.writeBlock(writes, this.#token, once, deadline);
     this.#token = String(replies.at(-1)[2]);
     return writes.map((write, at) => write.decode(BigInt(replies[at][0]), BigInt(replies[at][1])));
   }
 
-  async #writeBatch(writes: readonly PendingWrite[]): Promise<(WriteResult | LianaError)[]> {
+  async #writeBatch(
+    writes: readonly PendingWrite[],
+    deadline?: Deadline,
+  ): Promise<(WriteResult | LianaError)[]> {
     const results: (WriteResult | LianaError)[] = [];
     let windows = FIRST_WINDOWS;
     while (results.length < writes.length) {
       const [sent, began] = [nextRound(writes, results.length, windows), performance.now()];
-      const outcomes = await this.calls.writeBatch(sent, this.#token);
+      const outcomes = await this.calls.writeBatch(sent, this.#token, deadline);
       const affordable = (sent.length * ROUND_MS) / (performance.now() - began);
       windows = Math.min(Math.max(Math.floor(affordable / WINDOW_WRITES), 1), MAX_WINDOWS);
       for (const [at, it] of outcomes.entries())
         results.push(it instanceof LianaError ? it : sent[at]!.decode(BigInt(it[0]), BigInt(it[1])));
       for (let start = 0; start < sent.length; start += WINDOW_WRITES) {
-        const saved = outcomes
-          .slice(start, start + WINDOW_WRITES)
-          .filter((it) => !(it instanceof LianaError));
+        const window = outcomes.slice(start, start + WINDOW_WRITES);
+        const saved = window.filter((it) => !(it instanceof LianaError));
+        if (saved.length === 0) continue;
         const tokens = new Set(saved.map((reply) => String(reply[2])));
         // These writes were sent without the tokens of the round's earlier windows.
         if (start > 0 && this.#token) tokens.add(this.#token);
-        if (tokens.size > 0) await this.#adoptTokens(sent[start]!.id, [...tokens]);
+        // The follower of a write that was saved is known to answer.
+        await this.#adoptTokens(sent[start + window.indexOf(saved[0])]!.id, [...tokens], deadline);
       }
     }
     return results;
   }
 
   /** The writes of a batch each give a token that lacks the others, so the follower merges them. */
-  async #adoptTokens(id: bigint, tokens: string[]): Promise<void> {
+  async #adoptTokens(id: bigint, tokens: string[], deadline?: Deadline): Promise<void> {
     // Joined tokens cover the same writes. They stay if no follower answers, so the results are not lost.
     const joined = tokens.join(".");
-    this.#token = tokens.length > 1 ? await this.calls.mergeTokens(id, tokens).catch(() => joined) : joined;
+    this.#token =
+      tokens.length > 1 ? await this.calls.mergeTokens(id, tokens, deadline).catch(() => joined) : joined;
   }
 
   /** Runs after the session's earlier writes, so that its token covers them and stays short. */
-  #inOrder<T>(write: () => Promise<T>): Promise<T> {
-    return (this.#lastWrite = this.#lastWrite.then(write, write));
+  #inOrder<T>(limits: Limits | undefined, write: (deadline?: Deadline) => Promise<T>): Promise<T> {
+    return Deadline.run(limits, (deadline) => {
+      const [earlier, run] = [this.#lastWrite, () => write(deadline)];
+      if (!deadline) return (this.#lastWrite = earlier.then(run, run));
+      // A write that is out of time sends nothing, so it needs no turn.
+      const written = deadline.race(earlier).then(run, run);
+      this.#lastWrite = Promise.allSettled([earlier, written]).then(() => Promise.all(deadline.stragglers));
+      return written;
+    });
   }
 }

@@ -1,6 +1,7 @@
 // The write commands, spelled once for sessions, blocks and batches.
 
 import { randomInt } from "node:crypto";
+import type { Limits } from "./deadline.js";
 import {
   type Added,
   type Changed,
@@ -13,7 +14,7 @@ import {
 } from "./values.js";
 import { type Word, bytes, intOption, option } from "./wire.js";
 
-export interface Write {
+export interface Write extends Limits {
   /** Each write makes up its own ONCE key. Pass one to make a retry of your own safe too. */
   once?: string;
 }
@@ -61,11 +62,14 @@ type Returns<T> = { sends: Promise<T>; collects: void };
 
 export abstract class Writes<Mode extends "sends" | "collects"> {
   /** `make` throws if the input is bad. */
-  protected abstract submit<T extends WriteResult>(make: () => PendingWrite<T>): Returns<T>[Mode];
+  protected abstract submit<T extends WriteResult>(
+    limits: Limits,
+    make: () => PendingWrite<T>,
+  ): Returns<T>[Mode];
 
   /** Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`. */
   addObject(type: string, data: Data, placement: Placement & Expiring = {}): Returns<Added>[Mode] {
-    return this.submit(() =>
+    return this.submit(placement, () =>
       placed(["OBJ.ADD", type, bytes(data), ...ttl(placement)], placement, (id, version) => ({
         id,
         version,
@@ -75,37 +79,35 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
 
   /** Gives an id as `addObject` would, but with no object yet, so that a block can name it. */
   newId(placement: Placement = {}): Returns<bigint>[Mode] {
-    return this.submit(() => placed(["OBJ.NEWID"], placement, (id) => id));
+    return this.submit(placement, () => placed(["OBJ.NEWID"], placement, (id) => id));
   }
 
   /** Creates or replaces the object with your id. */
   putObject(id: Int, type: string, data: Data, options: ObjectWrite & Expiring = {}): Returns<Put>[Mode] {
-    return this.submit(() => write("OBJ.PUT", id, [type, bytes(data), ...ttl(options)], options, put));
+    return this.submit(options, () =>
+      write("OBJ.PUT", id, [type, bytes(data), ...ttl(options)], options, put),
+    );
   }
 
   /** Replaces an existing object's data. */
   updateObject(id: Int, data: Data, options: ObjectWrite = {}): Returns<Changed>[Mode] {
-    return this.submit(() => write("OBJ.UPDATE", id, [bytes(data)], options, changed));
+    return this.submit(options, () => write("OBJ.UPDATE", id, [bytes(data)], options, changed));
   }
 
   /** Applies a JSON merge patch (RFC 7396) to an existing object's JSON. */
   mergeObject(id: Int, patch: Data, options: ObjectWrite = {}): Returns<Changed>[Mode] {
-    return this.submit(() => write("OBJ.MERGE", id, [bytes(patch)], options, changed));
+    return this.submit(options, () => write("OBJ.MERGE", id, [bytes(patch)], options, changed));
   }
 
   /** Deletes an object, and leaves its links. */
   deleteObject(id: Int, options: ObjectWrite = {}): Returns<Changed>[Mode] {
-    return this.submit(() => write("OBJ.DEL", id, [], options, changed));
+    return this.submit(options, () => write("OBJ.DEL", id, [], options, changed));
   }
 
   /** Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds. */
-  addLink(
-    id1: Int,
-    type: string,
-    id2: Int,
-    { time, data = "", ifAbsent, keep, once }: NewLink = {},
-  ): Returns<Put>[Mode] {
-    return this.submit(() => {
+  addLink(id1: Int, type: string, id2: Int, options: NewLink = {}): Returns<Put>[Mode] {
+    const { time, data = "", ifAbsent, keep, once } = options;
+    return this.submit(options, () => {
       const rest = [type, exact(id2), ...intOption("TIME", time), "DATA", bytes(data)];
       rest.push(...intOption("KEEP", keep), ...(ifAbsent ? ["NX"] : []));
       return write("LINK.ADD", id1, rest, { once }, put);
@@ -120,26 +122,30 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
     delta: Int = 1,
     options: Write = {},
   ): Returns<Incremented>[Mode] {
-    return this.submit(() => write("LINK.INCR", id1, [type, exact(id2), exact(delta)], options, incremented));
+    return this.submit(options, () =>
+      write("LINK.INCR", id1, [type, exact(id2), exact(delta)], options, incremented),
+    );
   }
 
   deleteLink(id1: Int, type: string, id2: Int, options: Write = {}): Returns<Changed>[Mode] {
-    return this.submit(() => write("LINK.DEL", id1, [type, exact(id2)], options, changed));
+    return this.submit(options, () => write("LINK.DEL", id1, [type, exact(id2)], options, changed));
   }
 
   /** Moves a link to another of id1's lists, in one step. */
   retypeLink(id1: Int, type: string, id2: Int, newType: string, options: Write = {}): Returns<Changed>[Mode] {
-    return this.submit(() => write("LINK.RETYPE", id1, [type, exact(id2), newType], options, changed));
+    return this.submit(options, () =>
+      write("LINK.RETYPE", id1, [type, exact(id2), newType], options, changed),
+    );
   }
 
   /** Deletes all of a list's links, and their inverses, in the background. Not for blocks. */
   clearLinks(id1: Int, type: string, options: Write = {}): Returns<Cleared>[Mode] {
-    return this.submit(() => write("LINK.CLEAR", id1, [type], options, cleared));
+    return this.submit(options, () => write("LINK.CLEAR", id1, [type], options, cleared));
   }
 
   /** Deletes an object at once, and clears all of its lists in the background. Not for blocks. */
   purgeObject(id: Int, options: Write = {}): Returns<Changed>[Mode] {
-    return this.submit(() => write("OBJ.PURGE", id, [], options, changed));
+    return this.submit(options, () => write("OBJ.PURGE", id, [], options, changed));
   }
 }
 

@@ -14,9 +14,9 @@
 //! The replicas in the client's region collect too, by [watching](crate::outbox::watches) each other, and usually finish first.
 //!
 //! A collection is only in memory, and only the reply depends on it. If a leader fails or a receipt is lost, the
-//! outbox still completes the block, and the client gets `UNKNOWN`.
+//! outbox still completes the block, and the client gets `UNKNOWN` [once the receipt is known to be lost](crate::outbox::overdue).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::block::BlockReceipt;
 use liana_model::command::{Outcome, Receipt};
@@ -29,13 +29,15 @@ use crate::block_progress::{BlockProgress, CollectionId, PartId};
 use crate::forwarding::Router;
 use crate::outbox::{OutboxSender, Row, Waiter};
 use crate::recipient::Recipient;
-use crate::timeouts::OUTBOX_REPLY_EXPIRY;
+use crate::timeouts::{OUTBOX_REPLY_EXPIRY, RESULT_OVERDUE};
 
 /// The blocks and parts of one worker whose replies are not complete.
 #[derive(Default)]
 pub struct BlockCollector {
     collections: BTreeMap<CollectionId, Collection>,
     awaited_parts: Map<PartId, CollectionId>,
+    /// The parts whose receipts this leader has yet to send to those who delivered them.
+    owed_parts: BTreeSet<PartId>,
     next_id: CollectionId,
 }
 
@@ -43,8 +45,8 @@ pub struct BlockCollector {
 pub struct NewCollection {
     pub shard: ShardId,
     pub recipients: Recipients,
-    /// For a part, the sequence number with which it came.
-    pub part_sequence: Option<u64>,
+    /// It is `None` on the coordinator.
+    pub part: Option<PartId>,
     pub block: PendingBlock,
     /// What kind of row the block's own parts are.
     pub row: Row,
@@ -55,8 +57,8 @@ type Recipients = SmallVec<[Recipient; 1]>;
 struct Collection {
     shard: ShardId,
     recipients: Recipients,
-    /// On a participant, the sequence number with which the part came.
-    part_sequence: Option<u64>,
+    /// It is `None` on the coordinator.
+    part: Option<PartId>,
     receipt: BlockReceipt,
     /// See [`PendingBlock::reply`].
     reply: Option<Receipt>,
@@ -65,6 +67,12 @@ struct Collection {
     /// How many receipts of writes and of parts have yet to come.
     missing: usize,
     since: Millis,
+}
+
+impl Collection {
+    fn is_owed(&self) -> bool {
+        self.recipients.iter().any(|recipient| matches!(recipient, Recipient::Proposer(_)))
+    }
 }
 
 enum End {
@@ -86,7 +94,7 @@ impl BlockCollector {
         let NewCollection {
             shard,
             recipients,
-            part_sequence,
+            part,
             block: PendingBlock { writes, parts, reply },
             row,
         } = new;
@@ -106,10 +114,11 @@ impl BlockCollector {
         self.next_id += 1;
         self.awaited_parts
             .extend(parts.iter().map(|&(participant, sequence)| ((shard, participant, sequence), id)));
+        self.owed_parts.extend(part.filter(|_| interest.is_owed));
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();
         let collection =
-            Collection { shard, recipients, part_sequence, receipt, reply, parts, missing, since };
+            Collection { shard, recipients, part, receipt, reply, parts, missing, since };
         self.collections.insert(id, collection);
         for (index, result) in writes {
             match result {
@@ -130,8 +139,23 @@ impl BlockCollector {
 
     /// Whether any reply is incomplete that only this leader is sure to send.
     pub fn owes_receipts(&self) -> bool {
-        let mut recipients = self.collections.values().flat_map(|collection| &collection.recipients);
-        recipients.any(|recipient| matches!(recipient, Recipient::Proposer(_)))
+        self.collections.values().any(Collection::is_owed)
+    }
+
+    /// The last row, of those up to `applied`, such that this leader owes the receipt of no part up to it.
+    pub fn receipts_sent_through(&self, (source, shard): (ShardId, ShardId), applied: u64) -> u64 {
+        fail::fail_point!("pending-receipt-given-up", |_| applied);
+        let first_owed = self.owed_parts.range((source, shard, 0)..=(source, shard, applied)).next();
+        first_owed.map_or(applied, |&(.., sequence)| sequence.saturating_sub(1))
+    }
+
+    /// The parts for whose receipts such a reply has long been waiting.
+    pub fn overdue_parts(&self, now: Now) -> impl Iterator<Item = PartId> {
+        let overdue = self.collections.values().take_while(move |it| now.since(it.since) > RESULT_OVERDUE);
+        let parts = overdue
+            .filter(|it| it.is_owed())
+            .flat_map(|it| it.parts.iter().map(|&(participant, sequence)| (it.shard, participant, sequence)));
+        parts.filter(|part| self.awaited_parts.contains_key(part))
     }
 
     /// Takes in the receipts that have arrived, and sends the replies that they complete.
@@ -197,12 +221,15 @@ impl BlockCollector {
     }
 
     fn finish(&mut self, id: CollectionId, end: End, router: &mut Router) {
-        let Collection { shard, recipients, part_sequence, receipt, reply, parts, .. } =
+        let Collection { shard, recipients, part, receipt, reply, parts, .. } =
             self.collections.remove(&id).expect("the caller has found the collection");
         for (participant, sequence) in parts {
             self.awaited_parts.remove(&(shard, participant, sequence));
         }
-        let outcome = match (part_sequence, end) {
+        if let Some(part) = &part {
+            self.owed_parts.remove(part);
+        }
+        let outcome = match (part.map(|(.., sequence)| sequence), end) {
             (Some(sequence), End::Complete) => Outcome::PartApplied { sequence, receipt: Some(receipt) },
             (Some(sequence), End::Rejected(rejection)) => Outcome::PartRejected { sequence, rejection },
             (Some(sequence), End::Unknown) => Outcome::PartApplied { sequence, receipt: None },

@@ -49,6 +49,17 @@ impl OutboxRequest {
     /// Stands for the attempt in an outcome that a successor has [passed on](Router::pass_to_predecessor).
     pub const PASSED_ON: u16 = u16::MAX;
 
+    /// Stands for the round in a question about [overdue](crate::outbox::overdue) results. It is no probe's, and no load's.
+    const ABOUT_RESULTS: Option<NonZeroU32> = NonZeroU32::new(4);
+
+    pub fn about_results(source: ShardId, attempt: u16) -> OutboxRequest {
+        OutboxRequest { source, attempt, probe_round: OutboxRequest::ABOUT_RESULTS }
+    }
+
+    pub fn is_about_results(self) -> bool {
+        self.probe_round == OutboxRequest::ABOUT_RESULTS
+    }
+
     /// A command of a [bulk load](crate::loads). A probe's round is odd, so this has an even number in its place.
     pub fn of_load(source: ShardId, attempt: u16, id: u32) -> OutboxRequest {
         OutboxRequest { source, attempt, probe_round: NonZeroU32::new(id << 2 | 2) }
@@ -56,7 +67,7 @@ impl OutboxRequest {
 
     /// What identifies the request, if it is a load's.
     pub fn load_request(self) -> Option<u32> {
-        self.probe_round.map(NonZeroU32::get).filter(|id| id.is_multiple_of(2))
+        self.probe_round.map(NonZeroU32::get).filter(|id| id % 4 == 2)
     }
 
     pub fn encode(self) -> u64 {

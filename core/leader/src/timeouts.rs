@@ -52,6 +52,15 @@ pub const OUTBOX_RESEND: Millis = 1200;
 /// stopped waiting. Delivery of the inverse write continues.
 pub const OUTBOX_REPLY_EXPIRY: Millis = 5000;
 
+/// A leader asks about a confirmed row's result if its client has waited for this long. Nearly all come sooner.
+pub const RESULT_OVERDUE: Millis = 1200;
+
+/// The question is repeated this often, since it is refused or lost until the destination has a primary again.
+pub const RESULT_QUESTION_EVERY: Millis = 200;
+
+/// A result that has been sent may arrive this much later than the answer which says so, because it may go round by a courier.
+pub const RESULT_IN_TRANSIT: Millis = 300;
+
 /// How long a new primary leaves a relayed write to its predecessor, which may need several attempts if the destination is
 /// handing over too. The later rows to that destination wait meanwhile.
 pub const RELAY_LEFT_TO_PREDECESSOR: Millis = 2500;

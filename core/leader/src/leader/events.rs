@@ -3,11 +3,12 @@
 use liana_model::change::Change;
 use liana_model::command::Outcome;
 use liana_model::{Key, Now, ShardId};
-use liana_store::{Applied, Asker, CommandKind, CommandResult, Event, ReplyAddress};
+use liana_store::{Applied, AppliedDelivery, Asker, CommandKind, CommandResult, Event, ReplyAddress};
 
 use super::Leader;
 use crate::blocks::NewCollection;
-use crate::outbox::{Row, Waiter};
+use crate::forwarding::OutboxRequest;
+use crate::outbox::{Row, Waiter, overdue};
 use crate::recipient::Recipient;
 use crate::streams::SendContext;
 
@@ -95,29 +96,43 @@ impl Leader {
                 let block = NewCollection {
                     shard,
                     recipients: recipient.into_iter().collect(),
-                    part_sequence: None,
+                    part: None,
                     block,
                     row,
                 };
                 return self.blocks.begin(block, since, &mut self.outbox, &mut self.router, now);
             }
         };
-        let watchers = match (kind, &outcome) {
-            (CommandKind::Delivery(delivery), Outcome::Delivered(delivered)) => {
+        let watchers = match (kind, &outcome, asker) {
+            (CommandKind::Delivery(delivery), Outcome::Delivered(delivered), _) => {
                 self.outbox.watches.report(shard, delivery, delivered, &mut self.router)
+            }
+            (_, Outcome::Delivered(delivered), Some(Asker::Proposer(reply_to))) => {
+                self.answer_if_about_results(shard, reply_to, delivered.through, now);
+                Vec::new()
             }
             _ => Vec::new(),
         };
         if let Some(recipient) = recipient {
             self.answer(shard, recipient, outcome);
         }
+        let CommandKind::Delivery(AppliedDelivery { source, .. }) = kind else { return };
         for (sequence, block) in parts {
             let watchers =
                 watchers.iter().filter(|&&(watched, _)| watched == sequence).map(|&(_, watcher)| watcher);
             let recipients = recipient.into_iter().chain(watchers).collect();
             let part =
-                NewCollection { shard, recipients, part_sequence: Some(sequence), block, row: Row::Part };
+                NewCollection { shard, recipients, part: Some((source, shard, sequence)), block, row: Row::Part };
             self.blocks.begin(part, since, &mut self.outbox, &mut self.router, now);
+        }
+    }
+
+    /// `shard` has applied an empty delivery, and its sender's rows up to `applied`.
+    fn answer_if_about_results(&mut self, shard: ShardId, reply_to: ReplyAddress, applied: u64, now: Now) {
+        let request = OutboxRequest::decode(reply_to.request);
+        if request.is_about_results() {
+            let through = self.blocks.receipts_sent_through((request.source, shard), applied);
+            overdue::answer(shard, reply_to, through, &mut self.router, now);
         }
     }
 

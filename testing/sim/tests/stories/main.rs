@@ -37,6 +37,7 @@ mod logs;
 mod lost_age;
 mod lost_blocks;
 mod lost_config;
+mod lost_results;
 mod lost_writes;
 mod membership_changes;
 mod mesh;

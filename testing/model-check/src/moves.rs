@@ -68,6 +68,8 @@ struct Replica {
     commit: u8,
     is_primary: bool,
     recovering: bool,
+    /// It has stopped recovering by winning an election, and has committed no entry since that it did not have then.
+    has_only_won: bool,
     /// Whether its config has the arrival.
     knows_arrival: bool,
 }
@@ -128,6 +130,7 @@ impl Replica {
             commit,
             is_primary: false,
             recovering: true,
+            has_only_won: false,
             knows_arrival,
         }
     }
@@ -230,6 +233,7 @@ impl Move {
             (voter.term, voter.is_primary) = (term, false);
         }
         let winner = &mut state.replicas[node.index()];
+        winner.has_only_won |= winner.recovering;
         (winner.is_primary, winner.recovering) = (true, false);
         let voters = winner.log[winner.log.len() - 1].voters;
         winner.log.push(Entry { term, voters, is_late: state.arrival.is_some() });
@@ -256,7 +260,7 @@ impl Move {
         let commits = self.counts(state, node, receivers);
         let known_commit = primary.commit;
         if commits {
-            primary.commit = primary.log.len() as u8;
+            (primary.commit, primary.has_only_won) = (primary.log.len() as u8, false);
             if primary.is_on(&state.committed) && primary.log.len() > state.committed.len() {
                 state.committed = primary.log;
             }
@@ -266,9 +270,11 @@ impl Move {
             // It stops recovering once the others have committed an entry for it, which this model need not add.
             let recovering = peer.recovering && !(commits && known_commit == primary.commit);
             let commit = peer.commit.max(known_commit).min(primary.log.len() as u8);
+            let has_only_won = peer.has_only_won && primary.log[usize::from(commit) - 1].term < primary.term;
             *peer = Replica {
                 commit,
                 recovering,
+                has_only_won,
                 is_primary: false,
                 knows_arrival: peer.knows_arrival,
                 ..primary
@@ -367,7 +373,7 @@ impl Model for Search {
             Step::Restart(node) => {
                 next.restarts += 1;
                 next.replicas[node.index()] =
-                    Replica { is_primary: false, recovering: true, ..replica(node) };
+                    Replica { is_primary: false, recovering: true, has_only_won: false, ..replica(node) };
             }
             Step::Finish(node, missing) => {
                 next.arrival = Some((replica(node).applied().term, replica(node).commit));
@@ -387,7 +393,7 @@ impl Model for Search {
                 let learner = &mut next.replicas[node.index()];
                 learner.knows_arrival = true;
                 // It may have won an election among the former voters, and so stopped recovering.
-                if state.restored.contains(node) && Some(learner.last()) < state.arrival {
+                if learner.has_only_won && Some(learner.last()) < state.arrival {
                     (learner.recovering, learner.is_primary) = (true, false);
                 }
             }

@@ -6,8 +6,8 @@ use liana_model::cluster::LogPosition;
 pub struct Restart {
     /// The member's disk may be old.
     pub(super) recovering: bool,
-    /// The term in which the member was elected while it was recovering, or 0 if it never was.
-    pub(super) term_won_while_recovering: u64,
+    /// The entry without a payload with which Raft began the last term that the member won while it was recovering.
+    pub(super) won_while_recovering: Option<LogPosition>,
     /// The member has been rebuilt, and stops recovering when the sync with this number has saved that fact.
     pub(super) recovered_after_sync: Option<u64>,
     /// Where the log ended, if the member has [resumed](super::resume).
@@ -20,7 +20,7 @@ impl Restart {
     pub(crate) fn new(recovering: bool) -> Restart {
         Restart {
             recovering,
-            term_won_while_recovering: 0,
+            won_while_recovering: None,
             recovered_after_sync: None,
             resumed_at: None,
             may_have_reverted: false,

@@ -17,19 +17,28 @@ impl Consensus {
 
     /// Whether the member's disk is known to hold all that the member has ever acknowledged.
     pub(crate) fn has_current_disk(&self) -> bool {
-        !self.restart.recovering && self.applied().term >= self.restart.term_won_while_recovering
+        !self.restart.recovering && self.restart.won_while_recovering.is_none_or(|won| self.applied() >= won)
     }
 
     /// Must be called with each new config. A replica stops recovering when it wins an election. If the config now shows that
     /// those were the former voters, its disk is old after all, even if it has written no fork yet.
+    ///
+    /// Once it has applied an entry with a version, that shows a [fork](liana_model::cluster::VoterChanges), as it does on the
+    /// other voters. Without a fork, a log that lacks the move has only fallen behind since the election, as in a partition.
     pub fn distrust_election_by_former_voters(&mut self) {
         fail::fail_point!("former-voters-election-trusted", |_| ());
-        let has_only_won = self.restart.term_won_while_recovering >= self.applied().term.max(1);
-        if has_only_won && !self.includes_last_move(self.raft.last_position()) {
+        if self.has_only_won() && !self.includes_last_move(self.raft.last_position()) {
             self.restart.recovering = true;
             self.raft.step_down();
             self.update_role();
         }
+    }
+
+    fn has_only_won(&self) -> bool {
+        self.restart.won_while_recovering.is_some_and(|won| {
+            fail::fail_point!("lagging-winner-distrusted", |_| self.applied().term <= won.term);
+            self.applied() <= won
+        })
     }
 
     pub(crate) fn begin_recovering(&mut self) {
@@ -49,7 +58,7 @@ impl Consensus {
 
     pub(crate) fn note_elected(&mut self, term: u64) {
         if self.restart.recovering {
-            self.restart.term_won_while_recovering = term;
+            self.restart.won_while_recovering = Some(LogPosition { term, index: self.raft.last_index() });
         }
         // A recovering candidate can only have won with every vote, so no voter knows of an entry that it lacks. If it
         // was also rebuilding, the next flush must first record on disk that it no longer is.

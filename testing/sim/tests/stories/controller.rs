@@ -61,6 +61,21 @@ fn a_learner_has_a_dead_voter_s_vote_within_a_minute_so_that_another_may_die() -
     write_to_every_shard(&mut cluster, "after")
 }
 
+/// The leader is the first primary of its shard, which it became while it was recovering. The others change ranks without it.
+#[test]
+fn a_voter_that_was_only_cut_off_while_its_shard_moved_counts_as_soon_as_it_is_back() -> Checked {
+    let mut cluster = start(ClusterSpec::uniform(3, 1, 1, Survive::Region))?;
+    write_to_every_shard(&mut cluster, "before")?;
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(45 * SECOND)?;
+    assert!(cluster.world.topology().upkeep().is_away(FAR.leader) && cluster.world.topology().has_moved_shards());
+
+    cluster.world.destroy(NEAR.leader);
+    cluster.world.reconnect_all();
+    cluster.run_for(4 * SECOND)?;
+    write_to_every_shard(&mut cluster, "after")
+}
+
 #[test]
 fn a_shard_that_survives_a_node_keeps_most_of_its_voters_at_home() -> Checked {
     let mut spec = ClusterSpec { shards: 4, ..ClusterSpec::uniform(3, 3, 1, Survive::Node) };

@@ -1,6 +1,6 @@
 //! Nodes that have missed a change of the cluster, or have forgotten it with their disks.
 
-use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, TERMS_PER_ERA, Topology};
 use liana_model::feed::FeedId;
 use liana_model::format::Format;
 use liana_model::recovery::{CopyNumber, CopyReport, CopyState};
@@ -477,6 +477,46 @@ fn a_voter_that_the_former_voters_have_elected_recovers_again_when_it_hears_of_t
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "on two disks");
+    Ok(())
+}
+
+#[test]
+fn a_voter_that_was_only_cut_off_while_another_was_replaced_counts_as_soon_as_it_is_back() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
+    let config = cluster.world.topology().clone();
+    let voters = config.group(SHARD).voters.clone();
+    let follower = cluster.world.region(config.region_of(voters[4]))[1];
+    save(&mut cluster, follower, put(id, "before"))?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&voters[..1]);
+    let add = add_node(&config, config.region_of(voters[1]), Role::Leader);
+    reconfigure(&mut cluster, &[add, Edit::Remove(voters[1])], 30 * SECOND)?;
+    assert!(cluster.world.topology().placement(SHARD).arrived.term >= TERMS_PER_ERA);
+
+    voters[2..4].iter().for_each(|&voter| cluster.world.destroy(voter));
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, follower, put(id, "after"))
+}
+
+/// The fork's versions are from before the move, so the config does not show it, and its primary takes itself for caught up.
+#[test]
+fn the_primary_of_a_fork_with_old_clocks_does_not_help_a_lagging_voter_to_lose_a_write() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    cluster.world.isolate(&FAR.nodes());
+    save(&mut cluster, NEAR.follower, put(id, "on two disks"))?;
+    cluster.clients.allow_failures();
+    NEAR.nodes().into_iter().for_each(|node| cluster.world.cut_power(node));
+    let back_to_the_copy = -(cluster.world.now() as i64);
+    fork_without_write(&mut cluster, old_disks, id, back_to_the_copy)?;
+
+    let both = [HOME.nodes(), FAR.nodes()].concat();
+    cluster.world.reconnect(&both, &both);
+    for _ in 0..5 {
+        cluster.run_for(SECOND)?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "UNAVAILABLE");
+        assert_eq!(data_or_error(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");
+    }
     Ok(())
 }
 

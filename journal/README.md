@@ -107,6 +107,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Keeping RocksDB's write-ahead log beside the Raft log](one-log.md): what raft-engine would save, and what a recovery would then lose.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, what they cost in five regions and in memory, and how a backup keeps them whole.
+- [Telling a lost result from a slow one](lost-results.md): why a block waited out its deadline at a failover, and why no timeout could end that.
 - [Each write is described once](describing-writes.md): what routing, ordering, prefetch and limits know of a write, and a trial command that followed the compiler.
 - [Likes, blocking, counters, caps and expiry](everyday-writes.md): how `KEEP` finds the end of a list, and why no clock can hasten a `TTL`.
 - [Deleting a person with a million links](purges.md): why each link has a version, what a purge costs renders, and how deleted bytes leave the disks.
@@ -214,6 +215,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 
 Each entry says whether its bug is fixed.
 
+- [A voter that had only been cut off counted as restarted](bugs/healed-voter-counts-as-restarted.md)
 - [A continuous backup lacked the lists that a lost type had got back](bugs/backup-lacks-lists-of-renamed-type.md)
 - [A continuous backup saved nothing for 20 s after its region was retired](bugs/backup-pauses-when-its-region-retires.md)
 - [A backup whose port was in use left a new folder](bugs/backup-with-busy-port-leaves-folder.md)

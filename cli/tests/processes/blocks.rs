@@ -1,11 +1,12 @@
-//! `MULTI` blocks and `OBJ.NEWID`, as a stock client sees them. The simulator covers blocks under faults.
+//! `MULTI` blocks and `OBJ.NEWID`, as a stock client sees them. The simulator covers most faults.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use liana_model::cluster::Topology;
 use redis::Value;
 
-use crate::harness::{Client, DevCluster, List, TIMEOUT, TestEnv, Written};
+use crate::harness::{Client, DevCluster, List, TIMEOUT, TestEnv, Written, eventually};
 
 /// Two regions, whose followers divide the shards among three partitions.
 fn start_cluster(env: &TestEnv) -> DevCluster<'_> {
@@ -52,6 +53,42 @@ fn a_post_and_its_links_are_saved_together_and_a_retry_gets_the_same_replies() {
     let retried: Vec<Written> = dev.client("a").block(&block).unwrap();
     assert!(retried.iter().zip(&replies).all(|(retry, first)| (retry.0, retry.1) == (first.0, first.1)));
     assert_eq!(db.data(format!("{post} FRESH")), None);
+}
+
+/// The third shard stays away, so the receipt never comes, and its loss is known only from the part's next primary.
+#[test]
+fn a_block_whose_receipt_dies_with_a_leader_is_answered_before_a_block_that_was_sent_earlier_times_out() {
+    let env = TestEnv::new();
+    let dev =
+        DevCluster::start(&env, &["a", "b", "c"], 10, "--survive node --shards 3 --followers 1 --threads 1");
+    let topology = Topology::new(dev.cluster.clone()).unwrap();
+    let ids_on = |shard| (1..).filter(|&id| topology.shard_of(id) == shard).take(100).collect::<Vec<u64>>();
+    let [first, second, third] = [0, 1, 2].map(ids_on);
+    let linked = *second.iter().find(|&&id| Topology::ordering_id_first(id, third[0]).0 == id).unwrap();
+    let link = format!("LINK.ADD {linked} friend {}", third[0]);
+    let db = &mut dev.client("a");
+    db.call::<()>("LINK.DEFINE friend INVERSE friend");
+    db.write(&link);
+    let (_, _, primary): (u64, String, String) = db.call(&format!("LOCATE {linked}"));
+    dev.fault("pause c");
+
+    let (answers, answered) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        let mut send = |name, id: u64, write: String| {
+            let (mut client, answers) = (dev.client("a"), answers.clone());
+            let block = [format!("OBJ.PUT {id} note block IFVERSION 0"), write];
+            scope.spawn(move || answers.send((name, error_of(&mut client, block))).unwrap());
+            db.await_data(id, "block");
+        };
+        send("waits for its shard", first[0], format!("OBJ.PUT {} note block", third[1]));
+        send("has lost its receipt", first[1], format!("{link} DATA block"));
+        let is_applied = || {
+            format!("{:?}", db.call::<Value>(&format!("LINK.RANGE {linked} friend 0 1"))).contains("block")
+        };
+        eventually("the part is applied", is_applied);
+        dev.fault(&format!("kill {primary}"));
+    });
+    assert_eq!(answered.recv().unwrap(), ("has lost its receipt", "UNKNOWN".into()));
 }
 
 #[test]

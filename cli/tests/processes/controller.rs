@@ -70,6 +70,26 @@ fn a_dead_leader_is_repaired_with_no_command_and_is_given_its_share_when_it_retu
 }
 
 #[test]
+fn a_region_that_was_cut_off_until_its_shards_moved_votes_as_soon_as_it_is_back() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 10, &format!("--shards 6 {SMALL}"));
+    let mut writes = RecordedWrites::default();
+    writes.write_objects(&mut dev.client("a"), 60);
+    dev.fault("isolate c");
+    eventually("the others have changed ranks", || {
+        let config = config(&dev);
+        config.has_moved_shards() && config.moving().next().is_none()
+    });
+
+    dev.fault("kill b-leader-1");
+    dev.fault("heal");
+    for id in 1_000_000..1_000_060 {
+        dev.client("a").write_with_retries(&format!("OBJ.PUT {id} note after"));
+    }
+    writes.verify(&mut dev.client("a")).unwrap();
+}
+
+#[test]
 fn a_dead_leader_is_removed_without_waiting_for_another() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, &format!("--leaders 8 --shards 32 {SMALL}"));

@@ -91,13 +91,8 @@ impl BlockCollector {
         router: &mut Router,
         now: Now,
     ) {
-        let NewCollection {
-            shard,
-            recipients,
-            part,
-            block: PendingBlock { writes, parts, reply },
-            row,
-        } = new;
+        let NewCollection { shard, recipients, part, block: PendingBlock { writes, parts, reply }, row } =
+            new;
         let interest = router.interest_of(&recipients);
         for &(participant, sequence) in &parts {
             outbox.note_row((shard, participant), sequence, row, interest, router, now);
@@ -117,8 +112,7 @@ impl BlockCollector {
         self.owed_parts.extend(part.filter(|_| interest.is_owed));
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();
-        let collection =
-            Collection { shard, recipients, part, receipt, reply, parts, missing, since };
+        let collection = Collection { shard, recipients, part, receipt, reply, parts, missing, since };
         self.collections.insert(id, collection);
         for (index, result) in writes {
             match result {

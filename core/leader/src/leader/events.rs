@@ -121,8 +121,13 @@ impl Leader {
             let watchers =
                 watchers.iter().filter(|&&(watched, _)| watched == sequence).map(|&(_, watcher)| watcher);
             let recipients = recipient.into_iter().chain(watchers).collect();
-            let part =
-                NewCollection { shard, recipients, part: Some((source, shard, sequence)), block, row: Row::Part };
+            let part = NewCollection {
+                shard,
+                recipients,
+                part: Some((source, shard, sequence)),
+                block,
+                row: Row::Part,
+            };
             self.blocks.begin(part, since, &mut self.outbox, &mut self.router, now);
         }
     }

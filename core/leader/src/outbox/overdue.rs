@@ -47,9 +47,13 @@ impl Questions {
         let (mut lost, mut asked) = (Vec::new(), 0);
         for &pair in overdue {
             let question = self.0.entry(pair).or_default();
-            if let Some((through, _)) = question.answer.take_if(|(_, at)| now.since(*at) >= RESULT_IN_TRANSIT) {
+            if let Some((through, _)) = question.answer.take_if(|(_, at)| now.since(*at) >= RESULT_IN_TRANSIT)
+            {
                 lost.push((pair, through));
-            } else if question.answer.is_none() && now.steady >= question.repeat_at && asked < QUESTIONS_PER_TICK {
+            } else if question.answer.is_none()
+                && now.steady >= question.repeat_at
+                && asked < QUESTIONS_PER_TICK
+            {
                 ask(pair, attempt_of(pair).wrapping_add(question.repetitions), router, now);
                 question.repetitions = question.repetitions.wrapping_add(1);
                 question.repeat_at = now.steady + RESULT_QUESTION_EVERY;

@@ -68,7 +68,9 @@ fn a_voter_that_was_only_cut_off_while_its_shard_moved_counts_as_soon_as_it_is_b
     write_to_every_shard(&mut cluster, "before")?;
     cluster.world.isolate(&FAR.nodes());
     cluster.run_for(45 * SECOND)?;
-    assert!(cluster.world.topology().upkeep().is_away(FAR.leader) && cluster.world.topology().has_moved_shards());
+    assert!(
+        cluster.world.topology().upkeep().is_away(FAR.leader) && cluster.world.topology().has_moved_shards()
+    );
 
     cluster.world.destroy(NEAR.leader);
     cluster.world.reconnect_all();

@@ -22,7 +22,11 @@ fn send(cluster: &mut Cluster, follower: NodeId, operation: Operation) -> Comman
 
 /// Kills each leader of a region in turn, under a steady stream of writes between all the shards. It is the primary of some, and
 /// forwards the rows of others.
-fn answer_writes_in_flight(survive: Survive, client_region: usize, write: fn([Id; 4]) -> Operation) -> Checked {
+fn answer_writes_in_flight(
+    survive: Survive,
+    client_region: usize,
+    write: fn([Id; 4]) -> Operation,
+) -> Checked {
     for victim in 0..3 {
         let spec = ClusterSpec { shards: 6, ..ClusterSpec::uniform(3, 3, 1, survive) };
         let mut cluster = Cluster::ready(Setup { spec, ..three_regions() })?;

@@ -494,6 +494,7 @@ fn a_voter_that_was_only_cut_off_while_another_was_replaced_counts_as_soon_as_it
     assert!(cluster.world.topology().placement(SHARD).arrived.term >= TERMS_PER_ERA);
 
     voters[2..4].iter().for_each(|&voter| cluster.world.destroy(voter));
+    cluster.run_for(3 * SECOND)?;
     cluster.world.reconnect_all();
     cluster.run_for(5 * SECOND)?;
     save(&mut cluster, follower, put(id, "after"))
@@ -512,10 +513,10 @@ fn the_primary_of_a_fork_with_old_clocks_does_not_help_a_lagging_voter_to_lose_a
 
     let both = [HOME.nodes(), FAR.nodes()].concat();
     cluster.world.reconnect(&both, &both);
-    for _ in 0..5 {
+    for number in 0..5 {
         cluster.run_for(SECOND)?;
         assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "UNAVAILABLE");
-        assert_eq!(data_or_error(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");
+        assert_eq!(data_or_error(cluster.write(FAR.follower, put(id, number))?), "UNAVAILABLE");
     }
     Ok(())
 }

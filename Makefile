@@ -23,7 +23,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
 .PHONY: step-compile step-seeds step-assertions step-dependencies step-protocols step-clients step-history step-disks step-known-issues
-.PHONY: profile dist test-dist bench bench-disk bench-stalls
+.PHONY: profile dist test-dist bench bench-disk bench-deep bench-stalls
 
 ##@ Build and try
 
@@ -160,6 +160,9 @@ bench: build ## Render feeds in five regions, with the store in memory
 
 bench-disk: build ## Render feeds in one region, from a graph four times the memory
 	@benchmarks/disk.sh
+
+bench-deep: build ## Write to one leader whose store is as deep as a large site's
+	@benchmarks/deep.sh
 
 bench-stalls: build ## Render feeds while machines stall, starve, die or are overloaded
 	@scripts/install.sh stalls

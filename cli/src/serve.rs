@@ -62,6 +62,9 @@ pub struct Args {
     /// How many bytes a leader may read each second to scrub its store for damage
     #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = parse_rate)]
     scrub_rate: ByteSize,
+    /// For benchmarks: make the store a model of one this many times as large, with this many times the memory
+    #[arg(long, hide = true, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    store_scale: u16,
     /// A leader rewrites its whole store at least this often, which takes deleted data off its disk
     #[arg(long, value_name = "SECONDS", default_value_t = 7 * 24 * 3600, value_parser = clap::value_parser!(u32).range(1..), env = "LIANA_COMPACTION_INTERVAL")]
     compaction_interval: u32,
@@ -251,6 +254,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         threads: args.threads.map_or_else(usable_cores, usize::from),
         workers: args.threads.map_or_else(usable_cores, usize::from),
         scrub_rate: args.scrub_rate.as_u64(),
+        store_scale: args.store_scale.into(),
         compaction_interval: Duration::from_secs(args.compaction_interval.into()),
         log_age: Duration::from_secs(args.raft_log_age.into()),
         log_bytes: args.raft_log_size.map(|size| size.as_u64() as usize),

@@ -1,6 +1,10 @@
 //! `liana bench` against real nodes.
 
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
 use std::time::Duration;
+
+use rustix::process::Signal;
 
 use crate::harness::{DevCluster, TestEnv};
 
@@ -36,6 +40,43 @@ fn a_run_against_another_graph_fails() {
     env.run(&format!("bench load {graph}"));
     let mut run = env.spawn(&format!("bench run {graph} --seed 2 --warm-up 0 --seconds 1"));
     assert!(!run.wait().success() && run.output().contains("answers were wrong"));
+}
+
+#[test]
+fn writes_are_found_after_a_kill_and_missed_on_a_store_that_lacks_them() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let graph = format!("--address {} --users 200", env.address());
+    env.run(&format!("bench load {graph}"));
+    for loses_data in [false, true] {
+        let mut writer = Command::new(env!("CARGO_BIN_EXE_liana"))
+            .args(format!("bench write {graph} --rate 300").split(' '))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut lines = BufReader::new(writer.stdout.take().unwrap()).lines().map(Result::unwrap);
+        lines.find(|line| !line.contains(r#""saved":0,"#)).unwrap();
+        writeln!(writer.stdin.as_ref().unwrap()).unwrap();
+        lines.find(|line| line == "stopped").unwrap();
+
+        server.stop(Signal::KILL);
+        if loses_data {
+            std::fs::remove_dir_all(env.path("data")).unwrap();
+        }
+        server = env.serve("");
+        if loses_data {
+            env.run(&format!("bench load {graph}"));
+        }
+        let output = writer.wait_with_output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(
+            (output.status.success(), errors.contains("items are wrong")),
+            (!loses_data, loses_data),
+            "{errors}"
+        );
+    }
 }
 
 #[test]

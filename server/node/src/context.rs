@@ -32,6 +32,8 @@ pub struct Options {
     pub workers: usize,
     /// The maximum bytes a second that a leader reads to check its tables for damage.
     pub scrub_rate: u64,
+    /// Above 1, a leader's store is a scale model of one this many times as large. Only benchmarks set it.
+    pub store_scale: usize,
     /// The longest time between two full compactions, which take deleted data off the disk.
     pub compaction_interval: Duration,
     /// How long a leader keeps Raft log entries for a replica that lacks them.
@@ -113,6 +115,7 @@ impl NodeContext {
             threads: 1,
             workers: 1,
             scrub_rate: 0,
+            store_scale: 1,
             compaction_interval: Duration::MAX,
             log_age: Duration::MAX,
             log_bytes: None,

@@ -119,6 +119,8 @@ pub struct StoreBudget {
     pub page_cache: usize,
     /// Whether the size of the disk, and not the memory, has decided `write_buffer`.
     pub is_disk_small: bool,
+    /// What RocksDB's sizes are divided by. See [`LeaderBudget::of_model`].
+    pub scale: usize,
 }
 
 impl LeaderBudget {
@@ -135,9 +137,29 @@ impl LeaderBudget {
             .saturating_sub(blocks + 3 * write_buffer + replay + proposals + prefetch + once_filters)
             .max(setting / 4);
         let page_cache = available.saturating_sub(setting);
-        let store =
-            StoreBudget { blocks, borrowable: items / 4 * 3, write_buffer, page_cache, is_disk_small: false };
+        let store = StoreBudget {
+            blocks,
+            borrowable: items / 4 * 3,
+            write_buffer,
+            page_cache,
+            is_disk_small: false,
+            scale: 1,
+        };
         LeaderBudget { items, replay, proposals, prefetch, once_filters, store }
+    }
+
+    /// The budget for a *scale model* of a leader with `scale` times the memory and the data. Its buffers and tables shrink
+    /// alike, so that it has the same levels, and rewrites each row as often. `journal/deep-stores.md` tests that.
+    pub fn of_model(setting: usize, available: usize, scale: usize) -> LeaderBudget {
+        let (own, large) = (LeaderBudget::new(setting, available), LeaderBudget::new(setting * scale, 0));
+        let store = StoreBudget {
+            blocks: large.store.blocks / scale,
+            borrowable: large.store.borrowable / scale,
+            write_buffer: large.store.write_buffer / scale,
+            scale,
+            ..own.store
+        };
+        LeaderBudget { items: large.items / scale, store, ..own }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The arguments of `liana bench`.
 
 use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -38,6 +39,17 @@ pub(crate) enum Action {
     Run(Run),
     /// Find the highest rate at which 99.9% of each region's renders finish within 100 ms
     Peak(Peak),
+    /// Offer writes alone until a line of input comes, and read them back once the input has ended
+    Write {
+        #[command(flatten)]
+        setup: Setup,
+        /// Writes a second [default: as many as the cluster takes]
+        #[arg(long)]
+        rate: Option<NonZeroU32>,
+        /// Read back only one item in this many. Each takes about 100 bytes of memory
+        #[arg(long, value_name = "N", default_value = "1")]
+        check_one_in: NonZeroU64,
+    },
     /// Store the uniform items that `hits` reads, and read each back so that it is cached
     Fill(Fill),
     /// Measure one server's best case: renders of one round that always hit, in a closed loop
@@ -170,6 +182,10 @@ pub(crate) struct Setup {
     /// stalls a small machine
     #[arg(long)]
     pub no_metrics: bool,
+    /// Cut the payloads from this file, and not from random bytes, so that they compress as its contents do. Give it to
+    /// every command
+    #[arg(long, value_name = "FILE")]
+    pub payloads: Option<PathBuf>,
     #[command(flatten)]
     pub workload: WorkloadArguments,
 }

@@ -68,6 +68,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             )
         }
         action @ (Action::Load { setup, .. }
+        | Action::Write { setup, .. }
         | Action::Run(Run { setup, .. })
         | Action::Peak(Peak { setup, .. })) => match &setup.postgres {
             Some(data) => drive(&LookAside::discover(setup.redis.clone(), data)?, setup, action),
@@ -92,10 +93,15 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
     let workload = &setup.workload.workload();
     let threads = setup.threads;
     let batch_interval = setup.batch_interval();
-    let bench = Bench { target, graph: &Graph::new(workload.spec), workload, threads, batch_interval };
+    let mut graph = Graph::new(workload.spec);
+    if let Some(path) = &setup.payloads {
+        graph.payloads.cut_from(path)?;
+    }
+    let bench = Bench { target, graph: &graph, workload, threads, batch_interval };
     let seconds = |seconds: u16| Duration::from_secs(seconds.into());
     match action {
         Action::Load { part, .. } => drive::load(&bench, part.index, part.of),
+        Action::Write { rate, check_one_in, .. } => drive::write_and_check(&bench, *rate, *check_one_in),
         Action::Run(Run { rate, change_to, change_after, part, start_at, warm_up, measure, .. }) => {
             thread::sleep(Duration::from_secs(start_at.unwrap_or(0)).saturating_sub(drive::unix_time()));
             let share = |rate: u32| f64::from(rate) / part.of as f64;

@@ -2,11 +2,13 @@
 
 mod content;
 mod history;
+mod ledger;
 
 use std::time::Duration;
 
 pub use history::AcknowledgedWrites;
 use history::{Observation, SeenVersions};
+pub use ledger::{Ledger, State};
 
 use crate::graph::Graph;
 use crate::op::{Answer, Answers, MAX_READS, Read, Write};

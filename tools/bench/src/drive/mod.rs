@@ -10,6 +10,7 @@ mod peak;
 mod schedule;
 mod users;
 mod worker;
+mod writes;
 
 use std::sync::atomic::AtomicU64;
 use std::thread::{self, ScopedJoinHandle};
@@ -20,6 +21,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 pub use load::{load, write_all};
 pub use peak::peak;
 pub use schedule::{Pace, Schedule};
+pub use writes::write_and_check;
 
 use crate::check::AcknowledgedWrites;
 use crate::graph::Graph;

@@ -3,6 +3,9 @@
 //! A payload is a slice of a fixed buffer of random bytes, chosen by a hash of the object or link that it belongs to.
 //! So making a payload is only a copy, and checking it is only a comparison.
 
+use std::path::Path;
+
+use anyhow::{Context, ensure};
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
@@ -33,6 +36,14 @@ impl Payloads {
         let object_sizes = sizes(&mut rng, MEAN_OBJECT_BYTES * scale - STAMP_BYTES as f64, LARGEST_OBJECT);
         let link_sizes = sizes(&mut rng, MEAN_LINK_BYTES * scale, LARGEST_LINK);
         Payloads { noise, object_sizes, link_sizes }
+    }
+
+    /// Replaces the random bytes with those of a file, which is repeated if it is short.
+    pub fn cut_from(&mut self, path: &Path) -> anyhow::Result<()> {
+        let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(!bytes.is_empty(), "{} is empty", path.display());
+        self.noise = bytes.iter().copied().cycle().take(self.noise.len()).collect();
+        Ok(())
     }
 
     /// An object's data, in two parts. The stamp distinguishes the object's writes, and is 0 for the loaded graph.

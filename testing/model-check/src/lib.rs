@@ -28,6 +28,7 @@
 //! - [`announcements`] follows the commits of secondaries through many terms, and through a change of voters.
 //! - [`siblings`] is a model of recoveries that know nothing of each other.
 //! - [`roll_call`] is a model of how restarted voters hear the followers and a move's destination, which may show that their disks are old.
+//! - [`transactions`] is a model of isolated blocks and atomic reads, above the shards' logs.
 //!
 //! The server implements these rules in `core/consensus` and `core/store`. A change to either must be made in both.
 
@@ -45,6 +46,7 @@ pub mod roll_call;
 mod rules;
 pub mod scenarios;
 pub mod siblings;
+pub mod transactions;
 pub mod voter_change;
 
 pub use rules::{Rule, Rules};

@@ -10,6 +10,7 @@ use liana_model_check::check::{Goal, Outcome, search};
 use liana_model_check::moves::Move;
 use liana_model_check::random_walk::walk;
 use liana_model_check::scenarios::{LARGE, SAMPLED, SMALL};
+use liana_model_check::transactions::scenarios::Scenario;
 use liana_model_check::{Rule, Rules};
 
 #[derive(Parser)]
@@ -37,6 +38,18 @@ enum Command {
     Moves,
     /// Visits every state of the larger scenarios in which secondaries commit by the voters' announcements
     Announcements,
+    /// Explores races between isolated blocks and other writes, which are drawn at random
+    Transactions {
+        /// The seed of the first race
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// How many races to explore
+        #[arg(long, default_value_t = 1000)]
+        races: u64,
+        /// Leave a race after this many steps
+        #[arg(long, default_value_t = 1_000_000)]
+        steps: usize,
+    },
 }
 
 #[derive(clap::Args)]
@@ -67,6 +80,11 @@ fn main() -> ExitCode {
         Command::Announcements => Announcements::large().into_iter().all(|scenario| {
             let result = scenario.explore();
             println!("{scenario:?}: {result:?}");
+            result.is_ok()
+        }),
+        Command::Transactions { first, races, steps } => (first..first + races).all(|seed| {
+            let result = Scenario::random(seed).check(steps);
+            println!("race {seed}: {}", result.as_ref().map_or_else(String::clone, |it| format!("{it:?}")));
             result.is_ok()
         }),
         Command::Counterexamples => Rule::value_variants().iter().all(|&rule| {

@@ -11,10 +11,6 @@ SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_p
 SLOW_TESTS += expiries::a_burst_of the_cluster_ends_a_load_whose_tool_has_gone
 SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
-# These modules of the process tests restart the leaders of a cluster.
-RESTART_TESTS := bootstrap clocks cluster_fixtures disk_damage disk_failures fallback faults growth outdated_configs
-RESTART_TESTS += reconfigure recover rust_client_writes tokens upgrade
-
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
 ROOT_TESTS := across_machines a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
 LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
@@ -22,8 +18,9 @@ LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
-.PHONY: step-compile step-seeds step-assertions step-dependencies step-protocols step-clients step-history step-disks step-known-issues
 .PHONY: profile dist test-dist bench bench-disk bench-deep bench-stalls
+.PHONY: step-compile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
+.PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
 
 ##@ Build and try
 
@@ -47,36 +44,57 @@ help: ## List these tasks
 
 ##@ Test
 
-lint: ## Check formatting, lints and the code's documentation
-	@scripts/install.sh build
+lint: build ## Check formatting, lints and the code's documentation
 	@scripts/install.sh test
+	@$(MAKE) --no-print-directory step-lists step-clippy
+
+check: lint ## Run the lints and the fast tests, which take under a minute once built
+	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS) $(LEFT_OUT))
+
+test: ## Run the lints and every test, as CI does
+	@for purpose in build test venv postgres node go browser; do scripts/install.sh $$purpose || exit; done
+	@scripts/test/steps.py
+	$(if $(LEFT_OUT),@echo "NOT RUN without root: the tests of full disks and power cuts and of the known issues.")
+
+# The steps of `make test`, which scripts/test/steps.py arranges. Those that run side by side each have ports of their own.
+
+# This builds every program too.
+step-compile:
+	cargo build $(CARGO_FLAGS) --bins --tests --examples
+
+step-checked-simulator:
+	@bash -ec '. scripts/lib/checked-sim.sh; build_checked_sim'
+
+step-tools:
+	@scripts/install.sh nextest
+	@cd clients/typescript && npm ci --no-audit --no-fund
+
+step-lists:
 	cargo fmt --all --check
-	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
-	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
 	@scripts/test/planted-defects.sh --check
 	@scripts/test/links.py
 	@scripts/test/python.sh
 	@scripts/test/known-issues.sh --check
 	@scripts/dist/versions.sh
 
-check: lint ## Run the lints and the fast tests, which take under a minute once built
-	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS) $(LEFT_OUT))
+step-clippy:
+	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
 
-# What does not depend on real time shares the cores. The Rust tests then have them all, and each suite has its own.
-test: ## Run the lints and every test, as CI does
-	@for purpose in build test venv postgres node go browser; do scripts/install.sh $$purpose || exit; done
-	@$(MAKE) --no-print-directory --jobs step-compile step-seeds step-assertions step-dependencies
-	cargo test $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
-	@$(MAKE) --no-print-directory step-without-proofs
-	@scripts/test/side-by-side.sh step-protocols step-clients step-history step-disks step-known-issues
-	$(if $(LEFT_OUT),@echo "NOT RUN without root: the tests of full disks and power cuts and of the known issues.")
+step-dependencies:
+	@scripts/test/dependencies.sh
 
-# The steps of `make test`. Those that run side by side build nothing, and each has ports of its own.
+step-rust:
+	cargo nextest run $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
 
-step-compile: lint build
-	cargo test $(CARGO_FLAGS) --no-run
+step-doctests:
+	cargo test $(CARGO_FLAGS) --doc
 
-step-seeds: build
+# A leader without the proof that its disk is current restarts as it does after a reboot.
+step-without-proofs:
+	LIANA_PROOF=none cargo nextest run $(CARGO_FLAGS) --profile without-proofs -- $(addprefix --skip ,$(LEFT_OUT))
+
+step-seeds:
 	target/release/liana-sim --seeds 0..2000
 	target/release/liana-sim --damage --seeds 0..500
 
@@ -84,15 +102,6 @@ step-assertions:
 	scripts/test/assertions.sh --seeds 0..200
 	scripts/test/assertions.sh --damage --seeds 0..50
 	scripts/test/planted-defects.sh --quick
-
-# A leader without the proof that its disk is current restarts as it does after a reboot.
-step-without-proofs:
-	LIANA_PROOF=none cargo test $(CARGO_FLAGS) --test stories
-	LIANA_PROOF=none cargo test $(CARGO_FLAGS) --test processes -- $(addsuffix ::,$(RESTART_TESTS)) $(addprefix --skip ,$(LEFT_OUT))
-
-step-dependencies:
-	@scripts/test/dependencies.sh
-	@cd clients/typescript && npm ci --no-audit --no-fund
 
 step-protocols:
 	@PORT=14000 scripts/test/conformance.sh
@@ -150,8 +159,8 @@ disk-trials: build ## Damage the files of real nodes 1,000 times, and cut their 
 	target/release/liana-disk-trials damage --trials 1000
 	target/release/liana-disk-trials power --trials 100
 
-model-check: build ## Explore the model of our changes to Raft
-	for check in counterexamples explore sample moves announcements; do target/release/liana-model-check $$check || exit; done
+model-check: build ## Explore the models of our changes to Raft, and of isolated blocks
+	for check in counterexamples explore sample moves announcements transactions; do target/release/liana-model-check $$check || exit; done
 
 ##@ Benchmarks
 

@@ -62,6 +62,13 @@ test)
     component fmt rustfmt
     component clippy clippy
     ;;
+nextest)
+    if ! cargo nextest --version >/dev/null 2>&1; then
+        echo "Installing cargo-nextest, which is missing."
+        # This release builds with the oldest Rust that Liana does. It only starts processes, so it need not be optimized.
+        cargo install --quiet --locked --debug cargo-nextest@0.9.114 || fail "cannot install cargo-nextest; see https://nexte.st"
+    fi
+    ;;
 venv)
     python3 -c 'import ensurepip, venv' 2>/dev/null || install "Python with venv" python3-venv python3 python
     ;;
@@ -127,6 +134,6 @@ shells)
     has fish || install fish fish fish fish
     ;;
 *)
-    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres|seaweedfs|defects|deb|image|containers|shells"
+    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|stalls|compare|postgres|seaweedfs|defects|deb|image|containers|shells"
     ;;
 esac

@@ -5,20 +5,14 @@ use std::fs;
 use std::net::TcpListener;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Condvar, Mutex};
 
 use tempfile::TempDir;
 
-use super::Process;
+use super::{Process, wait_for};
 
 /// These are below the ports that the kernel hands to outgoing connections.
 const PORTS: Range<u16> = 11_000..14_000;
 const PORTS_PER_TEST: u16 = 50;
-/// Limits how many tests run at once, since each starts many processes.
-const CORES_PER_TEST: usize = 4;
-
-static RUNNING_TESTS: Mutex<usize> = Mutex::new(0);
-static TEST_ENDED: Condvar = Condvar::new();
 
 /// A temporary folder and a block of free ports, in which a test runs `liana` commands.
 pub struct TestEnv {
@@ -30,11 +24,8 @@ pub struct TestEnv {
 }
 
 impl TestEnv {
-    /// Waits until the machine has room for one more cluster.
     pub fn new() -> TestEnv {
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-        let limit = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_TEST);
-        *TEST_ENDED.wait_while(RUNNING_TESTS.lock().unwrap(), |running| *running >= limit).unwrap() += 1;
         let reserve = |first| {
             let reservation = bind(first)?;
             if (first + 1..first + PORTS_PER_TEST).all(is_free) {
@@ -44,7 +35,7 @@ impl TestEnv {
             }
         };
         let (port, _reservation) =
-            PORTS.step_by(PORTS_PER_TEST.into()).find_map(reserve).expect("no block of ports is free");
+            wait_for("a block of ports is free", || PORTS.step_by(PORTS_PER_TEST.into()).find_map(reserve));
         TestEnv { port, folder: TempDir::new().unwrap(), _reservation }
     }
 
@@ -102,8 +93,6 @@ impl Drop for TestEnv {
             self.folder.disable_cleanup(true);
             eprintln!("Data and logs are kept in {}", self.folder.path().display());
         }
-        *RUNNING_TESTS.lock().unwrap() -= 1;
-        TEST_ENDED.notify_one();
     }
 }
 

@@ -206,6 +206,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Sending a connection's dependent writes at once](dependent-writes.md)
 - [What the store assumes of the kernel, RocksDB and raft-rs](storage-assumptions.md)
 - [The manual's caveats, held against the contract](caveats.md)
+- [Isolated blocks and atomic reads](transactions.md): the design, and what its model found.
 
 ## Bugs
 

@@ -255,7 +255,7 @@ fn no_other_user_can_read_a_backup_in_a_folder_that_existed() {
 /// The release of format 10 reads only manifests of format 1.
 #[test]
 fn no_backup_has_the_manifest_of_format_10s_release() {
-    for (flags, format) in [("--format 11", 2), ("", 2)] {
+    for (flags, format) in [("--format 12", 2), ("", 2)] {
         let env = TestEnv::new();
         let _dev = DevCluster::start(&env, &["a"], 0, &format!("--followers 1 --survive nothing {flags}"));
         env.run(&format!("backup copy --connect {}", env.address()));
@@ -300,16 +300,16 @@ fn a_backup_is_not_ready_before_it_has_read_back_what_it_builds_on() {
     assert_eq!(fulls(&env).len(), 2);
 }
 
-/// That program sends `SHARD.SETTLE` without a format, and ends only if every shard answers `ERR`.
+/// That program names its format in `SHARD.SETTLE`, and ends only if every shard answers `ERR`.
 #[test]
-fn the_finalising_ends_a_backup_of_format_11_and_not_a_present_one() {
+fn the_finalising_ends_a_backup_of_the_previous_release_and_not_a_present_one() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 11");
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 12");
     let (mut db, backup) = (dev.client("a"), start_backup(&env, ""));
-    db.write("SHARD.SETTLE 0");
+    db.write("SHARD.SETTLE 0 FORMAT 12");
     env.run(&format!("upgrade finalize --connect {}", env.address()));
     for shard in 0..=2 {
-        let refusal = db.try_call::<redis::Value>(&format!("SHARD.SETTLE {shard}")).unwrap_err();
+        let refusal = db.try_call::<redis::Value>(&format!("SHARD.SETTLE {shard} FORMAT 12")).unwrap_err();
         assert_eq!(refusal.code(), Some("ERR"));
     }
     db.write_with_retries("OBJ.PUT 1 post later");

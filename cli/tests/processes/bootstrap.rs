@@ -129,20 +129,16 @@ fn an_order_needs_the_admin_role_and_the_nonce_of_the_running_process() {
 }
 
 #[test]
-fn the_last_releases_order_to_recover_is_declined_once_format_12_is_finalised() {
+fn an_older_commands_order_to_recover_is_declined() {
     let env = TestEnv::new();
-    init(&env, "--insecure --shards 2 --format 11");
+    init(&env, "--insecure --shards 2");
     let _nodes = [LEADER, FOLLOWER].map(|node| serve(&env, node, ""));
     env.run("bootstrap");
     let order = r#"{"recover":{"shard":0,"copy":0,"above_history":0,"above_term":0,"above_version":0,"above_cursor":0,
         "above_type":0,"accepted_damage":0,"remedies":{"accepted":"none","allows_duplicates":true,"skipped":[]}}}"#;
     let nonce = wait_for("an inventory", || boot_nonce(&env, &Credentials::default()));
-    let post = || post_order(&env, &Credentials::default(), nonce, order);
-    assert!(!post().contains("older_command"));
-    eventually("the upgrade is finalised", || {
-        env.spawn(&format!("upgrade finalize --connect {}", env.address())).wait().success()
-    });
-    assert!(post().ends_with(r#"{"declined":"older_command"}"#));
+    let reply = post_order(&env, &Credentials::default(), nonce, order);
+    assert!(reply.ends_with(r#"{"declined":"older_command"}"#));
 }
 
 #[test]

@@ -262,14 +262,12 @@ fn a_load_waits_for_a_vacant_seat_and_a_removed_follower_unless_they_have_stoppe
 }
 
 /// Starts a cluster without keys. Each node has its kind, and the number of its address.
-fn start_nodes(env: &TestEnv, cluster: &str, format: u8, nodes: &[(&str, u16)]) -> Vec<Process> {
+fn start_nodes(env: &TestEnv, cluster: &str, nodes: &[(&str, u16)]) -> Vec<Process> {
     let flag = |(name, at): &(&str, u16)| {
         format!(" --{} eu={}", name.split('-').nth(1).unwrap(), address_of(env, *at))
     };
     let flags = String::from_iter(nodes.iter().map(flag));
-    env.run(&format!(
-        "init --insecure --survive nothing --shards 2 --format {format} --cluster {cluster}.toml {flags}"
-    ));
+    env.run(&format!("init --insecure --survive nothing --shards 2 --cluster {cluster}.toml {flags}"));
     let start = |(name, _): &(&str, u16)| {
         env.spawn(&format!(
             "serve --cluster {cluster}.toml --node {name} --data {cluster}-{name} --threads 1"
@@ -297,23 +295,9 @@ fn load_of_one_row(env: &TestEnv) -> String {
 
 #[test]
 fn a_load_waits_for_a_follower_at_its_former_address_unless_it_has_stopped_there() {
-    check_former_address(12);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_load_waits_for_a_follower_that_has_moved_in_format_11() {
-    check_former_address(11);
-}
-
-fn check_former_address(format: u8) {
     let env = TestEnv::new();
-    let nodes = start_nodes(
-        &env,
-        "cluster",
-        format,
-        &[("eu-follower-1", 0), ("eu-follower-2", 1), ("eu-leader-1", 2)],
-    );
+    let nodes =
+        start_nodes(&env, "cluster", &[("eu-follower-1", 0), ("eu-follower-2", 1), ("eu-leader-1", 2)]);
     await_healthy(&env);
     rustix::process::kill_process(nodes[1].pid(), Signal::STOP).unwrap();
     let [client, http, cluster_client] = [3, 4, 5].map(|at| address_of(&env, at));
@@ -328,7 +312,7 @@ fn check_former_address(format: u8) {
 
     let load = load_of_one_row(&env);
     let mut refused = env.spawn(&load);
-    assert!(!refused.wait().success() && refused.output().contains("! eu-follower-2"), "the defect");
+    assert!(!refused.wait().success() && refused.output().contains("! eu-follower-2"));
     env.run(&format!("{load} --stopped eu-follower-2"));
 }
 
@@ -343,11 +327,11 @@ fn a_removed_leader_counts_as_stopped_although_another_clusters_has_its_name_and
             ("eu-leader-2", 3),
         ]
     };
-    let mut ours = start_nodes(&env, "cluster", 12, &nodes(0));
+    let mut ours = start_nodes(&env, "cluster", &nodes(0));
     await_healthy(&env);
     env.run(&format!("reconfigure remove eu-leader-2 --connect {}", env.address()));
     ours.pop();
-    let _theirs = start_nodes(&env, "other", 12, &nodes(4));
+    let _theirs = start_nodes(&env, "other", &nodes(4));
     env.run(&format!("{} --stopped eu-leader-2", load_of_one_row(&env)));
 }
 

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use redis::Value;
+use rustix::process::Signal;
 
 use crate::backup::count;
 use crate::backup_continuous::{empty_server, start_backup};
 use crate::backup_coverage::stop;
-use crate::harness::{Client, DevCluster, TestEnv, eventually};
+use crate::fixtures::{EXPIRING, unpack_expiring_objects};
+use crate::harness::{Client, TestEnv, eventually};
 
 #[test]
 fn an_overdue_object_is_absent_for_reads_and_writes_before_it_has_been_deleted() {
@@ -84,51 +86,26 @@ fn a_restore_brings_back_neither_an_expired_object_nor_its_links() {
 
 #[test]
 fn objects_from_format_11_are_hidden_once_they_are_overdue_whether_cached_or_not() {
-    check_objects_from_format_11(true);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn an_overdue_object_is_hidden_in_format_11() {
-    check_objects_from_format_11(false);
-}
-
-fn check_objects_from_format_11(is_finalised: bool) {
-    let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 11");
-    let mut db = dev.client("a");
-    let pause = |db: &mut Client| db.write_all((0..2).map(|shard| format!("SHARD.PAUSE {shard} 30000")));
-    pause(&mut db);
-    db.write_all((1..=8).map(|id| format!("OBJ.PUT {id} story old TTL 100")));
-    assert!((1..=4).all(|id| db.data(id).is_some()));
-    if is_finalised {
-        env.run(&format!("upgrade finalize --connect {}", env.address()));
-    }
-    pause(&mut db);
-    std::thread::sleep(Duration::from_millis(5100));
-    assert!((1..=8).all(|id| db.data(format!("{id} FRESH")).is_none()), "the defect");
-}
-
-#[test]
-fn objects_that_were_cached_in_format_11_are_hidden_on_every_shard_and_after_a_restart() {
     for restarts in [false, true] {
         let env = TestEnv::new();
-        let dev =
-            DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 64 --format 11");
-        let mut db = dev.client("a");
-        let pause = |db: &mut Client| {
-            (0..64).for_each(|shard| _ = db.write_with_retries(&format!("SHARD.PAUSE {shard} 30000")))
+        unpack_expiring_objects(&env);
+        let mut server = env.serve("");
+        let pause_every_shard = || {
+            let mut db = Client::connect(&env.address());
+            let shards: u16 = db.call::<redis::InfoDict>("INFO").get("shards").unwrap();
+            (0..shards).for_each(|shard| _ = db.write_with_retries(&format!("SHARD.PAUSE {shard} 30000")));
+            db
         };
-        db.write_all((1..=100).map(|id| format!("OBJ.PUT {id} story old TTL 8000")));
-        (1..=100).for_each(|id| _ = db.data(id));
-        env.run(&format!("upgrade finalize --connect {}", env.address()));
+        let mut db = pause_every_shard();
+        assert!(EXPIRING.step_by(2).all(|id| db.data(id).is_some()));
         if restarts {
-            dev.fault("kill a-leader-1");
-            dev.fault("start a-leader-1");
+            server.stop(Signal::KILL);
+            server = env.serve("");
         }
-        pause(&mut db);
+        let mut db = pause_every_shard();
         // No time counts while a shard has no primary.
-        std::thread::sleep(Duration::from_millis(8000 + 5100));
-        assert_eq!((1..=100).filter_map(|id| db.data(format!("{id} FRESH"))).count(), 0);
+        std::thread::sleep(Duration::from_millis(20_000 + 5100));
+        assert_eq!(EXPIRING.filter_map(|id| db.data(format!("{id} FRESH"))).count(), 0);
+        drop(server);
     }
 }

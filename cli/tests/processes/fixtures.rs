@@ -6,6 +6,7 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -28,6 +29,18 @@ pub fn archive(kind: &str, format: Format) -> PathBuf {
 
 pub fn frozen_formats() -> impl Iterator<Item = Format> {
     (Format::FIRST.0..=Format::STRICT.0).map(Format)
+}
+
+/// The objects of [`unpack_expiring_objects`] that had 20 seconds to live.
+pub const EXPIRING: RangeInclusive<u64> = 2001..=2100;
+
+/// Unpacks the folder of a server that d8c3579b ran in format 11, and its continuous backup. Object 1000 got an hour to live
+/// between the times `began` and `ended`, which this returns. Then the backup stopped, [`EXPIRING`] were put, and the server was killed.
+pub fn unpack_expiring_objects(env: &TestEnv) -> [u64; 2] {
+    tar(env, "-xzf", &archive("expiring", Format::FLEET), &[]);
+    let facts: serde_json::Value =
+        serde_json::from_slice(&fs::read(env.path("facts.json")).unwrap()).unwrap();
+    ["began", "ended"].map(|time| facts[time].as_u64().unwrap())
 }
 
 pub fn fixture_program() -> PathBuf {

@@ -252,8 +252,8 @@ fn no_shard_is_recovered_while_the_followers_have_a_later_config_than_the_leader
 
 #[test]
 fn a_follower_that_returns_with_a_lost_config_takes_the_recovered_one() {
-    remove_follower_that_has_lost_config(11, false);
     remove_follower_that_has_lost_config(12, false);
+    remove_follower_that_has_lost_config(13, false);
 }
 
 #[test]

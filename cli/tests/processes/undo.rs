@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, rfc3339, start_backup};
 use crate::backup_races::time_left;
-use crate::harness::{Client, DevCluster, List, TestEnv, editing_proxy, eventually, shift_clock};
+use crate::harness::{Client, List, TestEnv, editing_proxy, eventually, shift_clock};
 use crate::import_keys::{COLLIDING_USERS, assert_first_keeps_its_id, import_user};
 
 fn undo(from: u64, to: u64, address: &str) -> String {
@@ -311,24 +311,21 @@ fn a_later_write_that_a_clock_dates_before_the_window_s_end_is_left_alone() {
 }
 
 #[test]
-fn a_window_of_format_11_is_refused_and_one_after_the_upgrade_is_undone() {
+fn a_window_of_format_11_is_refused_and_one_after_the_migration_is_undone() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 11");
-    let (mut db, _backup, began) = (dev.client("a"), start_backup(&env, ""), now());
-    db.write("OBJ.PUT 1 story good TTL 3600000");
-    let old_window = undo(began, now(), &env.address());
-    await_covered(&env, "place", now());
-    assert!(env.run_failing(&old_window).contains("not yet in format 12"));
-
-    env.run(&format!("upgrade finalize --connect {}", env.address()));
+    let [old_from, old_to] = crate::fixtures::unpack_expiring_objects(&env);
+    let old_window = undo(old_from, old_to, &env.address());
+    let (began, _server) = (now(), env.serve(""));
+    let (mut db, _backup) = (Client::connect(&env.address()), start_backup(&env, ""));
+    let left = time_left(&mut db, 1000);
     await_covered(&env, "place", now());
     let from = now();
-    db.write("OBJ.DEL 1");
+    db.write("OBJ.DEL 1000");
     let to = now();
     await_covered(&env, "place", to);
     assert!(env.run_failing(&old_window).contains("not yet in format 12"));
     env.run(&undo(from, to, &env.address()));
-    let spent = 3_600_000 - time_left(&mut db, 1);
+    let spent = left - time_left(&mut db, 1000);
     assert!((1000..=(now() - began) / 1000).contains(&spent), "{spent}");
 }
 

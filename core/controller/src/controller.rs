@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use liana_health::{ControllerReport, Decision};
 use liana_model::cluster::{Edit, Topology};
-use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{AbsenceTimers, Survey, SurveyAnswer};
 
@@ -126,8 +125,7 @@ impl Controller {
         &mut self,
         Inputs { config, answers, excused, is_config_lost, has_heard_leaders, now }: Inputs,
     ) -> Orders {
-        let has_lost_configs =
-            config.aftermath().has_lost_configs || (is_config_lost && config.format() >= Format::STRICT);
+        let has_lost_configs = config.aftermath().has_lost_configs || is_config_lost;
         self.seen.advance(&config, now);
         let clock = self.seen.clock;
         self.conclude_proposal(&config, now);

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use liana_controller::{Controller, Inputs, Orders};
 use liana_health::ControllerReport;
 use liana_model::command::{Command, Operation};
-use liana_model::format::Format;
 use liana_model::once::Write;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{AbsenceTimers, Message, SurveyAnswer};
@@ -158,7 +157,7 @@ fn send_to_possible_successors(timers: Vec<AbsenceTimers>, router: &mut Router) 
     let Router { me, topology, connections, .. } = router;
     if !timers.is_empty() {
         let holders = topology.placement(topology.catalog_shard()).holders();
-        let others = Vec::from_iter(holders.filter(|&it| it != *me && connections.knows(it, Format::STRICT)));
+        let others = Vec::from_iter(holders.filter(|&it| it != *me && connections.is_up(it)));
         connections.broadcast(others.into_iter(), &Message::AbsenceTimers(timers));
     }
 }

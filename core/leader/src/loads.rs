@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 
 use liana_model::command::{Command, Operation, Outcome, Write};
-use liana_model::format::Format;
 use liana_model::load::{Load, LoadCommand, LoadStatus, Phase};
 use liana_model::{Millis, Now, ShardId};
 use liana_store::Replica;
@@ -43,7 +42,6 @@ enum Round {
     AskFirstShard,
     AskAll,
     Abandon,
-    AbandonAll,
     Ingest,
     OpenOthers,
     OpenFirstShard,
@@ -68,8 +66,7 @@ impl LoadWatchdog {
         self.watches.retain(|&shard, watch| {
             router.store.replica(shard).is_some_and(|replica| {
                 let status = replica.load_status();
-                let is_needed = status.phase.is_under_way() || watch.tells_of_abandonment(router);
-                is_needed && replica.is_primary() && status.number == watch.number
+                status.phase.is_under_way() && replica.is_primary() && status.number == watch.number
             })
         });
         for replica in router.store.replicas() {
@@ -108,13 +105,6 @@ fn load_to_watch(replica: &Replica) -> Option<u64> {
 }
 
 impl Watch {
-    /// A primary of format 11's release never asks shard 0.
-    fn tells_of_abandonment(&self, router: &Router) -> bool {
-        self.shard == 0
-            && matches!(self.round, Some(Round::Abandon | Round::AbandonAll))
-            && router.topology.format() < Format::STRICT
-    }
-
     fn unattended_for(&self, replica: &Replica, now: Now) -> Millis {
         now.since(self.since.max(replica.load_attended_at()))
     }
@@ -150,7 +140,6 @@ impl Watch {
             Round::AskFirstShard => (0..1, LoadCommand::Status),
             Round::AskAll => (0..end, LoadCommand::Status),
             Round::Abandon => return self.abandon(0),
-            Round::AbandonAll => (0..end, LoadCommand::Abandon),
             Round::Ingest => {
                 tracing::warn!(load = self.number, "finishing a bulk load whose command has gone");
                 (0..end, LoadCommand::Commit)
@@ -191,9 +180,6 @@ impl Watch {
             (Round::Abandon, None) if from != self.shard && status.number > self.number => {
                 return self.abandon(self.shard);
             }
-            (Round::Abandon, Some(Phase::Absent)) if self.tells_of_abandonment(router) => {
-                return self.begin(Round::AbandonAll, router);
-            }
             (Round::Ingest, _) => {
                 let next = status.next_to_ingest(self.number);
                 self.pending.extend(next.map(|command| (from, Request::new(command, answered.attempt))));
@@ -209,7 +195,7 @@ impl Watch {
             Round::AskAll => self.begin(Round::Abandon, router),
             Round::Ingest => self.begin(Round::OpenOthers, router),
             Round::OpenOthers => self.begin(Round::OpenFirstShard, router),
-            Round::AskFirstShard | Round::Abandon | Round::AbandonAll | Round::OpenFirstShard => {
+            Round::AskFirstShard | Round::Abandon | Round::OpenFirstShard => {
                 (self.round, self.rested_at) = (None, now.steady)
             }
         }

@@ -12,7 +12,7 @@
 //! A node records a format in its data folder before it stores anything of that format, so an older program can refuse
 //! the folder without opening it. `CONTRIBUTING.md` says how to add a format.
 //!
-//! No node serves in formats 8 to 10. A cluster of those is stopped, and [migrated](Format::migrated) as it starts again.
+//! No node serves in formats 8 to 11. A cluster of those is stopped, and [migrated](Format::migrated) as it starts again.
 
 use std::fmt;
 
@@ -44,7 +44,7 @@ impl Format {
         if self >= Format::FLEET { IdClock::FAST } else { IdClock::SLOW }
     }
 
-    /// Whether this is format 8, 9 or 10, whose folders and log entries are still read, but in which no node serves.
+    /// Whether this is one of formats 8 to 11, whose folders and log entries are still read, but in which no node serves.
     pub fn is_retired(self) -> bool {
         (Format::FIRST..Formats::KNOWN.oldest).contains(&self)
     }
@@ -57,7 +57,8 @@ impl Format {
     /// The format in which a cluster runs if its config or its data names this one.
     ///
     /// This is the whole migration. The logs of a stopped cluster are unequal, so no node can convert its folder alone. But
-    /// every node acts as if format 11 had been finalised, so each shard changes at its next primary's first entry.
+    /// every node acts as if the oldest format that it serves in had been finalised, so each shard changes at its next
+    /// primary's first entry.
     pub fn migrated(self) -> Format {
         if self.is_retired() { Formats::KNOWN.oldest } else { self }
     }
@@ -81,7 +82,7 @@ pub struct Formats {
 
 impl Formats {
     /// The formats in which this program serves.
-    pub const KNOWN: Formats = Formats { oldest: Format::FLEET, newest: Format::EXACT };
+    pub const KNOWN: Formats = Formats { oldest: Format::STRICT, newest: Format::EXACT };
 
     /// The formats that the program knew before the newest was added. Upgrades are tested from these.
     pub const PREVIOUS: Formats = Formats { oldest: Format::FLEET, newest: Format::STRICT };

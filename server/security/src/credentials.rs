@@ -5,8 +5,6 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use liana_model::cluster::Topology;
-use liana_model::format::Format;
 use liana_protocol::resp::{AdminKey, CommandBuilder, Purpose};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -77,8 +75,7 @@ impl Credentials {
 
     /// The password with which to propose this cluster config, if that takes another one.
     pub fn sign_config(&self, config: &[u8]) -> Option<String> {
-        let is_understood = Topology::decode(config).ok()?.format() >= Format::STRICT;
-        self.admin_key.as_ref().filter(|_| is_understood).map(|key| key.sign(Purpose::Config(config)))
+        self.admin_key.as_ref().map(|key| key.sign(Purpose::Config(config)))
     }
 
     /// Reads `LIANA_CA` and `LIANA_PASSWORD`. There is no flag for the password, because everyone on the machine can

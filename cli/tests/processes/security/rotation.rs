@@ -269,15 +269,3 @@ fn a_revocation_counts_once_although_two_files_list_it() {
     let keys = Identity::load(&KeyFolder(env.path("cluster.keys")), "a-leader-1").unwrap();
     assert_eq!(keys.report.revoked, 1);
 }
-
-#[test]
-#[ignore = "a known issue"]
-fn a_new_admins_password_has_the_digest_by_which_the_last_release_knows_it() {
-    let env = TestEnv::new();
-    let [_, _, admin] = super::init(&env, "cluster.toml");
-    let suite = rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().unwrap();
-    let digest = suite.common.hash_provider.hash(admin.as_bytes());
-    let digest = String::from_iter(digest.as_ref().iter().map(|byte| format!("{byte:02x}")));
-    let users = fs::read_to_string(env.path("cluster.keys/users.toml")).unwrap();
-    assert!(users.contains(&digest), "the defect");
-}

@@ -4,7 +4,6 @@
 //! queues them for its first entry. This is only a hint for routing. A command is appended by the elected primary of its term, or
 //! else refused.
 
-use liana_model::format::Format;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Connections, Primary};
@@ -38,12 +37,12 @@ impl Consensus {
         now: Now,
     ) {
         let (me, term) = (self.node.id, self.raft.term());
-        if successor.is_some_and(|it| it.node != me && !connections.knows(it.node, Format::STRICT)) {
+        if successor.is_some_and(|it| it.node != me && !connections.is_up(it.node)) {
             return;
         }
         self.receive_successor(me, term, successor, now);
         for member in self.members().all() {
-            if member != me && connections.knows(member, Format::STRICT) {
+            if member != me && connections.is_up(member) {
                 self.send(member, GroupMessage::Successor { term, successor }, connections);
             }
         }

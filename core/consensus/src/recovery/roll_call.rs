@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 
 use liana_model::cluster::Role as Tier;
-use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::FollowerAnswer;
 
@@ -79,12 +78,11 @@ impl Consensus {
         self.continuity.roll_call.unheard.iter().flatten().copied()
     }
 
-    /// An operator has just chosen the sole voter of a new history, and a follower of format 11 cannot be asked.
+    /// An operator has just chosen the sole voter of a new history, so that one does not wait.
     pub(super) fn lacks_followers(&self) -> bool {
         fail::fail_point!("election-before-followers", |_| false);
         let call = &self.continuity.roll_call;
-        self.node.topology.format() >= Format::STRICT
-            && !self.members().awaits_voters
+        !self.members().awaits_voters
             && !call.is_cluster_new
             && call.unheard.as_ref().is_none_or(|unheard| !unheard.is_empty())
     }

@@ -116,12 +116,10 @@ impl Dispatcher {
     /// Must be called whenever a dial ends without a connection. One refusal shows nothing, because a leader that has been
     /// without the CPU drops the dials that waited.
     pub fn dial_failed(&mut self, leader: NodeId, dial: FailedDial, now: Millis) {
-        if has_crossed(dial, self.mux.topology().distance(self.me, leader)) && self.has_old_leader() {
-            self.tell_partitions(|| Input::AcceptedFromAfar(leader));
-        } else if dial == FailedDial::Unanswered && self.connects_lazily {
+        if dial == FailedDial::Unanswered && self.connects_lazily {
             self.tell_partitions(|| Input::DialUnanswered(leader));
         }
-        let was_accepted = matches!(dial, FailedDial::Accepted { .. } | FailedDial::OtherPortOpen);
+        let was_accepted = dial == FailedDial::Accepted;
         let is_unreachable =
             |refusals: Option<&Range<Millis>>| refusals.is_some_and(|it| it.end >= it.start + SILENT_AFTER);
         let was_unreachable = is_unreachable(self.refusals.get(&leader));
@@ -132,14 +130,6 @@ impl Dispatcher {
         if is_unreachable(self.refusals.get(&leader)) != was_unreachable {
             self.tell_partitions(|| Input::AcceptsDials(leader, was_accepted));
         }
-    }
-
-    /// Such a leader cannot report whom it hears. An accepted dial is weaker evidence, since a path may pass nothing else.
-    fn has_old_leader(&mut self) -> bool {
-        let (topology, connections) = (self.mux.topology().clone(), self.mux.connections());
-        let is_old =
-            |&leader: &NodeId| connections.is_up(leader) && !connections.knows(leader, Format::STRICT);
-        topology.leaders_of_follower(self.me).iter().any(is_old)
     }
 
     fn tell_partitions(&mut self, input: impl Fn() -> Input) {
@@ -192,11 +182,4 @@ impl Dispatcher {
             self.mux.pass(partition, peer, message);
         }
     }
-}
-
-/// Whether the dial was accepted in the leader's region, which is `distance` away, and not by a proxy in this one.
-fn has_crossed(dial: FailedDial, distance: Millis) -> bool {
-    /// No round trip within a region is this long.
-    const FAR: Millis = 5;
-    matches!(dial, FailedDial::Accepted { round_trip } if round_trip >= FAR.max(distance / 2))
 }

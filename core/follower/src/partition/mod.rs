@@ -66,8 +66,6 @@ pub enum Input {
     ClusterConfig(Arc<Topology>),
     /// Says whether the machine of a leader that is not connected now accepts connections.
     AcceptsDials(NodeId, bool),
-    /// A dial that has just timed out had been accepted in that leader's own region.
-    AcceptedFromAfar(NodeId),
     /// In a large cluster, a dial of that leader has had no answer at all.
     DialUnanswered(NodeId),
     /// Every message that had reached the process by this time has been passed on.

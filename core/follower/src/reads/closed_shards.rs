@@ -4,7 +4,6 @@
 //! load leaves alone, so it answers a hedge for any of those. The answer is not cached. It is true on both sides of the load,
 //! so it also serves if the region's other shards have opened.
 
-use liana_model::format::Format;
 use liana_model::{ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message, may_be_truncated};
 
@@ -54,7 +53,7 @@ impl Misses {
         if read.is_hedged
             || !source.is_cut_off(context.now)
             || view.shard(read.shard).reads_held.contains(&context.now.steady)
-            || !source_knows_closed_queries(read.shard, context)
+            || !source.node().is_some_and(|leader| context.connections.is_up(leader))
         {
             return Some(read);
         }
@@ -68,10 +67,7 @@ impl Misses {
         let (read, request) = (&closed.read, context.next_request());
         let from = context.source(read.shard).position();
         let hedge = Hedge { request, key: read.key, queries: closed.pages.queries(read), from };
-        let message = match source_knows_closed_queries(read.shard, context) {
-            true => Message::ClosedQuery { hedge: Box::new(hedge), load: closed.load },
-            false => Message::Hedge(hedge),
-        };
+        let message = Message::ClosedQuery { hedge: Box::new(hedge), load: closed.load };
         if context.send(read.shard, &message) {
             self.closed_reads.insert(request, ClosedRead { awaits_turn: false, ..closed });
         } else {
@@ -135,10 +131,6 @@ impl Misses {
         }
         self.pass_turn(context);
     }
-}
-
-fn source_knows_closed_queries(shard: ShardId, context: &PartitionContext) -> bool {
-    context.source(shard).node().is_some_and(|leader| context.connections.knows(leader, Format::STRICT))
 }
 
 impl ClosedRead {

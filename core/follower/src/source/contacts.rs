@@ -3,14 +3,12 @@
 //! Heartbeats stop in both cases. But a region that is cut off must answer from its own copies (promise 7), and one whose
 //! peers lack CPU or bandwidth must not (promise 4). So while a shard has no current replica, the follower asks the
 //! leaders within reach when they last heard from each region. Their network threads answer, and any message counts. The
-//! followers of a region whose leaders hang turn to the other regions, so that region is still heard. A leader of the last
-//! release gives no answer. Beside one, a region counts as heard if it accepts dials too slowly for a proxy on this side.
+//! followers of a region whose leaders hang turn to the other regions, so that region is still heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now, RegionId};
 use liana_protocol::peer::timing::HANDSHAKE_TIMEOUT;
 use liana_protocol::peer::{Connections, Message};
@@ -49,12 +47,6 @@ impl Contacts {
     pub fn note_heard(&mut self, region: RegionId, at: Millis) {
         extend(&mut self.heard_here, region, at);
         self.note_heard_anywhere(region, at);
-    }
-
-    /// Notes that a machine in the region had accepted the dial that has now timed out.
-    pub fn note_accepted_in(&mut self, region: RegionId, now: Now) {
-        self.note_heard(region, now.steady.saturating_sub(HANDSHAKE_TIMEOUT));
-        self.note_heard(region, now.steady);
     }
 
     /// Notes that a dial to the region has now timed out, with no answer at all.
@@ -103,7 +95,7 @@ impl Contacts {
 
     fn ask(&mut self, leader: NodeId, connections: &mut Connections, now: Now) {
         let round = now.steady / HEARTBEAT_EVERY;
-        if connections.knows(leader, Format::STRICT) && self.asked_in.insert(leader, round) != Some(round) {
+        if connections.is_up(leader) && self.asked_in.insert(leader, round) != Some(round) {
             connections.send(leader, &Message::ContactRequest { stamp: now.steady });
         }
     }

@@ -41,7 +41,6 @@ mod subscribers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::change::Change;
-use liana_model::format::Format;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::Message;
@@ -205,7 +204,7 @@ impl Streams {
     /// Tells the shard's followers that [`Streams::close`] will follow.
     pub fn announce_end(&self, shard: ShardId, connections: &mut Connections) {
         for follower in self.streams.get(&shard).into_iter().flat_map(Stream::followers) {
-            if connections.knows(follower, Format::STRICT) {
+            if connections.is_up(follower) {
                 connections.send(follower, &Message::Stream { shard, event: StreamEvent::Ending });
             }
         }

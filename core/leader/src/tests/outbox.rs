@@ -41,7 +41,7 @@ fn without_couriers() -> impl Iterator<Item = Cluster> {
     let mut three_voters = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 3, 2, Survive::Node) };
     // The followers must come right after the first leader.
     three_voters.nodes[1..].rotate_left(2);
-    [sole_voters(Format::FLEET), sole_voters(Format::STRICT), three_voters].into_iter().map(Cluster::start)
+    [sole_voters(Format::STRICT), sole_voters(Format::EXACT), three_voters].into_iter().map(Cluster::start)
 }
 
 fn outbox_length(cluster: &Cluster) -> u64 {
@@ -143,7 +143,6 @@ fn a_courier_delivers_no_write_that_shows_its_primary_a_divergence() {
     assert_eq!((outbox_length(&cluster), count_friends(&mut cluster, bob)), (1, 0));
 }
 
-/// A follower of the release of format 11 sends the retry of a delegated block in this way.
 #[test]
 fn a_block_that_is_relayed_to_its_delegate_gets_the_replies_of_its_first_attempt() {
     let mut cluster = Cluster::three_regions();

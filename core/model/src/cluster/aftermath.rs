@@ -9,13 +9,12 @@ use super::edit::Draft;
 use crate::block::BlockWrite;
 use crate::catalog::LinkType;
 use crate::command::{LinkEdit, Operation};
-use crate::format::Format;
 use crate::{Id, ShardId};
 
 /// No lost history of the catalog can have come half this far unseen by every leader.
 const SKIPPED_EPOCHS: u64 = 100_000;
 
-/// Formats before [`Format::STRICT`] have none of this.
+/// What recoveries have left to do.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Aftermath {
@@ -33,9 +32,9 @@ impl Topology {
         &self.changes().aftermath
     }
 
-    /// Returns the next config, which records these losses, unless there are none or the format cannot.
+    /// Returns the next config, which records these losses, unless there are none.
     pub fn after_loss(&self, shards: &[ShardId], has_lost_configs: bool) -> Option<Topology> {
-        let mut draft = (self.spec().format >= Format::STRICT).then(|| Draft::of(self))?;
+        let mut draft = Draft::of(self);
         let aftermath = &mut draft.changes.aftermath;
         for &shard in shards.iter().filter(|&&shard| shard < self.catalog_shard()) {
             aftermath.unrepaired.insert(shard);

@@ -259,7 +259,7 @@ impl Draft {
                     self.changes.upkeep.absence(node)
                 {
                     self.changes.upkeep.away.retain(|absence| absence.node != node);
-                    if self.changes.upkeep.is_held && before.format() >= Format::STRICT {
+                    if self.changes.upkeep.is_held {
                         self.changes.upkeep.returned.insert(node);
                     }
                     let lacks_replicas = is_overdue || has_missed_balancing;
@@ -327,10 +327,8 @@ impl Draft {
                 "{} was removed, and a name is never used twice",
                 node.name
             );
-            if before.format() >= Format::STRICT {
-                self.changes.former_addresses.insert((id, before.node(id).asked_address().into()));
-                self.changes.former_addresses.remove(&(id, node.asked_address().into()));
-            }
+            self.changes.former_addresses.insert((id, before.node(id).asked_address().into()));
+            self.changes.former_addresses.remove(&(id, node.asked_address().into()));
             self.spec.nodes[usize::from(id)] = node.clone();
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! The part of a cluster config by which the cluster repairs and balances itself, from [`Format::FLEET`] on.
+//! The part of a cluster config by which the cluster repairs and balances itself.
 //!
 //! The controller only records what it has observed: which leaders are away or full, and how much work each shard is.
 //! Where the replicas then belong is a pure function of the config. So two controllers, or a controller and an operator's
@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
-use crate::format::Format;
 use crate::{Millis, NodeId, RegionId, ShardId};
 
 const DEFAULT_REPAIR_AFTER_SECONDS: u32 = 300;
@@ -50,8 +49,7 @@ pub struct Upkeep {
     /// An operator has recorded a change that is not to begin yet. Until then only repairs begin.
     #[serde(skip_serializing_if = "is_default")]
     pub is_held: bool,
-    /// The leaders that have come back during that hold, and so get their votes without waiting for its end. Formats before
-    /// [`Format::STRICT`] have none.
+    /// The leaders that have come back during that hold, and so get their votes without waiting for its end.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub returned: BTreeSet<NodeId>,
     /// How many shards the operator lets move at once, until the present change is done.
@@ -188,7 +186,6 @@ impl ClusterSpec {
                 .map(|it| it.node)
                 .chain(upkeep.full.union(&upkeep.returned).copied())
                 .all(is_leader)
-                && (upkeep.returned.is_empty() || self.format >= Format::STRICT)
                 && upkeep.pinned.iter().all(|&(shard, node)| shard <= self.shards && is_leader(node))
                 && upkeep.at_once != Some(0)
                 && misses.iter().chain([bytes]).all(fits),

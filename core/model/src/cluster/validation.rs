@@ -7,14 +7,13 @@ use super::changes::{ConfigChanges, Placement};
 use super::failure_domains::FailureDomains;
 use super::owners::SlotRun;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
-use crate::format::Format;
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
 const MAX_REGIONS: usize = 32;
 /// Each shard needs at least one slot.
 const MAX_SHARDS: u16 = SLOTS as u16;
-/// From format 11 on, leaders may be added beyond this, so that past followers never keep a dead leader from being replaced.
+/// Leaders may be added beyond this, so that past followers never keep a dead leader from being replaced.
 pub(super) const USUAL_MAX_NODES: usize = 16_384;
 /// Keeps the next epoch from overflowing, whatever a file says.
 const EPOCH_LIMIT: u64 = 1 << 62;
@@ -172,9 +171,7 @@ impl ClusterSpec {
                 .iter()
                 .zip(&changes.slots)
                 .all(|(region, runs)| self.are_owners(runs, region, changes))
-            && (changes.former_addresses.iter())
-                .all(|&(id, _)| usize::from(id) < self.nodes.len() && self.format >= Format::STRICT)
-            && (self.format >= Format::STRICT || changes.aftermath == Default::default())
+            && changes.former_addresses.iter().all(|&(id, _)| usize::from(id) < self.nodes.len())
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)

@@ -1,5 +1,4 @@
-//! What lets a connection's writes keep their order without waiting for each other's replies. All of it needs
-//! [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS).
+//! What lets a connection's writes keep their order without waiting for each other's replies.
 //!
 //! # Runs
 //!
@@ -29,7 +28,6 @@ use super::access::{Access, Target};
 use super::operation::{Block, Digest, Operation};
 pub use super::outcome::Rejection;
 use crate::cluster::Topology;
-use crate::format::Format;
 use crate::{Millis, ShardId};
 
 /// How a write keeps its place among its connection's other writes.
@@ -74,7 +72,7 @@ impl Run {
 }
 
 impl Operation {
-    /// Whether the operation may go through another shard's log, once the cluster has [`Operation::format_for_relay`].
+    /// Whether the operation may go through another shard's log.
     pub fn can_be_relayed(&self) -> bool {
         let write = match self.access() {
             Access::Block(block) => return block.can_be_delegated(),
@@ -88,11 +86,6 @@ impl Operation {
             Target::NewObject(_) | Target::NewId(_) | Target::Purge(_) => false,
             Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) | Target::Load(_) => false,
         }
-    }
-
-    /// The first format in which the operation may be relayed.
-    pub fn format_for_relay(&self) -> Format {
-        if self.access().cost().merges > 0 { Format::STRICT } else { self.access().format() }
     }
 }
 

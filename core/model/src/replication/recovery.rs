@@ -298,9 +298,6 @@ pub enum Declined {
     /// A node that runs is not gone for good.
     #[error("the node is connected to that node")]
     LeaderIsHeard,
-    /// A node of the previous release would not understand the order's effect.
-    #[error("the cluster's format is too old for that")]
-    OldFormat,
     /// The previous release's command would leave out steps of a recovery that the cluster's format relies on.
     #[error("the command is older than the cluster's format; use the nodes' own release")]
     OlderCommand,

@@ -13,7 +13,6 @@ use std::fmt;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, Operation};
-use liana_model::format::Format;
 
 use super::message::{AdminProposal, Message, Proposal};
 use super::validation;
@@ -38,17 +37,12 @@ pub fn authorize_follower(
     topology: &Topology,
     users: Option<&Users>,
 ) -> Result<(), Forbidden> {
-    authorize_kind(from, message, topology, users)?;
+    authorize_kind(from, message, users)?;
     if validation::is_valid(message, topology) { Ok(()) } else { Err(Forbidden::Invalid) }
 }
 
 #[inline]
-fn authorize_kind(
-    from: NodeId,
-    message: &Message,
-    topology: &Topology,
-    users: Option<&Users>,
-) -> Result<(), Forbidden> {
+fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
@@ -61,9 +55,7 @@ fn authorize_kind(
         // A leader takes these only as a hint that it should ask the other leaders, if the cluster has keys.
         Epoch(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
-        ProposeAsAdmin(request) => {
-            authorize_proposal(from, &request.proposal, || is_admin(request, topology, users))
-        }
+        ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),
         Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)
         }
@@ -73,9 +65,7 @@ fn authorize_kind(
         HedgeAnswer(_) | Scanned { .. } | FeedRows { .. } | Introduction(_) | Mark(_) => {
             Err(Forbidden::LeadersOnly)
         }
-        CursorInquiry(_) | CursorAnswer(_) | ConfigQuestion(_) | ConfigAnswer { .. } => {
-            Err(Forbidden::LeadersOnly)
-        }
+        CursorInquiry(_) | CursorAnswer(_) | Retired41 | Retired42 => Err(Forbidden::LeadersOnly),
         FollowerAnswer(answer) if answer.asked.follower == from => Ok(()),
         FollowerQuestion(_) | FollowerAnswer(_) | Survey(_) | SurveyAnswer(_) => Err(Forbidden::LeadersOnly),
         Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) | CatalogWord { .. } => {
@@ -111,15 +101,12 @@ fn authorize_proposal(
     }
 }
 
-fn is_admin(request: &AdminProposal, topology: &Topology, users: Option<&Users>) -> bool {
+fn is_admin(request: &AdminProposal, users: Option<&Users>) -> bool {
     let Some(users) = users else { return true };
     let password = request.password.as_bytes();
     users.authenticate(Login { user: None, password }).is_ok_and(|user| user.role == Access::Admin)
         && match request.proposal.command.as_write().map(|write| &write.operation) {
-            // A node of the previous release would take a signed password for a wrong one.
-            Some(Operation::Reconfigure { config }) if topology.format() >= Format::STRICT => {
-                Purpose::Config(config).is_allowed_by(password)
-            }
+            Some(Operation::Reconfigure { config }) => Purpose::Config(config).is_allowed_by(password),
             _ => true,
         }
 }

@@ -45,14 +45,8 @@ pub enum FailedDial {
     Refused,
     /// Nothing at all has come back.
     Unanswered,
-    /// Nor has anything for this dial, but the machine has then answered on another port. A firewall may be the cause, so
-    /// that does not show that its region is within reach.
-    OtherPortOpen,
-    /// The peer's machine, or a proxy, has completed TCP's handshake, but no greeting has followed.
-    Accepted {
-        /// The measured round trip to whatever has accepted it.
-        round_trip: liana_model::Millis,
-    },
+    /// The peer's machine, or a proxy, has completed TCP's handshake on this port or another, but no greeting has followed.
+    Accepted,
 }
 
 /// Whole messages on their way from a worker's [`Connections`] to the one that the driver sends from.
@@ -146,7 +140,6 @@ impl Connections {
     /// Whether the peer is connected, and can decode the format's messages. Those that make it store nothing new may then be
     /// sent before the format is finalised.
     pub fn knows(&self, peer: NodeId, format: Format) -> bool {
-        fail::fail_point!("new-message-sent-to-old-release", |_| self.is_up(peer));
         self.connections.get(usize::from(peer)).is_some_and(|connection| connection.format >= Some(format))
     }
 
@@ -361,7 +354,6 @@ impl Connections {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peer::{CursorQuestion, FollowerQuestion};
 
     const PEERS: NodeId = 32;
     const MIB: usize = 1 << 20;
@@ -395,16 +387,14 @@ mod tests {
     #[test]
     fn a_workers_message_of_a_newer_format_counts_against_only_its_own_connection() {
         let (mut worker, mut node) = (connected(), connected());
-        let question = CursorQuestion { source: 0, history: Default::default(), round: 0 };
-        let question = FollowerQuestion { asker: 0, follower: 1, question };
-        worker.send(1, &Message::FollowerQuestion(question));
+        worker.append(1, Format::EXACT, |bytes| encode(&Message::Ping, bytes));
         worker.broadcast(1..3, &Message::Ping);
         worker.take_outgoing().into_iter().for_each(|outgoing| node.forward(outgoing));
-        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::FLEET)), [false, true]);
-        assert!(node.fits_format(1, Format::STRICT));
+        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::STRICT)), [false, true]);
+        assert!(node.fits_format(1, Format::EXACT));
 
         node.set_connected(1, true);
-        assert!(node.fits_format(1, Format::FLEET));
+        assert!(node.fits_format(1, Format::STRICT));
     }
 
     #[test]

@@ -298,24 +298,16 @@ pub enum Message {
         stamps: PageStamps,
     },
 
-    /// A leader asks another what its outbox cursors have seen of some shards, if that one knows
-    /// [`Format::FLEET`](liana_model::format::Format::FLEET).
+    /// A leader asks another what its outbox cursors have seen of some shards.
     CursorInquiry(CursorInquiry),
     /// One worker's reply to one question of a `CursorInquiry`.
     CursorAnswer(CursorAnswer),
-    /// A restarted voter of format 11's release asks the catalog's primary for the latest epoch. It gets no reply, because it
-    /// would then go on without an absent leader's evidence.
-    ConfigQuestion(ConfigQuestion),
-    /// That release's reply.
-    ConfigAnswer {
-        /// The question that this answers.
-        question: ConfigQuestion,
-        /// The epoch of the catalog's cluster config.
-        epoch: u64,
-    },
+    /// No node sends this. It keeps the numbers of the later variants.
+    Retired41,
+    /// Nor this.
+    Retired42,
 
-    /// A follower tells each leader of its [cell](liana_model::cluster::cells) that it is working, once a second, from
-    /// [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    /// A follower tells each leader of its [cell](liana_model::cluster::cells) that it is working, once a second.
     Attendance {
         /// Whether its misses are answered promptly, so that it can take more slots.
         keeps_up: bool,
@@ -327,16 +319,15 @@ pub enum Message {
         /// `None` withdraws the list. That comes between the lists of two connections, and so of two processes.
         followers: Option<Vec<NodeId>>,
     },
-    /// A delivery or its outcome, on its way between two leaders that stay unconnected. This and the next two are of
-    /// [`Format::FLEET`](liana_model::format::Format::FLEET).
+    /// A delivery or its outcome, on its way between two leaders that stay unconnected.
     Relay(Box<Relay>),
     /// A leader still needs this connection, although it has no work to send.
     KeepOpen,
     /// The leaders whose disks are said to be nearly full, each with the age in ticks of its own last word.
     FullDisks(Vec<(NodeId, u64)>),
-    /// `ClusterConfig` for a peer whose config the sender has lately had, from [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    /// `ClusterConfig` for a peer whose config the sender has lately had.
     ConfigDelta(Box<ConfigDelta>),
-    /// The controller asks how a leader is, from [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    /// The controller asks how a leader is.
     Survey(Survey),
     /// The reply, which returns by the way that the question came.
     SurveyAnswer(Box<SurveyAnswer>),
@@ -348,23 +339,22 @@ pub enum Message {
         /// The encoded [page](liana_model::feed_row::RowPage), or `None` if the replica may not answer reads yet.
         page: Option<Bytes>,
     },
-    /// A replica of the catalog tells its counterparts, and they tell their followers, whether those need its stream. It is of
-    /// [`Format::FLEET`](liana_model::format::Format::FLEET).
+    /// A replica of the catalog tells its counterparts, and they tell their followers, whether those need its stream.
     CatalogWord {
         /// The leader that has the replica.
         leader: NodeId,
         /// It stays the same only while the link types do. A replica that is not current has none.
         mark: Option<(HistoryId, u64)>,
     },
-    /// A leader wants to hear when a nearby replica has applied some rows of an outbox. It is of format 11.
+    /// A leader wants to hear when a nearby replica has applied some rows of an outbox.
     DeliveryWatch(DeliveryWatch),
-    /// A restarted voter asks a follower what it has seen, from [`Format::STRICT`] on.
+    /// A restarted voter asks a follower what it has seen.
     FollowerQuestion(FollowerQuestion),
     /// The reply, which returns by the way that the question came.
     FollowerAnswer(Box<FollowerAnswer>),
-    /// The controller tells the catalog's other replicas what it has counted, if they know [`Format::STRICT`].
+    /// The controller tells the catalog's other replicas what it has counted.
     AbsenceTimers(Vec<AbsenceTimers>),
-    /// A follower asks which regions a leader hears, if that leader knows [`Format::STRICT`].
+    /// A follower asks which regions a leader hears.
     ContactRequest {
         /// A timestamp from the follower's monotonic clock, which the reply echoes.
         stamp: Millis,
@@ -378,7 +368,7 @@ pub enum Message {
         /// Each region that the leader has heard from since it started, and how long ago it last did.
         silences: Vec<(RegionId, Millis)>,
     },
-    /// A hedge to the follower's own source, which a bulk load may have closed, if that leader knows [`Format::STRICT`]. The
+    /// A hedge to the follower's own source, which a bulk load may have closed. The
     /// answer [may be truncated](may_be_truncated).
     ClosedQuery {
         /// What to read.
@@ -400,16 +390,7 @@ impl Message {
 
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
-        match self {
-            Message::FollowerQuestion(_) | Message::FollowerAnswer(_) | Message::AbsenceTimers(_) => {
-                Format::STRICT
-            }
-            Message::ContactRequest { .. } | Message::Contacts { .. } => Format::STRICT,
-            Message::Group { message: GroupMessage::Successor { .. }, .. } => Format::STRICT,
-            Message::Stream { event: StreamEvent::Ending, .. } => Format::STRICT,
-            Message::ClosedQuery { .. } => Format::STRICT,
-            _ => Format::FLEET,
-        }
+        Format::STRICT
     }
 }
 
@@ -449,15 +430,6 @@ pub struct DeliveryWatch {
     pub source: ShardId,
     /// Their sequence numbers.
     pub sequences: Vec<u64>,
-}
-
-/// Says which voter wants the cluster config confirmed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ConfigQuestion {
-    /// The voter's shard.
-    pub shard: ShardId,
-    /// It changes whenever the asker finds that voters have restarted, since an earlier answer says nothing of their disks.
-    pub round: u64,
 }
 
 /// A second request for an item that the follower's source has been slow to supply.

@@ -41,8 +41,8 @@ pub use hello::Hello;
 pub use idle_connections::IdleConnections;
 pub use introduction::{Introduction, Objection};
 pub use message::{
-    AdminProposal, CertificateProof, ConfigQuestion, DeliveryWatch, HeartbeatEntry, Hedge, HedgeAnswer,
-    Message, Proposal, Relay, Relayed, may_be_truncated,
+    AdminProposal, CertificateProof, DeliveryWatch, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal,
+    Relay, Relayed, may_be_truncated,
 };
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};

@@ -42,7 +42,7 @@ pub enum GroupMessage {
         /// The sender's steady time.
         stamp: u64,
     },
-    /// A former primary asks whether the receiver has other entries in the places of its own. Only [`Format::SAFEGUARDS`] has this.
+    /// A former primary asks whether the receiver has other entries in the places of its own.
     CompareProposals(ProposalHashes),
     /// The answer.
     ProposalsCompared {
@@ -52,13 +52,13 @@ pub enum GroupMessage {
         comparison: Comparison,
     },
     /// The sender does not follow this history, because its own is a [sibling](HistoryId::is_sibling_of) that may have
-    /// acknowledged writes. Only a peer that knows [`Format::FLEET`] is sent this.
+    /// acknowledged writes.
     HistoryRefused(HistoryId),
-    /// A voter has synced its log up to this entry of its present term. Only [`Format::FLEET`] has this.
+    /// A voter has synced its log up to this entry of its present term.
     Synced(EntryId),
-    /// The primary says where it has put the commands that the receiver has forwarded. Only [`Format::FLEET`] has this.
+    /// The primary says where it has put the commands that the receiver has forwarded.
     Forwarded(Forwarded),
-    /// The primary says where commands should go during its handover. Only a peer that knows [`Format::STRICT`] is sent this.
+    /// The primary says where commands should go during its handover.
     Successor {
         /// The primary's term.
         term: u64,

@@ -84,12 +84,12 @@ pub enum StreamEvent {
     /// Comes before the `Opened` or `Advance` that reports this position, so that the follower can prove all that it
     /// has been told.
     Sealed(SealedPosition),
-    /// The reply to a `Fetch` or a `Query` while a bulk load has closed the shard. It is new in format 11.
+    /// The reply to a `Fetch` or a `Query` while a bulk load has closed the shard.
     Loading,
     /// The number of the last bulk load that the replica has finished. Unless there is none, it comes before `Opened`, and again
-    /// whenever it changes. It is new in format 11.
+    /// whenever it changes.
     Loaded(u64),
-    /// The leader is stopping and will soon close the stream, so the follower should look for another source now. It is new in format 12.
+    /// The leader is stopping and will soon close the stream, so the follower should look for another source now.
     Ending,
 }
 

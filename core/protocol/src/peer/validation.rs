@@ -9,7 +9,6 @@ use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
 use liana_model::list::Link;
 use liana_model::once::Placement;
-use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::query::Query;
 use liana_model::slot::{SLOTS, Slot, slot_of};
 use liana_model::{Id, Key, MAX_NUMBER, ShardId, name, object};
@@ -41,13 +40,7 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
 /// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
 /// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
 pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
-    let needed = match &proposal.command {
-        Command::Pipelined(write, Pipelining { handling: Handling::Relayed { .. }, .. }) => {
-            Some(write.operation.format_for_relay())
-        }
-        command => command.as_write().map(|write| write.operation.access().format()),
-    };
-    needed.is_some_and(|format| format > topology.format())
+    proposal.command.as_write().is_some_and(|write| write.operation.access().format() > topology.format())
 }
 
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {

@@ -5,7 +5,6 @@ use std::mem::take;
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::command::{Fence, LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::list::{Link, MAX_KEEP};
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
@@ -279,7 +278,8 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
         }
     }
     edit_options.apply(&mut operation)?;
-    let format = check_guards(&operation, fence.is_some(), watch.is_some())?;
+    check_guards(&operation, fence.is_some(), watch.is_some())?;
+    let format = operation.access().format();
     if format > arguments.topology.format() {
         return Err(invalid(format!("this write needs format {format}; see liana upgrade finalize")));
     }
@@ -287,8 +287,8 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     Ok(WriteRequest { operation, place, once, session, priority, fence, watch })
 }
 
-/// Returns the format that the write needs, with the options `FENCE` and `WATCHED` if it has them.
-fn check_guards(operation: &Operation, is_fenced: bool, is_watched: bool) -> Parsed<Format> {
+/// Fails unless the write takes the options `FENCE` and `WATCHED`, if it has them.
+fn check_guards(operation: &Operation, is_fenced: bool, is_watched: bool) -> Parsed<()> {
     if is_fenced && !operation.takes_fence() {
         return Err(invalid(
             "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and TTL",
@@ -299,7 +299,7 @@ fn check_guards(operation: &Operation, is_fenced: bool, is_watched: bool) -> Par
             "WATCHED goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and FENCE",
         ));
     }
-    Ok(if is_watched { Format::FLEET } else { operation.access().format() })
+    Ok(())
 }
 
 fn link_digests(arguments: &mut Arguments) -> Parsed<[u64; 2]> {

@@ -5,8 +5,6 @@ use std::ops::Range;
 
 use liana_engine::{DiskError, RawKey, Result, Space, decode, keys};
 use liana_model::NodeId;
-use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting};
 use liana_model::recovery::Declined;
 use liana_protocol::peer::Connections;
@@ -53,7 +51,7 @@ impl Store {
     }
 
     fn note_excused_voters(&mut self, excused: &[NodeId]) {
-        if self.topology().format() < Format::STRICT || !self.is_writable() {
+        if !self.is_writable() {
             return;
         }
         for replica in self.replicas.values_mut() {
@@ -66,18 +64,12 @@ impl Store {
 
     /// Takes an operator's word that a node is [gone for good](liana_consensus::recovery::excused).
     pub fn excuse(&mut self, node: NodeId, connections: &Connections) -> OperatorResult {
-        let topology = self.topology();
-        let first_format = match topology.nodes().get(usize::from(node)).map(|node| node.role) {
-            Some(Role::Leader) => Format::FLEET,
-            Some(Role::Follower) => Format::STRICT,
-            None => return Ok(Err(Declined::NoSuchLeader)),
-        };
-        if self.node.excused.contains(&node) {
+        if usize::from(node) >= self.topology().nodes().len() {
+            return Ok(Err(Declined::NoSuchLeader));
+        } else if self.node.excused.contains(&node) {
             return Ok(Ok(()));
         } else if node == self.node.id || connections.is_up(node) {
             return Ok(Err(Declined::LeaderIsHeard));
-        } else if topology.format() < first_format {
-            return Ok(Err(Declined::OldFormat));
         } else if !self.is_writable() {
             return Ok(Err(Declined::ReadOnly));
         }

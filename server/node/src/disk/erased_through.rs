@@ -21,8 +21,6 @@ pub fn read(data: &Path) -> SystemTime {
 pub fn write(data: &Path, time: SystemTime) -> io::Result<()> {
     let mut file = File::create(data.join(FILE))?;
     file.write_all(encode(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()).as_bytes())?;
-    // The previous release goes by this, and may be rolled back to.
-    file.set_modified(time)?;
     file.sync_all()
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
 use liana_model::ShardId;
-use liana_model::format::Format;
 use liana_model::recovery::{CopyNumber, Declined, Recovery};
 use liana_store::engine::{DiskError, Result};
 use liana_store::{OperatorResult, TICK};
@@ -80,9 +79,7 @@ impl<'a> OrderHandler<'a> {
             Action::Bootstrap(history) => {
                 node.with_all_workers(|workers| operator::bootstrap(workers, history))
             }
-            Action::Recover(recovery)
-                if recovery.remedies.config.is_none() && node.topology().format() >= Format::STRICT =>
-            {
+            Action::Recover(recovery) if recovery.remedies.config.is_none() => {
                 Ok(Err(Declined::OlderCommand))
             }
             Action::Recover(recovery) => self.recover(recovery),

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use liana_model::Millis;
-use liana_model::format::Format;
 use liana_store::engine::Result;
 
 use super::disk_queues::SyncRequest;
@@ -74,7 +73,7 @@ pub fn run_syncs(
                 node.mailboxes[worker].put_logged(sync);
             }
         }
-        is_slow = took >= SLOW_SYNC && config.format() >= Format::STRICT;
+        is_slow = took >= SLOW_SYNC;
         if is_slow && early_save.is_none() {
             held = covered;
         } else {

@@ -198,14 +198,13 @@ impl Transport {
                 HANDSHAKE_TIMEOUT + 2 * environment.topology.distance(self.me, peer)
             };
             if environment.now() - endpoint.heard_at > timeout * MS {
-                let dial =
-                    (!endpoint.is_established).then(|| match environment.was_accepted(endpoint.connection) {
-                        _ if environment.has_nearby_proxies => FailedDial::Accepted { round_trip: 0 },
-                        true => {
-                            FailedDial::Accepted { round_trip: environment.topology.distance(self.me, peer) }
-                        }
-                        false => FailedDial::Unanswered,
-                    });
+                let is_accepted =
+                    environment.has_nearby_proxies || environment.was_accepted(endpoint.connection);
+                let dial = (!endpoint.is_established).then_some(if is_accepted {
+                    FailedDial::Accepted
+                } else {
+                    FailedDial::Unanswered
+                });
                 self.close(peer, environment);
                 self.failed_dials.extend(dial.map(|dial| (peer, dial)));
             } else if endpoint.is_established && environment.now() - endpoint.sent_at >= PING_AFTER * MS {

@@ -289,13 +289,7 @@ fn a_shard_is_recovered_although_most_of_its_voters_were_excused_and_they_can_th
 
 #[test]
 fn excused_disks_do_not_vote_in_a_shard_that_was_recovered_before_the_excuse() -> Checked {
-    excuse_voters_of_recovered_shard(Format::STRICT)
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn in_format_11_excused_disks_do_not_vote_after_an_earlier_recovery() -> Checked {
-    excuse_voters_of_recovered_shard(Format::FLEET)
+    in_each_format(excuse_voters_of_recovered_shard)
 }
 
 fn excuse_voters_of_recovered_shard(format: Format) -> Checked {

@@ -151,7 +151,7 @@ fn a_pipeline_of_blocks_that_meets_two_handovers_is_not_shed() -> Checked {
 /// with little time left, and then meets a handover.
 #[test]
 fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded() -> Checked {
-    let formats = [(Format::FLEET, 80), (Format::STRICT, 80)];
+    let formats = FORMATS.map(|format| (format, 80));
     for (delay, (format, blocks)) in (2000..2800).step_by(100).flat_map(|delay| formats.map(|it| (delay, it)))
     {
         let (mut cluster, _) = start_cluster(in_format(format, three_regions()))?;
@@ -225,7 +225,7 @@ fn merge_behind_a_block_in_a_failover(format: Format, sync: Micros) -> Checked<R
 
 #[test]
 fn a_write_that_has_waited_for_a_block_on_slow_disks_still_outlasts_an_ordinary_failover() -> Checked {
-    let reply = merge_behind_a_block_in_a_failover(Format::FLEET, far_apart().latencies.sync)?;
+    let reply = merge_behind_a_block_in_a_failover(NEW_FORMAT, far_apart().latencies.sync)?;
     assert_eq!(reply.code(), None, "the defect: {reply:?}");
     Ok(())
 }

@@ -3,8 +3,7 @@
 use liana_follower::StreamPolicy;
 use liana_model::Id;
 use liana_model::cluster::Survive;
-use liana_model::format::{Format, Formats};
-use liana_sim::world::{Latencies, Setup, World};
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::fixtures::*;
@@ -44,32 +43,9 @@ fn a_follower_refuses_while_remote_leaders_hang_until_its_region_is_cut_off() ->
 }
 
 #[test]
-fn a_follower_beside_a_leader_of_the_last_release_refuses_while_remote_leaders_hang() -> Checked {
-    remote_leaders_hang_during_an_upgrade(|world| {
-        world.install(FAR.leader, Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET })
-    })
-}
-
-#[test]
 fn behind_a_proxy_a_follower_refuses_while_remote_leaders_hang() -> Checked {
-    remote_leaders_hang_during_an_upgrade(|world| {
-        world.dial_through_proxies();
-        Ok(())
-    })
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn behind_a_proxy_a_follower_beside_a_leader_of_the_last_release_refuses_too() -> Checked {
-    remote_leaders_hang_during_an_upgrade(|world| {
-        world.dial_through_proxies();
-        world.install(FAR.leader, Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET })
-    })
-}
-
-fn remote_leaders_hang_during_an_upgrade(prepare: fn(&mut World) -> Checked) -> Checked {
-    let (mut cluster, id) = far_region_behind(in_format(Format::FLEET, three_regions()))?;
-    prepare(&mut cluster.world)?;
+    let (mut cluster, id) = far_region_behind(three_regions())?;
+    cluster.world.dial_through_proxies();
     [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
     cluster.world.reconnect_all();
     cluster.run_for(6 * SECOND)?;

@@ -29,7 +29,7 @@ fn await_common_deadline(cluster: &mut Cluster, count: usize, bytes: usize) -> C
 }
 
 fn all_are_deleted_within_five_seconds(count: usize, bytes: usize) -> Checked {
-    let (mut cluster, _) = start_cluster(in_format(Format::FLEET, three_regions()))?;
+    let (mut cluster, _) = start_cluster(three_regions())?;
     await_common_deadline(&mut cluster, count, bytes)?;
     assert_eq!(cluster.model.expiring_objects(), count);
     cluster.run_for(5 * SECOND)?;
@@ -108,7 +108,7 @@ fn a_burst_of_objects_that_slow_disks_must_read_is_hidden_in_time() -> Checked {
 
 #[test]
 fn the_finalising_drops_no_cache_while_objects_are_deleted_in_time() -> Checked {
-    let (mut cluster, id) = start_cluster(in_format(Format::FLEET, three_regions()))?;
+    let (mut cluster, id) = start_cluster(in_format(Format::STRICT, three_regions()))?;
     for (ttl, id) in (1000..20_000).step_by(700).zip(cluster.ids_on(SHARD)) {
         save(&mut cluster, HOME.follower, story(id, ttl))?;
     }
@@ -117,7 +117,7 @@ fn the_finalising_drops_no_cache_while_objects_are_deleted_in_time() -> Checked 
     cluster.run_for(30 * SECOND)?;
     let closes = |message: &Message| matches!(message, Message::Stream { event: StreamEvent::Closed, .. });
     assert!(!cluster.world.take_captured().iter().any(|(_, _, message)| closes(message)));
-    assert_eq!(cluster.world.config_at(FAR.leader).map(|config| config.format()), Some(Format::STRICT));
+    assert_eq!(cluster.world.config_at(FAR.leader).map(|config| config.format()), Some(Format::EXACT));
     assert_eq!(cluster.model.expiring_objects(), 0);
     assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "nil");
     Ok(())

@@ -4,7 +4,6 @@
 use liana_model::cluster::ClusterSpec;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedId;
-use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{Expectations, FeedRead, Options, PIN, Read, Reply, TAG};
@@ -284,7 +283,7 @@ fn dollar_divides_the_changes_at_its_command_whichever_way_the_primarys_clock_is
 /// Until its next round of questions, a follower believes a clock that has jumped ahead.
 #[test]
 fn dollar_divides_the_changes_at_its_command_although_the_followers_clock_has_just_jumped_ahead() -> Checked {
-    for format in [Format::FLEET, Format::STRICT] {
+    for format in FORMATS {
         let mut setup = three_regions();
         setup.spec.format = format;
         let (mut cluster, id) = start_cluster(setup)?;

@@ -3,7 +3,7 @@
 
 use liana_model::cluster::{Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::format::Format;
+use liana_model::format::{Format, Formats};
 use liana_model::{Id, Key, NodeId, ShardId};
 use liana_sim::clients::{Options, Read, Reply};
 use liana_sim::world::Setup;
@@ -99,8 +99,12 @@ pub fn term(cluster: &Cluster) -> Option<u64> {
     Some(primary.primary()?.term)
 }
 
+pub const NEW_FORMAT: Format = Formats::KNOWN.newest;
+/// The formats in which a cluster can serve.
+pub const FORMATS: [Format; 2] = [Formats::KNOWN.oldest, NEW_FORMAT];
+
 pub fn in_each_format(story: impl FnMut(Format) -> Checked) -> Checked {
-    [Format::FLEET, Format::STRICT, Format::EXACT].into_iter().try_for_each(story)
+    FORMATS.into_iter().try_for_each(story)
 }
 
 pub fn in_format(format: Format, mut setup: Setup) -> Setup {

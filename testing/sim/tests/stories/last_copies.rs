@@ -2,7 +2,6 @@
 
 use liana_model::Id;
 use liana_model::cluster::{Edit, Role, Survive};
-use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
 use liana_sim::world::{Latencies, Setup};
@@ -193,7 +192,7 @@ fn a_damaged_copy_without_a_position_or_a_feed_is_kept() -> Checked {
 #[test]
 fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
     // The second copy of the position shows the loss, so no feed is needed.
-    for (format, skew) in [Format::FLEET, Format::STRICT].map(|it| [(it, 0), (it, -100)]).concat() {
+    for (format, skew) in FORMATS.map(|it| [(it, 0), (it, -100)]).concat() {
         let mut setup = three_regions();
         setup.spec.format = format;
         setup.leader.store.feed.age = 0;
@@ -225,9 +224,7 @@ fn a_damaged_copy_without_either_position_is_kept_and_its_feed_exposes_old_disks
 /// The voter acknowledges the write, and stops before it hears of the commit. The others then go back to old disks.
 #[test]
 fn a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied() -> Checked {
-    for (format, loses_position) in
-        [Format::FLEET, Format::STRICT].map(|it| [(it, false), (it, true)]).concat()
-    {
+    for (format, loses_position) in FORMATS.map(|it| [(it, false), (it, true)]).concat() {
         let mut setup = three_regions();
         setup.spec.format = format;
         let (mut cluster, id) = start_cluster(setup)?;

@@ -203,21 +203,6 @@ fn a_shard_that_is_closed_for_a_load_which_the_first_shard_lacks_opens_again() -
     Ok(())
 }
 
-/// Signs of life keep shard 1 from asking, which a primary of format 11's release never does.
-#[test]
-fn in_format_11_an_abandoned_load_ends_on_a_shard_that_never_asks() -> Checked {
-    let (mut cluster, _) = start_cluster(in_format(liana_model::format::Format::FLEET, three_regions()))?;
-    for command in ["BEGIN 7", "CLOSE 0"] {
-        (0..2).try_for_each(|shard| tell_shard(shard, &mut cluster, command))?;
-    }
-    for _ in 0..200 {
-        tell_shard(1, &mut cluster, "STATUS")?;
-        cluster.run_for(200 * MS)?;
-    }
-    assert_eq!([0, 1].map(|shard| cluster.model.load_phase(shard)), [(Phase::Absent, 1); 2]);
-    Ok(())
-}
-
 #[test]
 fn a_replica_that_has_forgotten_the_close_does_not_answer_from_before_the_load() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;

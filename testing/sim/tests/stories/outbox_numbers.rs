@@ -135,7 +135,7 @@ impl Story {
 #[test]
 fn a_cursor_shows_that_its_source_has_gone_back_to_an_old_disk_and_links_work_after_the_recovery() -> Checked
 {
-    for format in [Format::FLEET, Format::STRICT] {
+    for format in FORMATS {
         let mut story = Story::new(format)?;
         story.save_links(story.destination, 2)?;
         story.roll_back(|story| story.save_links(story.destination, 10))?;
@@ -176,7 +176,7 @@ fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked
 
 #[test]
 fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
-    for (format, is_away) in [Format::FLEET, Format::STRICT].map(|it| [(it, false), (it, true)]).concat() {
+    for (format, is_away) in FORMATS.map(|it| [(it, false), (it, true)]).concat() {
         let mut story = Story::new(format)?;
         story.roll_back(|story| {
             story.save_links(story.destination, 3)?;
@@ -222,7 +222,7 @@ fn a_fork_acknowledges_no_link_for_a_cursor_that_it_cannot_reach() -> Checked {
 
 #[test]
 fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Checked {
-    let mut story = Story::new(Format::FLEET)?;
+    let mut story = Story::new(NEW_FORMAT)?;
     story.save_links(story.neighbour, 3)?;
     let id = story.id();
     let Story { mut cluster, source_leader, other_leader, .. } = story;
@@ -247,12 +247,12 @@ struct Groups {
 }
 
 impl Groups {
-    fn new(format: Format) -> Checked<Groups> {
-        Groups::with(format, single_server())
+    fn new() -> Checked<Groups> {
+        Groups::with(single_server())
     }
 
-    fn with(format: Format, setup: Setup) -> Checked<Groups> {
-        let spec = ClusterSpec { format, shards: 12, ..ClusterSpec::uniform(1, 9, 1, Survive::Node) };
+    fn with(setup: Setup) -> Checked<Groups> {
+        let spec = ClusterSpec { shards: 12, ..ClusterSpec::uniform(1, 9, 1, Survive::Node) };
         // These stories are about voters that may have old disks.
         let cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..setup })?;
         let topology = cluster.world.topology();
@@ -308,13 +308,13 @@ impl Groups {
 /// The other voters go back to disks from the primary's own term, so it carries on without an election.
 #[test]
 fn a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_asks_for_the_cursors() -> Checked {
-    pause_primary_while_peers_go_back(Groups::new(Format::FLEET)?, &[])
+    pause_primary_while_peers_go_back(Groups::new()?, &[])
 }
 
 /// The destination has answered before the pause, and its answer says nothing of what happened since.
 #[test]
 fn a_paused_primary_begins_its_inquiry_again_if_an_absent_leader_had_kept_it_unfinished() -> Checked {
-    let mut groups = Groups::new(Format::FLEET)?;
+    let mut groups = Groups::new()?;
     let (voters, far) = (groups.voters(groups.source), groups.voters(groups.destination));
     let world = &mut groups.cluster.world;
     let mut absent = world.tier(Role::Leader).to_vec();
@@ -330,8 +330,8 @@ fn a_paused_primary_begins_its_inquiry_again_if_an_absent_leader_had_kept_it_unf
 }
 
 /// Returns the voter that has neither restarted nor is the primary.
-fn restart_three_of_five_voters(format: Format) -> Checked<(Cluster, NodeId)> {
-    let spec = ClusterSpec { format, shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+fn restart_three_of_five_voters() -> Checked<(Cluster, NodeId)> {
+    let spec = ClusterSpec { shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
     let (mut cluster, _) = start_cluster(Setup { spec, ..three_regions() })?;
     let primary = cluster.world.primary_of(SHARD).unwrap();
     let mut peers = cluster.world.topology().group(SHARD).voters.clone();
@@ -376,7 +376,7 @@ fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Check
     // A handover is asked for on a heartbeat tick, so it comes in time for only one of the three ticks on which the pause may begin.
     let mut staged = 0;
     for (ticks, delay) in (0..3).flat_map(|ticks| (0..200).step_by(20).map(move |delay| (ticks, delay))) {
-        let mut groups = Groups::with(Format::FLEET, Setup { notices_lost_time: false, ..single_server() })?;
+        let mut groups = Groups::with(Setup { notices_lost_time: false, ..single_server() })?;
         groups.cluster.run_for(ticks * 100 * MS)?;
         let (preferred, far) = (groups.primary(), groups.voters(groups.destination));
         groups.cluster.clients.allow_failures();
@@ -575,7 +575,7 @@ fn a_shard_whose_fork_has_reached_another_shards_cursor_stays_recovered() -> Che
 /// Every primary of five voters probes, also while the voters change.
 #[test]
 fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() -> Checked {
-    for format in [Format::FLEET, Format::STRICT] {
+    for format in FORMATS {
         let spec =
             ClusterSpec { format, shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
         let cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
@@ -609,7 +609,7 @@ fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() ->
 #[test]
 #[ignore = "a known issue"]
 fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_its_id() -> Checked {
-    let mut story = replace_history_that_was_ahead(Format::FLEET)?;
+    let mut story = replace_history_that_was_ahead(NEW_FORMAT)?;
     story.cluster.run_for(200 * SECOND)?;
     story.cluster.world.kill(story.source_leader);
     story.cluster.world.start(story.source_leader)?;
@@ -622,7 +622,7 @@ fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_
 
 #[test]
 fn a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn() -> Checked {
-    read_before_the_last_probe(Format::FLEET)
+    in_each_format(read_before_the_last_probe)
 }
 
 /// The source's leader has over a hundred shards, each of which must probe as many. The cursor's shard comes last.

@@ -2,7 +2,6 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, TERMS_PER_ERA, Topology};
 use liana_model::feed::FeedId;
-use liana_model::format::Format;
 use liana_model::recovery::{CopyNumber, CopyReport, CopyState};
 use liana_model::{Id, NodeId, RegionId, ShardId};
 use liana_protocol::peer::Health;
@@ -433,8 +432,7 @@ fn grown(setup: Setup) -> Checked<(Cluster, Disks, Id)> {
 
 #[test]
 fn a_former_sole_voter_that_knows_of_no_outsider_hears_of_the_move_before_it_elects_itself() -> Checked {
-    // From format 12 on, the wait for its follower takes about as long, and would hide that it does not listen.
-    for format in [Format::FLEET, Format::STRICT] {
+    for format in FORMATS {
         let (mut cluster, old_disks, id) = grown(in_format(format, one_region(Survive::Nothing)))?;
         save(&mut cluster, FAR.follower, put(id, "new"))?;
         cluster.world.isolate(&[HOME.leader]);

@@ -4,7 +4,6 @@
 use liana_follower::StreamPolicy;
 use liana_model::cluster::Edit;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, LIKES};
 use liana_sim::world::Setup;
@@ -266,9 +265,9 @@ fn a_block_that_a_handover_turns_away_does_not_fail_for_a_later_write_to_another
 }
 
 /// Sends the writes that `prepare` registers, at each stage of a move of the first two shards to the third region.
-fn send_while_two_shards_move(format: Format, prepare: fn(&mut Cluster) -> Checked<Vec<usize>>) -> Checked {
+fn send_while_two_shards_move(prepare: fn(&mut Cluster) -> Checked<Vec<usize>>) -> Checked {
     for delay in (0..2000 * MS).step_by(100_000) {
-        let (mut cluster, _) = start_cluster(in_format(format, far_apart()))?;
+        let (mut cluster, _) = start_cluster(far_apart())?;
         let writes = prepare(&mut cluster)?;
         cluster.clients.allow_failures();
         let mut operator = Operator::new(0, &cluster);
@@ -292,7 +291,7 @@ fn send_while_two_shards_move(format: Format, prepare: fn(&mut Cluster) -> Check
 /// The write is relayed through the block's shard, which hands over while the write's own shard takes no deliveries.
 #[test]
 fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
-    send_while_two_shards_move(Format::FLEET, |cluster| {
+    send_while_two_shards_move(|cluster| {
         let [home, near, _] = ids_in_each_region(cluster);
         Ok(register(cluster, [block([put(home, 1), put(near, 1)]), put(near, 2)], false))
     })
@@ -300,7 +299,7 @@ fn no_write_behind_a_block_fails_while_both_of_their_shards_move() -> Checked {
 
 #[test]
 fn the_retry_of_a_link_is_answered_while_both_of_its_shards_move() -> Checked {
-    send_while_two_shards_move(Format::FLEET, |cluster| {
+    send_while_two_shards_move(|cluster| {
         let [home, near, _] = ids_in_each_region(cluster);
         let writes = register(cluster, [link(home, near, 1)], true);
         let first_attempt = send(cluster, HOME.follower, &writes);
@@ -374,7 +373,7 @@ fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
 }
 
 fn send_block_behind_retry(rtt_ms: f64) -> Checked {
-    let mut setup = in_format(Format::FLEET, far_apart());
+    let mut setup = far_apart();
     setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
     let (mut cluster, _) = start_cluster(setup)?;
     let [home, near, far] = ids_in_each_region(&cluster);

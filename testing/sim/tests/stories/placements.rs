@@ -2,7 +2,7 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::format::Format;
+use liana_model::format::{Format, Formats};
 use liana_model::{Id, NodeId, ShardId};
 use liana_sim::clients::Reply;
 use liana_sim::history::WriteId;
@@ -120,20 +120,20 @@ fn a_block_that_has_met_a_conflict_is_placed_anew_and_is_not_overtaken_meanwhile
 
 #[test]
 fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_shard_has_left() -> Checked {
-    retry_delegated_blocks(Format::FLEET, 200.0)
+    retry_delegated_blocks(200.0)
 }
 
 /// The longest of those retries goes to its delegate three times.
 #[test]
 fn the_retry_of_a_block_that_its_delegate_has_placed_is_not_refused_between_distant_regions() -> Checked {
-    retry_delegated_blocks(Format::FLEET, 280.0)?;
-    retry_delegated_blocks(Format::FLEET, 370.0)
+    retry_delegated_blocks(280.0)?;
+    retry_delegated_blocks(370.0)
 }
 
 /// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.
-fn retry_delegated_blocks(format: Format, rtt_ms: f64) -> Checked {
+fn retry_delegated_blocks(rtt_ms: f64) -> Checked {
     for delay in [100, 200, 350] {
-        let mut setup = in_format(format, three_regions());
+        let mut setup = three_regions();
         setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
         let mut cluster = start_with_six_shards(setup)?;
         let author = cluster.ids_on(2).next().unwrap();
@@ -202,7 +202,7 @@ fn adds_of_each_kind(cluster: &mut Cluster, round: usize) -> Vec<WriteId> {
 /// Each follower takes the other's choice for a shard that has left. A leader loses power at another stage in each round.
 #[test]
 fn followers_with_opposite_configs_make_an_add_once() -> Checked {
-    let (mut cluster, followers) = start_with_two_followers(Format::FLEET)?;
+    let (mut cluster, followers) = start_with_two_followers(NEW_FORMAT)?;
     let mut earlier = Vec::new();
     leave_one_at_home(&mut cluster, 0)?;
     for round in 0..12 {
@@ -258,14 +258,14 @@ fn a_chain_of_placements_lasts_as_long_as_the_key_of_the_add_that_is_made_at_its
 #[test]
 fn adds_whose_key_shard_is_away_are_made_once_while_an_upgrade_is_finalised() -> Checked {
     for late in [2, 0, 3, 6] {
-        let (mut cluster, followers) = start_with_two_followers(Format::FLEET)?;
+        let (mut cluster, followers) = start_with_two_followers(Formats::PREVIOUS.newest)?;
         leave_one_at_home(&mut cluster, 0)?;
         let mut writes = adds_of_each_kind(&mut cluster, 0);
         new_ids(&mut cluster, &writes)?;
 
         cluster.world.withhold_configs(late);
-        cluster.world.allow_format(Format::STRICT);
-        let config = cluster.world.topology().finalized(Format::STRICT).expect("a format may rise");
+        cluster.world.allow_format(NEW_FORMAT);
+        let config = cluster.world.topology().finalized(NEW_FORMAT).expect("a format may rise");
         let client = cluster.connect(HOME.follower);
         cluster.clients.admin_command(client, &[b"CONFIG.SET", &config.encode()], &mut cluster.world);
         for round in 1..6 {

@@ -9,7 +9,6 @@ use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
-use liana_model::format::Format;
 
 use super::names::find_node;
 use crate::Nodes;
@@ -41,11 +40,6 @@ pub async fn run(names: &[String], config: &Topology, nodes: &Nodes, is_dry_run:
 
 fn check_is_gone(absent: NodeId, config: &Topology, survey: &Survey) -> Result<()> {
     let name = &config.node(absent).name;
-    ensure!(
-        config.node(absent).role == Role::Leader || config.format() >= Format::STRICT,
-        "refused: {name} is a follower, and nothing waits for one before format {}",
-        Format::STRICT
-    );
     ensure!(survey.answered.iter().all(|node| node.member.name != *name), "refused: {name} is running");
     if let Some(peer) = survey.answered.iter().find(|node| node.inventory.connected.contains(&absent)) {
         bail!("refused: {} still hears {name}", peer.member.name);

@@ -9,7 +9,7 @@
 //!    be deleted. It is done once the running leaders have recorded the moves outside their data folders. A leader that
 //!    is to leave is removed only after that.
 //!
-//! From format 11 on, [the controller](liana_controller) takes the steps of the second phase, even if the command is
+//! [The controller](liana_controller) takes the steps of the second phase, even if the command is
 //! interrupted. The command takes one only if the controller does not, and it alone removes leaders.
 //!
 //! A shard without a majority is left where it is, and holds up no other. `liana reconfigure resume` runs only the second phase.

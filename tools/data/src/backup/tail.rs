@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use liana_client::{Error, Id, Version};
+use liana_client::{Id, Version};
 use liana_model::catalog::Catalog;
 use liana_model::feed::FeedId;
 use liana_model::feed_row::{self, RowPage};
@@ -97,15 +97,12 @@ pub struct Batch {
 }
 
 pub async fn settle(cluster: &Cluster, shard: Shard) -> Result<Settled> {
-    let ask = async |format: Option<(&str, u8)>| {
-        cluster.client.call::<(u64, Version, Value)>(cmd("SHARD.SETTLE").arg(shard).arg(format)).await
-    };
-    let reply = match ask(Some(("FORMAT", Formats::KNOWN.newest.0))).await {
-        // The follower runs the release of format 11.
-        Err(Error::Invalid(why)) if why.contains("is not an argument or option") => ask(None).await,
-        reply => reply,
-    };
-    reply
+    let mut settle = cmd("SHARD.SETTLE");
+    settle.arg(shard).arg("FORMAT").arg(Formats::KNOWN.newest.0);
+    cluster
+        .client
+        .call::<(u64, Version, Value)>(&settle)
+        .await
         .map(|(time, version, _)| Settled { time: Time(time), version })
         .with_context(|| format!("shard {shard}"))
 }

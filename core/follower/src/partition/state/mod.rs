@@ -186,9 +186,6 @@ impl PartitionState {
             }
             Input::ClusterConfig(topology) => self.adopt_config(topology, view),
             Input::AcceptsDials(leader, accepts) => self.context.contacts.note_dial(leader, accepts),
-            Input::AcceptedFromAfar(leader) => {
-                self.context.contacts.note_accepted_in(view.topology.region_of(leader), now)
-            }
             Input::DialUnanswered(leader) => {
                 self.context.contacts.note_unanswered_in(view.topology.region_of(leader), now)
             }

@@ -52,7 +52,7 @@ impl BlockOrder {
             .clone()
             .map(|chain| chain.via)
             .find(|&via| cluster.shared.route_status(via).outage.is_none());
-        if self.may_leave_own_shard(job, writes().any(|write| write.held.is_some()), cluster) {
+        if self.may_leave_own_shard(job, writes().any(|write| write.held.is_some())) {
             reroute(job, wanted.unwrap_or(job.shard), may_be_retry);
         }
         let via = job.first_log()?;
@@ -61,13 +61,12 @@ impl BlockOrder {
     }
 
     /// A merge waits once rather than be relayed, since only its own log can make it wait for room in an entry.
-    fn may_leave_own_shard(&self, job: &WriteJob, follows_held_write: bool, cluster: &Cluster) -> bool {
+    fn may_leave_own_shard(&self, job: &WriteJob, follows_held_write: bool) -> bool {
         let operation = &job.request.operation;
         let object_bytes = &self.writes[&job.reply_id].object_bytes;
         operation.access().cost().merges == 0
             || (follows_held_write
-                && matches!(object_bytes[..], [(_, bytes)] if bytes <= MAX_RELAYED_MERGE_BYTES)
-                && operation.format_for_relay() <= cluster.topology.format())
+                && matches!(object_bytes[..], [(_, bytes)] if bytes <= MAX_RELAYED_MERGE_BYTES))
     }
 
     /// The chain of a write that follows no other.

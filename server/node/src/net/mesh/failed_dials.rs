@@ -6,11 +6,10 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
 use std::time::Duration;
 
+use liana_model::NodeId;
 use liana_model::cluster::Role;
-use liana_model::{Millis, NodeId};
 use liana_protocol::peer::FailedDial;
 use socket2::{Domain, Type};
 
@@ -21,7 +20,7 @@ impl Mesh {
     /// Judges a dial whose handshake has timed out.
     pub(super) fn note_silent_dial(&mut self, peer: NodeId, socket: &Socket) {
         if socket.peer_address().is_some() {
-            self.failed_dials.insert(peer, FailedDial::Accepted { round_trip: measured_round_trip(socket) });
+            self.failed_dials.insert(peer, FailedDial::Accepted);
             return;
         }
         self.failed_dials.insert(peer, FailedDial::Unanswered);
@@ -43,7 +42,7 @@ impl Mesh {
     pub(super) fn collect_probes(&mut self) {
         self.probes.retain(|&peer, probe| {
             let is_accepted = probe.peer_addr().is_ok();
-            self.failed_dials.extend(is_accepted.then_some((peer, FailedDial::OtherPortOpen)));
+            self.failed_dials.extend(is_accepted.then_some((peer, FailedDial::Accepted)));
             !is_accepted
         });
     }
@@ -60,24 +59,4 @@ fn start_probe(address: SocketAddr) -> io::Result<socket2::Socket> {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(probe),
     }
-}
-
-/// The shortest round trip that the kernel has measured, so that it includes no wait at either end.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn measured_round_trip(socket: &impl AsFd) -> Millis {
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket.as_fd());
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the record has only integers, and the call writes at most `length` bytes of it.
-    let info = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-        info
-    };
-    Millis::from(info.tcpi_min_rtt / 1000)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn measured_round_trip(_: &impl AsFd) -> Millis {
-    0
 }

@@ -12,7 +12,6 @@ use mio::{Events, Poll};
 
 use super::*;
 use crate::net::socket::Socket;
-use liana_protocol::peer::{CursorQuestion, FollowerQuestion};
 
 /// A follower's mesh with one established connection, and the leader's end of that.
 struct Link {
@@ -95,17 +94,16 @@ fn a_message_that_the_peer_could_not_decode_closes_the_connection_unsent() {
     link.mesh.connections[0].format = Format::FLEET;
     let leader = link.mesh.connections[0].peer.unwrap();
     link.outgoing.set_connected(leader, true);
-    let question = CursorQuestion { source: 0, history: Default::default(), round: 0 };
-    let question = FollowerQuestion { asker: 0, follower: 1, question };
-    for (now, message) in [(100, Message::Ping), (200, Message::FollowerQuestion(question))] {
-        link.outgoing.send(leader, &message);
-        link.iterate(now);
-    }
+    // Every format has fills.
+    link.outgoing.send_fill(leader, 0, liana_model::Key::object(1), 0, b"state");
+    let fill = link.outgoing.pending(leader).to_vec();
+    link.iterate(100);
+    link.outgoing.send(leader, &Message::Ping);
+    link.iterate(200);
     assert!(matches!(link.mesh.events[..], [(_, ConnectionEvent::Down)]));
-    let (mut received, mut ping) = (Vec::new(), Vec::new());
+    let mut received = Vec::new();
     link.leader.read_to_end(&mut received).unwrap();
-    peer::encode(&Message::Ping, &mut ping);
-    assert_eq!(received, ping);
+    assert_eq!(received, fill);
 }
 
 /// Returns a port whose queue has room for one connection, and whose process never accepts any.
@@ -135,5 +133,5 @@ fn a_leader_whose_queue_of_connections_is_full_still_counts_as_running() {
         mesh.failed_dials.remove(&0)
     });
     assert_eq!(verdicts.next(), Some(FailedDial::Unanswered));
-    assert_eq!(verdicts.next(), Some(FailedDial::OtherPortOpen));
+    assert_eq!(verdicts.next(), Some(FailedDial::Accepted));
 }

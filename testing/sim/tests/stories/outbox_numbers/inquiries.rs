@@ -40,7 +40,7 @@ impl Groups {
 fn voters_on_old_disks_wait_for_a_leader_that_is_slow_to_read_its_cursors() -> Checked {
     // The evidence must come between two heartbeats in some run.
     for read in [1500, 1600, 1700, 1800, 4000] {
-        let mut groups = Groups::new(Format::FLEET)?;
+        let mut groups = Groups::new()?;
         groups.lose_link(|groups| groups.cluster.run_for(SECOND))?;
         let far = groups.voters(groups.destination);
         set_read_latency(&mut groups.cluster, &far, read * MS);
@@ -52,7 +52,7 @@ fn voters_on_old_disks_wait_for_a_leader_that_is_slow_to_read_its_cursors() -> C
 
 #[test]
 fn a_sole_voter_on_an_old_disk_commits_nothing_before_it_has_the_cursors() -> Checked {
-    let mut story = Story::new(Format::FLEET)?;
+    let mut story = Story::new(NEW_FORMAT)?;
     story.roll_back(|story| {
         story.save_links(story.destination, 3)?;
         set_read_latency(&mut story.cluster, &[story.other_leader], 3 * SECOND);
@@ -90,7 +90,7 @@ fn lose_link_beside_absent_leader(catalog_reboots: bool) -> Checked {
 
 #[test]
 fn a_primary_whose_peers_went_back_to_old_disks_commits_nothing_before_it_has_the_cursors() -> Checked {
-    let mut groups = Groups::new(Format::FLEET)?;
+    let mut groups = Groups::new()?;
     let (primary, link, far) = (groups.primary(), groups.link(0), groups.voters(groups.destination));
     let peers = Vec::from_iter(groups.voters(groups.source).into_iter().filter(|&it| it != primary));
     let Groups { cluster, follower, source, .. } = &mut groups;
@@ -117,7 +117,7 @@ fn a_primary_whose_peers_went_back_to_old_disks_commits_nothing_before_it_has_th
 fn peers_on_older_disks_have_the_cursor_before_they_apply_the_first_entry() -> Checked {
     // The evidence must come between two heartbeats in some run.
     for read in [500, 600, 1500, 1600, 1700, 1800] {
-        let mut groups = Groups::new(Format::FLEET)?;
+        let mut groups = Groups::new()?;
         let (primary, link, far) = (groups.primary(), groups.link(0), groups.voters(groups.destination));
         let peers = Vec::from_iter(groups.voters(groups.source).into_iter().filter(|&it| it != primary));
         let Groups { cluster, follower, source, .. } = &mut groups;
@@ -146,7 +146,7 @@ fn a_former_primary_that_has_heard_a_cursor_shows_none_of_its_uncommitted_writes
 
 /// A primary that is paused keeps its term, and any other is elected again.
 fn lose_term_that_replaced_writes(is_paused: bool) -> Checked {
-    let mut groups = Groups::new(Format::FLEET)?;
+    let mut groups = Groups::new()?;
     let (primary, link, far) = (groups.primary(), groups.link(0), groups.voters(groups.destination));
     let peers = Vec::from_iter(groups.voters(groups.source).into_iter().filter(|&it| it != primary));
     let Groups { cluster, follower, source, .. } = &mut groups;
@@ -201,7 +201,7 @@ fn a_paused_primary_of_the_catalog_that_has_heard_a_follower_acknowledges_no_rep
 }
 
 fn lose_term_of_catalog(delay: Micros) -> Checked {
-    let spec = ClusterSpec { format: Format::FLEET, ..ClusterSpec::uniform(1, 3, 2, Survive::Node) };
+    let spec = ClusterSpec::uniform(1, 3, 2, Survive::Node);
     let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;
     let catalog = cluster.world.topology().catalog_shard();
     let (primary, followers) =
@@ -244,7 +244,7 @@ fn lose_term_of_catalog(delay: Micros) -> Checked {
 /// The destination stays without a majority, so it never applies the delivery again.
 #[test]
 fn a_delivery_that_a_power_cut_has_left_unapplied_shows_the_loss() -> Checked {
-    let mut groups = Groups::new(Format::FLEET)?;
+    let mut groups = Groups::new()?;
     let (source, destination) = (groups.source, groups.destination);
     let witness = groups.cluster.world.primary_of(destination).unwrap();
     groups.cluster.world.waive_outsiders();
@@ -262,14 +262,14 @@ fn a_delivery_that_a_power_cut_has_left_unapplied_shows_the_loss() -> Checked {
 
 #[test]
 fn a_leader_that_was_out_of_reach_is_asked_when_it_returns() -> Checked {
-    let mut story = pass_the_cursor(Format::FLEET, false)?;
+    let mut story = pass_the_cursor(NEW_FORMAT, false)?;
     let id = story.id();
     assert_refuses(&mut story.cluster, id)
 }
 
 #[test]
 fn a_cursor_in_a_quarantined_copy_shows_the_loss() -> Checked {
-    let mut story = Story::new(Format::FLEET)?;
+    let mut story = Story::new(NEW_FORMAT)?;
     let id = story.cluster.ids_on(story.destination).next().unwrap();
     save(&mut story.cluster, FOLLOWER, put(id, "damaged"))?;
     story.roll_back(|story| {
@@ -282,8 +282,8 @@ fn a_cursor_in_a_quarantined_copy_shows_the_loss() -> Checked {
 
 /// Every disk goes back but that of the destination's learner, which has no copy of the source. If `is_disk_away`, its leader
 /// has an empty one at first. The destination is then recovered from it. Returns whether the source is lost.
-fn recover_destination_from_its_learner(format: Format, is_disk_away: bool) -> Checked<bool> {
-    let spec = ClusterSpec { format, shards: 8, ..ClusterSpec::uniform(2, 2, 1, Survive::Nothing) };
+fn recover_destination_from_its_learner(is_disk_away: bool) -> Checked<bool> {
+    let spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(2, 2, 1, Survive::Nothing) };
     let cluster = Cluster::ready(Setup { spec, ..voter_and_learner() })?;
     let topology = cluster.world.topology().clone();
     let (source, follower) = (0, cluster.world.tier(Role::Follower)[0]);
@@ -320,7 +320,7 @@ fn recover_destination_from_its_learner(format: Format, is_disk_away: bool) -> C
 #[test]
 fn a_cursor_that_only_the_destinations_learner_has_kept_shows_the_loss() -> Checked {
     for is_disk_away in [false, true] {
-        assert!(recover_destination_from_its_learner(Format::FLEET, is_disk_away)?);
+        assert!(recover_destination_from_its_learner(is_disk_away)?);
     }
     Ok(())
 }
@@ -328,7 +328,7 @@ fn a_cursor_that_only_the_destinations_learner_has_kept_shows_the_loss() -> Chec
 /// The peers could have had a term of their own between their two restarts.
 #[test]
 fn an_answer_from_before_the_voters_restarted_again_does_not_count() -> Checked {
-    let mut groups = Groups::new(Format::FLEET)?;
+    let mut groups = Groups::new()?;
     let (primary, source, far) = (groups.primary(), groups.source, groups.voters(groups.destination));
     let is_heard = |cluster: &Cluster| has_heard(cluster, (primary, source), far[0]);
     // This inquiry opens the connections.
@@ -370,7 +370,7 @@ fn a_learner_that_becomes_the_voter_asks_the_leader_that_was_away() -> Checked {
 
 #[test]
 fn a_fifth_voter_must_ask_once_three_others_have_restarted_without_an_election() -> Checked {
-    let (cluster, fifth) = restart_three_of_five_voters(Format::FLEET)?;
+    let (cluster, fifth) = restart_three_of_five_voters()?;
     assert!(cluster.world.tier(Role::Leader).into_iter().all(|leader| !has_heard(
         &cluster,
         (fifth, SHARD),
@@ -381,7 +381,7 @@ fn a_fifth_voter_must_ask_once_three_others_have_restarted_without_an_election()
 
 #[test]
 fn one_restarted_voter_does_not_wait_for_a_leader_whose_reads_hang() -> Checked {
-    let mut groups = Groups::new(Format::FLEET)?;
+    let mut groups = Groups::new()?;
     let (primary, far) = (groups.primary(), groups.voters(groups.destination));
     let Groups { cluster, follower, source, .. } = &mut groups;
     cluster.clients.allow_failures();
@@ -398,8 +398,7 @@ fn one_restarted_voter_does_not_wait_for_a_leader_whose_reads_hang() -> Checked 
 #[test]
 fn a_cold_start_sends_no_probe_and_a_few_inquiries_for_each_pair_of_leaders() -> Checked {
     for shards in [16, 255] {
-        let spec =
-            ClusterSpec { format: Format::FLEET, shards, ..ClusterSpec::uniform(1, 8, 1, Survive::Node) };
+        let spec = ClusterSpec { shards, ..ClusterSpec::uniform(1, 8, 1, Survive::Node) };
         let cluster = Cluster::ready(Setup { spec, ..single_server() })?;
         let leaders = cluster.world.tier(Role::Leader);
         let mut groups =

@@ -13,13 +13,13 @@ use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::fallback::{Fallbacks, SeenVersion};
-use crate::job::{
-    Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReadJob, ReplyBytes, ReplyId,
-};
+use crate::gate::Facts;
+use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReplyBytes, ReplyId};
 use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
+use crate::outage::Outage;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
-use crate::source::{CatalogWords, Choice, Contacts, HeartbeatRequests, LocalLeaders, Outage, Source};
+use crate::source::{CatalogWords, Choice, Contacts, HeartbeatRequests, LocalLeaders, Source};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK};
 
@@ -332,22 +332,26 @@ impl PartitionContext {
         self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load: None });
     }
 
-    /// Queues the reply to one query of an item of the shard.
+    /// Queues the reply to one query, which shows that bulk load.
     #[inline]
-    pub fn answer_query(&mut self, client: ClientId, shard: ShardId, reply_id: ReplyId, bytes: ReplyBytes) {
+    pub fn answer_query(&mut self, client: ClientId, reply_id: ReplyId, bytes: ReplyBytes, load: u64) {
         self.answer_bytes += bytes.len();
-        let (content, bulk_load) =
-            (AnswerContent::Read(reply_id, bytes), Some(self.bulk_loads[usize::from(shard)]));
-        self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load });
+        let content = AnswerContent::Read(reply_id, bytes);
+        self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load: Some(load) });
     }
 
-    /// Whether the read must wait for a better stream, because its shard is too far behind, or lacks a bulk load.
+    /// What the [gate](crate::gate) must know to judge a read of this item.
     #[inline]
-    pub fn holds(&self, read: &ReadJob, view: &PartitionView) -> bool {
-        let shard = view.shard(read.shard);
-        shard.reads_held.contains(&self.now.steady)
-            || (shard.bulk_load < self.shared.bulk_loads.needed_after(read.shown_load)
-                && read.key != Key::CATALOG)
+    pub fn facts<'a>(&'a self, shard: ShardId, key: Key, view: &'a PartitionView) -> Facts<'a> {
+        Facts {
+            shard,
+            key,
+            freshness: view.shard(shard),
+            now: self.now.steady,
+            latest_load: self.shared.bulk_loads.latest(),
+            is_lost: self.source(shard).is_lost(),
+            fallbacks: Some(&self.fallbacks),
+        }
     }
 
     /// Attaches a job's trace to the answer that was queued last, which must be that job's.

@@ -48,6 +48,8 @@
 //! | `overload` | When to shed load, and which commands to refuse. |
 //! | `admission` | Fair queueing of the connections' misses for each leader. |
 //! | `job` | The messages between sessions and partitions. |
+//! | `outage` | What a client is told when a shard takes no writes. |
+//! | `gate` | The only judge of whether a reader may see a state. |
 //! | `fallback` | What keeps each reader from going back when a shard's watermark must fall. |
 //! | `source` | How a shard's source is chosen. |
 //! | `subscriptions` | Which shards have a stream, and when a subscription is dropped. |
@@ -62,9 +64,11 @@ mod charges;
 mod context;
 mod fallback;
 mod feed;
+mod gate;
 mod job;
 mod monitoring;
 mod mutex;
+mod outage;
 mod overload;
 mod partition;
 mod random;

@@ -8,14 +8,15 @@ use liana_model::{Key, Millis};
 use liana_protocol::resp::Protocol;
 
 use crate::context::PartitionContext;
-use crate::job::{ClientId, JobKind, PartitionJob, ReadJob, RequiredFreshness};
+use crate::gate::RequiredFreshness;
+use crate::job::{ClientId, JobKind, PartitionJob, ReadJob};
 
 /// Begins a check for a command of `client`. Returns the request that its [`JobKind::CatalogChecked`] will name.
 pub(crate) fn begin(client: ClientId, arrived_at: Millis, context: &mut PartitionContext) -> u64 {
     let request = context.next_request();
     let shard = context.shared.schema().topology.catalog_shard();
     let mut read = ReadJob::new(client, Protocol::Resp2, shard, Key::CATALOG, arrived_at);
-    read.required.floor = RequiredFreshness::FRESH;
+    read.demand.required.floor = RequiredFreshness::FRESH;
     read.catalog_check = Some(request);
     context.jobs.push(PartitionJob(JobKind::Read(read)));
     request

@@ -4,16 +4,17 @@
 //! load leaves alone, so it answers a hedge for any of those. The answer is not cached. It is true on both sides of the load,
 //! so it also serves if the region's other shards have opened.
 
+use bytes::Bytes;
 use liana_model::{ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message, may_be_truncated};
 
 use super::Misses;
 use super::pages::{Pages, Paging};
-use super::replies::too_large;
+use super::replies::{Verdict, too_large};
 use crate::context::PartitionContext;
+use crate::gate::{self, Denial, ItemState, Origin, Wait};
 use crate::job::ReadJob;
-use crate::shared::{ItemState, PartitionView, visible_state};
-use crate::source::closed_for_load;
+use crate::shared::PartitionView;
 
 /// A read for a closed replica.
 pub(super) struct ClosedRead {
@@ -36,31 +37,24 @@ impl Misses {
             if is_cut_off {
                 self.ask_closed_replica(ClosedRead::new(read, None, context), context);
             } else {
-                read.fail(&closed_for_load(shard), context);
+                read.deny(Wait::Load, context);
             }
         }
     }
 
-    /// Asks once whether the load for which the read is held leaves its item alone. Otherwise returns the read.
+    /// Asks once whether the load for which the read must wait leaves its item alone. Otherwise holds the read.
     #[cold]
-    pub(super) fn ask_past_load(
-        &mut self,
-        mut read: Box<ReadJob>,
-        view: &PartitionView,
-        context: &mut PartitionContext,
-    ) -> Option<Box<ReadJob>> {
+    pub(super) fn ask_past_load(&mut self, mut read: Box<ReadJob>, context: &mut PartitionContext) {
         let source = context.source(read.shard);
         if read.is_hedged
             || !source.is_cut_off(context.now)
-            || view.shard(read.shard).reads_held.contains(&context.now.steady)
             || !source.node().is_some_and(|leader| context.connections.is_up(leader))
         {
-            return Some(read);
+            return self.hold(read, context);
         }
         read.is_hedged = true;
-        let load = context.shared.bulk_loads.needed_after(read.shown_load);
+        let load = gate::needed_load(read.demand.shown_load, context.shared.bulk_loads.latest());
         self.ask_closed_replica(ClosedRead::new(read, Some(load), context), context);
-        None
     }
 
     fn ask_closed_replica(&mut self, closed: ClosedRead, context: &mut PartitionContext) {
@@ -79,7 +73,7 @@ impl Misses {
     fn give_up(&mut self, ClosedRead { read, load, .. }: ClosedRead, context: &mut PartitionContext) {
         match load {
             Some(_) => self.hold(read, context),
-            None => read.fail(&closed_for_load(read.shard), context),
+            None => read.deny(Wait::Load, context),
         }
     }
 
@@ -92,13 +86,17 @@ impl Misses {
         context: &mut PartitionContext,
     ) {
         let had_turn = closed.pages.is_large();
-        if !closed.may_use(answer, view, context) {
+        let origin = Origin::ClosedReplica { asked_at: closed.watermark, load: closed.load };
+        let verdict = answer.states.first().map_or(Err(Wait::Source.into()), |bytes| {
+            closed.read.may_see(ItemState { bytes, as_of: answer.watermark, origin }, view, context)
+        });
+        if let Err(Denial::Wait(_)) = verdict {
             self.give_up(closed, context);
         } else if closed.read.key.is_object() && context.is_over_answer_budget() {
             // One state of an object may make many replies, so it is asked for again on the next tick.
             closed.read.is_hedged = false;
             self.hold(closed.read, context);
-        } else if !closed.add_page(answer, view, context) {
+        } else if !closed.add_page(verdict, &answer.states, context) {
             if self.is_fetching_closed_pages() {
                 closed.pages.clear();
                 self.closed_reads.insert(context.next_request(), ClosedRead { awaits_turn: true, ..closed });
@@ -127,7 +125,7 @@ impl Misses {
     pub(super) fn expire_closed_reads(&mut self, context: &mut PartitionContext) {
         let now = context.now.steady;
         for (_, ClosedRead { read, .. }) in self.closed_reads.extract_if(|_, it| it.read.deadline <= now) {
-            read.fail(&closed_for_load(read.shard), context);
+            read.deny(Wait::Load, context);
         }
         self.pass_turn(context);
     }
@@ -139,44 +137,16 @@ impl ClosedRead {
         ClosedRead { read, watermark, load, pages: Pages::default(), awaits_turn: false }
     }
 
-    /// The shard must have stood still, as it does in a partition, so that the answer is the state at the watermark.
-    fn may_use(&self, answer: &HedgeAnswer, view: &PartitionView, context: &PartitionContext) -> bool {
-        let (read, shard) = (&self.read, view.shard(self.read.shard));
-        let is_held = match self.load {
-            Some(load) => {
-                shard.reads_held.contains(&context.now.steady)
-                    || load != context.shared.bulk_loads.needed_after(read.shown_load)
-            }
-            None => context.holds(read, view),
-        };
-        !answer.states.is_empty()
-            && [answer.watermark, shard.watermark.version] == [self.watermark; 2]
-            && read.min_version(context) <= self.watermark
-            && !is_held
-            && !context.source(read.shard).is_lost()
-    }
-
     /// Returns whether that was the last page, and the read has had its reply.
-    fn add_page(
-        &mut self,
-        answer: &HedgeAnswer,
-        view: &PartitionView,
-        context: &mut PartitionContext,
-    ) -> bool {
-        let (read, states) = (&self.read, &answer.states);
-        let bytes = visible_state(read.key, &states[0], &view.watermark(read.shard));
-        let (state, answers_before) = (ItemState { bytes, as_of: self.watermark }, context.answers.len());
+    fn add_page(&mut self, verdict: Verdict, states: &[Bytes], context: &mut PartitionContext) -> bool {
+        let read = &self.read;
         if read.key.is_object() {
-            read.answer_from_states(state, states, context);
-        } else {
-            match self.pages.add(read, states, may_be_truncated(states, Hedge::MAX_BYTES), 0) {
-                Paging::Done(replies) => read.answer_each(replies, state, context),
-                Paging::More => return false,
-                Paging::TooLarge => read.fail(&too_large(), context),
-            }
+            return read.answer_from(verdict, context);
         }
-        for answer in &mut context.answers[answers_before..] {
-            answer.bulk_load = answer.bulk_load.map(|own| self.load.unwrap_or(own));
+        match self.pages.add(read, states, may_be_truncated(states, Hedge::MAX_BYTES), 0) {
+            Paging::Done(replies) => read.answer_each(replies, verdict, context),
+            Paging::More => return false,
+            Paging::TooLarge => read.fail(&too_large(), context),
         }
         true
     }

@@ -13,10 +13,10 @@
 use liana_health::Stage;
 use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};
-use liana_protocol::resp::{Code, Error};
 
 use crate::context::PartitionContext;
-use crate::job::{ReadJob, RequiredFreshness};
+use crate::gate::Wait;
+use crate::job::ReadJob;
 use crate::timeouts::BARRIER_AFTER;
 
 /// The reads that wait for one shard's watermark.
@@ -51,15 +51,13 @@ impl FreshnessQueue {
     /// need only that version.
     pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
         for (after, read) in &mut self.waiting {
-            if was_sent_after_read(request, *after)
-                && (read.required.wants_barrier(watermark) || read.required.version > version)
-            {
-                read.required = RequiredFreshness { version, ..RequiredFreshness::default() };
+            if was_sent_after_read(request, *after) {
+                read.demand.required.note_barrier(version, watermark);
             }
         }
     }
 
-    /// Returns the reads that may proceed, and sends one barrier for all the others that need one.
+    /// Returns the reads that are worth showing to the gate again, and sends one barrier for all the others that need one.
     pub fn release(
         &mut self,
         shard: ShardId,
@@ -69,14 +67,14 @@ impl FreshnessQueue {
     ) -> Vec<Box<ReadJob>> {
         let released = self
             .waiting
-            .extract_if(.., |(_, read)| read.required.is_met(watermark))
+            .extract_if(.., |(_, read)| read.demand.required.is_met(watermark))
             .map(|(_, read)| read)
             .collect();
-        if let Some(version) = self.waiting.iter().map(|(_, read)| read.required.version).max() {
+        if let Some(version) = self.waiting.iter().map(|(_, read)| read.demand.required.version).max() {
             context.await_watermark(shard, version.max(watermark.version + 1));
         }
         let wants_barrier = |read: &ReadJob| {
-            read.required.wants_barrier(watermark) || now.since(read.arrived_at()) >= BARRIER_AFTER
+            read.demand.required.wants_barrier(watermark) || now.since(read.arrived_at()) >= BARRIER_AFTER
         };
         let newest = self.waiting.iter().rfind(|(_, read)| wants_barrier(read));
         let covered = |after| {
@@ -95,14 +93,9 @@ impl FreshnessQueue {
 
     pub fn fail_if(&mut self, is_failed: impl Fn(&ReadJob) -> bool, context: &mut PartitionContext) {
         for (_, read) in self.waiting.extract_if(.., |(_, read)| is_failed(read)) {
-            read.fail(&not_fresh_enough(read.shard), context);
+            read.deny(Wait::Watermark, context);
         }
     }
-}
-
-pub fn not_fresh_enough(shard: ShardId) -> Error {
-    Code::Unavailable
-        .because(format!("no copy of shard {shard} that is fresh enough can be reached; try again"))
 }
 
 /// A command that was sent before a read arrived may have committed before a write that the read must see.

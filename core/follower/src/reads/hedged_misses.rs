@@ -1,15 +1,15 @@
 //! Finds the waiting misses that are due for a [hedge](super::hedges), and completes those that a hedge answers.
 
-use bytes::Bytes;
-use liana_model::{Key, Millis, expiry};
+use liana_model::{Key, Millis};
 use liana_protocol::peer::HedgeAnswer;
 
 use super::hedges::{Hedges, MAX_MISSES_FOR_HEDGING, WaitingAt};
 use super::misses::Misses;
 use super::request::RequestStatus;
 use crate::context::PartitionContext;
+use crate::gate::{self, Demand, ItemState, Origin};
 use crate::job::{ReadJob, ReplyId};
-use crate::shared::{ItemState, PartitionView};
+use crate::shared::PartitionView;
 use crate::timeouts::{BACKLOG_SEARCH_EVERY, HEDGE_AFTER, HEDGE_SEARCH_EVERY};
 
 /// A backlog of misses may mean overload or one slow leader, and only a hedge can tell the two cases apart. So each
@@ -50,15 +50,15 @@ impl Misses {
         }
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
         hedge.bring_up_to_date(&mut answer);
-        let watermark = view.watermark(hedge.shard);
-
-        // The state may be older than the watermark, so only the source can say whether the object is really overdue.
-        let is_usable = |state: &&Bytes| {
-            hedge.is_usable(state, &answer, watermark.version)
-                && !expiry::is_hidden(hedge.key, state, watermark.age)
+        let origin = Origin::Hedge { asked_at: hedge.from };
+        let state = answer.states.first().map(|bytes| ItemState { bytes, as_of: answer.watermark, origin });
+        // The source may have answered the read meanwhile, and the hedge's answer still counts as usable or not.
+        let demand = Demand { dates_absences: hedge.dates_absences, ..Demand::default() };
+        let is_usable = |state: &ItemState| {
+            gate::may_show(&demand, &context.facts(hedge.shard, hedge.key, view), *state).is_ok()
                 && !context.is_over_answer_budget()
         };
-        let Some(bytes) = answer.states.first().filter(is_usable) else {
+        let Some(state) = state.filter(is_usable) else {
             context.activity.hedges.unusable += 1;
             return self.send_diverted(hedge.key, hedge.waiting_at, context);
         };
@@ -67,8 +67,7 @@ impl Misses {
         if let Some(source) = hedge.source {
             self.hedges.leaders.note_lost_race(source);
         }
-        let state = ItemState { bytes, as_of: hedge.version_of(bytes, &answer).max(hedge.from) };
-        read.answer_from_states(state, &answer.states, context);
+        read.answer_from_states(read.may_see(state, view, context), &answer.states, context);
     }
 
     /// Sends the diverted misses that have had no answer to the source. Call this on each tick, even if the

@@ -6,26 +6,14 @@
 //! the source only if that fails. A diverted miss is no extra work for the leaders, so only hedges are
 //! charged to the [budget](super::leader_health).
 //!
-//! # Why the answer is safe
-//!
-//! The second copy's answer does not come on the stream, so it is never cached, and it is used only if the
-//! stream could have given it.
-//!
-//! 1. The hedge names the follower's position in the shard's log, and the second copy answers only if it has
-//!    passed through that position.
-//! 2. So the answer is true from the item's own version until some version at or above that position.
-//! 3. If the item's version is not above the follower's watermark, the answer was therefore true at a
-//!    watermark that the follower had while the read waited.
-//!
-//! An absent object has no version and may have just been deleted, so it counts as the second copy's
-//! watermark. Any newer answer is dropped, because a later read from the stream could return an older
-//! version.
+//! The second copy's answer does not come on the stream, so it is never cached. The [gate](crate::gate) lets it be shown only
+//! if the stream could have given it.
 //!
 //! # While the source is remote
 //!
 //! A follower that has left a lagging local replica hedges to that replica, at once and outside the budget. Such a hedge
-//! names the position at which the follower left. The follower applies the item's changes since then to the answer, so the
-//! same argument holds.
+//! names the position at which the follower left. The follower applies the item's changes since then to the answer, which is
+//! then as good as any other hedge's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,8 +28,8 @@ use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
 use super::leader_health::LeaderHealth;
 use super::request::RequestStatus;
 use crate::context::PartitionContext;
+use crate::fallback::HedgeTarget;
 use crate::fallback::patched_queries::{patched, widened};
-use crate::fallback::{HedgeTarget, SeenVersion};
 use crate::job::{ClientId, ReadJob, ReplyId};
 use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY};
 
@@ -69,7 +57,7 @@ pub(super) struct SentHedge {
     pub(super) source: Option<NodeId>,
     /// The follower's watermark when the hedge was sent.
     pub(super) from: Version,
-    dates_absences: bool,
+    pub(super) dates_absences: bool,
     sent_at: Millis,
     /// The read's queries, and the changes that the answer may lack.
     patch: Option<(Vec<Query>, Arc<Vec<Change>>)>,
@@ -101,20 +89,6 @@ impl SentHedge {
         };
         answer.states =
             queries.iter().zip(&answer.states).map(patch).collect::<Option<_>>().unwrap_or_default();
-    }
-
-    /// The item's version. An absent object has none, so the second copy's watermark is used in its place.
-    pub(super) fn version_of(&self, state: &[u8], answer: &HedgeAnswer) -> Version {
-        SeenVersion::in_state(self.shard, self.key, state, answer.watermark).version
-    }
-
-    /// Whether the stream, which has reached `watermark`, could have given the same state.
-    pub(super) fn is_usable(&self, state: &[u8], answer: &HedgeAnswer, watermark: Version) -> bool {
-        let version = self.version_of(state, answer);
-        fail::fail_point!("hedge-ahead-of-stream", |_| version <= watermark.max(answer.watermark));
-        // An absence's version is only an upper bound. The object may have been created by then, unless the shard stood still.
-        let reports_bound = self.dates_absences && self.key.is_object() && state.is_empty();
-        version <= if reports_bound { watermark.min(self.from) } else { watermark }
     }
 }
 
@@ -252,7 +226,7 @@ impl Hedges {
                 waiting_at,
                 source,
                 from: context.source(read.shard).position().version,
-                dates_absences: read.dates_absences,
+                dates_absences: read.demand.dates_absences,
                 sent_at,
                 patch: changes.map(|changes| (read.queries(), changes)),
             },

@@ -1,17 +1,17 @@
 //! Ends a read, with its replies or with an error.
 
+use liana_model::Key;
 use liana_model::catalog::Catalog;
 use liana_model::query::{MAX_ANSWER, Query};
-use liana_model::{Key, Version, Watermark, expiry};
 use liana_protocol::resp::{Code, Error, Reply};
 
 use super::pages::{Pages, Paging};
 use crate::admission::LARGE_ANSWER;
 use crate::context::PartitionContext;
-use crate::fallback::SeenVersion;
+use crate::gate::{self, Denial, Facts, ItemState, Origin, Visible};
 use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, ReplyBytes, error_reply};
 use crate::monitoring::Trace;
-use crate::shared::ItemState;
+use crate::shared::PartitionView;
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
 const BYTES_PER_LINK_WALKED: u64 = 160;
@@ -20,40 +20,37 @@ const MAX_LIST_RESERVATION: usize = 2048;
 /// Encoding an object takes at most this much more room than its state.
 const FRAMING: usize = 128;
 
-/// Where the state that answers a read came from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Origin {
-    Cache,
-    Stream,
-    /// A replica that was asked outside the stream, whose state may be older than the version that comes with it.
-    Hedge,
-}
+/// What the gate has said of a state.
+pub(super) type Verdict<'s> = Result<Visible<'s>, Denial>;
 
 impl ReadJob {
-    /// Answers every part (query) of the read from `state`. Returns false, and answers none, if the state
-    /// holds too few of the list's links.
-    pub fn answer_from(&self, state: ItemState, origin: Origin, context: &mut PartitionContext) -> bool {
-        if self.parts.len() > 1 && state.bytes.len() > LARGE_ANSWER {
-            return self.answer_sharing_replies(state, origin, context);
-        }
-        self.answer_with(state, origin, 0, context, |query| Some(self.encode(query, state)?.into()))
+    #[inline]
+    pub fn facts<'a>(&self, view: &'a PartitionView, context: &'a PartitionContext) -> Facts<'a> {
+        context.facts(self.shard, self.key, view)
     }
 
-    /// A command of a few hundred bytes can ask for one large object 64 times. Equal parts share one reply.
-    #[cold]
-    fn answer_sharing_replies(
+    /// Asks the gate whether this reader may see the state.
+    #[inline]
+    pub fn may_see<'s>(
         &self,
-        state: ItemState,
-        origin: Origin,
-        context: &mut PartitionContext,
-    ) -> bool {
+        state: ItemState<'s>,
+        view: &PartitionView,
+        context: &PartitionContext,
+    ) -> Verdict<'s> {
+        gate::may_show(&self.demand, &self.facts(view, context), state)
+    }
+
+    /// Answers every part (query) of the read from the state, or refuses the read. Returns false, and does neither, if the
+    /// state holds too few of the list's links.
+    pub fn answer_from(&self, verdict: Verdict, context: &mut PartitionContext) -> bool {
+        // A command of a few hundred bytes can ask for one large object 64 times. Equal parts share one reply.
         let mut large_replies: Vec<(Query, ReplyBytes)> = Vec::new();
-        self.answer_with(state, origin, 0, context, |query| {
+        self.answer_with(verdict, 0, context, |query, visible| {
             if let Some((_, reply)) = large_replies.iter().find(|(earlier, _)| earlier == query) {
                 return Some(reply.clone());
             }
-            let bytes = self.encode(query, state)?;
-            if bytes.len() <= LARGE_ANSWER {
+            let bytes = self.encode(query, visible)?;
+            if self.parts.len() == 1 || bytes.len().min(visible.state().bytes.len()) <= LARGE_ANSWER {
                 return Some(bytes.into());
             }
             let reply = ReplyBytes::shared(vec![bytes]);
@@ -64,79 +61,42 @@ impl ReadJob {
 
     /// Returns `None` if the state does not hold enough of the list.
     #[inline]
-    fn encode(&self, query: &Query, state: ItemState) -> Option<Vec<u8>> {
-        let size = state.bytes.len();
+    fn encode(&self, query: &Query, visible: &Visible) -> Option<Vec<u8>> {
+        let size = visible.state().bytes.len();
         let expected = if self.key.is_object() { size } else { (2 * size).min(MAX_LIST_RESERVATION) };
         let mut bytes = Vec::with_capacity(expected + FRAMING);
-        Reply::new(&mut bytes, self.protocol)
-            .answer(query, state.bytes, self.absent_at(state))
-            .then_some(bytes)
+        visible.answer(query, Reply::new(&mut bytes, self.protocol)).then_some(bytes)
     }
 
-    #[inline]
-    fn absent_at(&self, state: ItemState) -> Option<Version> {
-        fail::fail_point!("absence-dated-early", |_| self
-            .dates_absences
-            .then_some(state.as_of.saturating_sub(1)));
-        self.dates_absences.then_some(state.as_of)
-    }
-
-    /// Answers with `replies`, one for each part, which were built from a leader's answers. `state` is one of
+    /// Answers with `replies`, one for each part, which were built from a leader's answers. The verdict is on one of
     /// those answers.
-    pub fn answer_each(&self, replies: Vec<ReplyBytes>, state: ItemState, context: &mut PartitionContext) {
+    pub fn answer_each(&self, replies: Vec<ReplyBytes>, verdict: Verdict, context: &mut PartitionContext) {
         let walk = self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED);
         let mut replies = replies.into_iter();
-        let answered = self.answer_with(state, Origin::Stream, walk as usize, context, |_| replies.next());
+        let answered = self.answer_with(verdict, walk as usize, context, |_, _| replies.next());
         assert!(answered, "there is a reply for each part");
     }
 
-    /// `states` is as in a [`HedgeAnswer`](liana_protocol::peer::HedgeAnswer), and `first` is the first of
-    /// them.
+    /// `states` is as in a [`HedgeAnswer`](liana_protocol::peer::HedgeAnswer), and the verdict is on the first of them.
     pub fn answer_from_states(
         &self,
-        first: ItemState,
+        verdict: Verdict,
         states: &[bytes::Bytes],
         context: &mut PartitionContext,
     ) {
         if self.key.is_object() {
-            self.answer_from(first, Origin::Hedge, context);
+            self.answer_from(verdict, context);
         } else {
             match Pages::default().add(self, states, false, 0) {
-                Paging::Done(replies) => self.answer_each(replies, first, context),
+                Paging::Done(replies) => self.answer_each(replies, verdict, context),
                 Paging::More | Paging::TooLarge => self.fail(&too_large(), context),
             }
         }
     }
 
-    /// The lowest watermark at which the item may be shown to this reader, whatever its state.
-    pub fn min_version(&self, context: &PartitionContext) -> Version {
-        let must_see = |seen: SeenVersion| if seen.is_absent { 0 } else { seen.version };
-        let version = must_see(self.seen).max(must_see(self.written(context)));
-        context.fallbacks.version_at(self.shard, self.key, version)
-    }
-
-    /// The newest version that this reader must see, and whether that is a deletion.
-    pub fn newest_seen(&self, context: &PartitionContext) -> SeenVersion {
-        self.seen.and(self.written(context))
-    }
-
-    /// The item's writes through this follower, if this reader must see them all.
-    fn written(&self, context: &PartitionContext) -> SeenVersion {
-        if self.sees_all_writes {
-            context.fallbacks.written.get(self.shard, self.key)
-        } else {
-            SeenVersion::default()
-        }
-    }
-
-    /// Fails the read, because the follower has fallen back to an older version of the item than this reader
-    /// has written or seen.
-    pub fn refuse_older(&self, context: &mut PartitionContext) {
-        let reason = format!(
-            "shard {} has no current copy within reach, and this item was written or read at a newer version; try again",
-            self.shard
-        );
-        self.fail(&Code::Unavailable.because(reason), context);
+    /// Fails a read that is refused, or that can wait no longer.
+    pub fn deny(&self, denial: impl Into<Denial>, context: &mut PartitionContext) {
+        self.fail(&denial.into().error(self.shard), context)
     }
 
     pub fn fail(&self, error: &Error, context: &mut PartitionContext) {
@@ -150,52 +110,40 @@ impl ReadJob {
         self.finish(Err(error.code), context);
     }
 
-    /// Answers each part with `reply_to`, or refuses the read if `state` is older than what its connection
-    /// has seen. Returns false, and answers nothing, if `reply_to` has no reply for some part.
+    /// Answers each part with `reply_to`, or refuses the read. Returns false, and does neither, if `reply_to` has no reply
+    /// for some part.
     fn answer_with(
         &self,
-        state: ItemState,
-        origin: Origin,
+        verdict: Verdict,
         walk_cost: usize,
         context: &mut PartitionContext,
-        mut reply_to: impl FnMut(&Query) -> Option<ReplyBytes>,
+        mut reply_to: impl FnMut(&Query, &Visible) -> Option<ReplyBytes>,
     ) -> bool {
-        let mark = context.answers.len();
+        let Ok(visible) = verdict.map_err(|denial| self.deny(denial, context)) else { return true };
+        let (state, mark) = (visible.state(), context.answers.len());
         let mut size = 0;
-        let mut seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
-        seen.is_exact_absence &= origin != Origin::Hedge;
-        // An object is hidden when it is overdue, with no change.
-        let was_hidden = |from: &Watermark| expiry::is_hidden(self.key, state.bytes, from.age);
-        let goes_back = |known: SeenVersion| {
-            known.version > state.as_of
-                && !(seen.is_absent && known.is_absent)
-                && (context.fallbacks.version_at(self.shard, self.key, known.version) > state.as_of
-                    || context.fallbacks.fell_from(self.shard).is_some_and(was_hidden))
-        };
-        let written = self.written(context);
-        if goes_back(self.seen) || (written.is_absent && goes_back(written)) {
-            self.refuse_older(context);
-            return true;
-        }
         if let Some(&(reply_id, _)) = self.parts.first().filter(|_| self.key != Key::CATALOG) {
-            context.note_shown(self.client, reply_id, self.key, seen);
+            context.note_shown(self.client, reply_id, self.key, visible.seen(self.shard, self.key));
         }
         for (reply_id, query) in &self.parts {
-            let reply =
-                if size > MAX_ANSWER { Some(error_reply(&too_large()).into()) } else { reply_to(query) };
+            let reply = if size > MAX_ANSWER {
+                Some(error_reply(&too_large()).into())
+            } else {
+                reply_to(query, &visible)
+            };
             let Some(bytes) = reply else {
                 context.answers.truncate(mark);
                 return false;
             };
             size += bytes.len();
-            context.answer_query(self.client, self.shard, *reply_id, bytes);
+            context.answer_query(self.client, *reply_id, bytes, visible.load());
         }
         if self.key == Key::CATALOG {
             self.report_catalog(Ok(state.bytes), context);
         }
-        match origin {
-            Origin::Cache => context.hit_counts.hits += self.parts.len() as u64,
-            Origin::Stream | Origin::Hedge => context.hit_counts.misses += self.parts.len() as u64,
+        match state.origin {
+            Origin::Cache | Origin::Kept => context.hit_counts.hits += self.parts.len() as u64,
+            _ => context.hit_counts.misses += self.parts.len() as u64,
         }
         self.finish(Ok(walk_cost.saturating_add(size.max(state.bytes.len()))), context);
         true

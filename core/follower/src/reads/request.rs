@@ -5,6 +5,7 @@ use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error};
 
 use crate::context::PartitionContext;
+use crate::gate::Wait;
 use crate::job::ReadJob;
 use crate::timeouts::READ_TIMEOUT;
 
@@ -23,10 +24,6 @@ pub(super) enum RequestStatus {
 
 pub(super) fn send(shard: ShardId, message: &Message, context: &mut PartitionContext) -> RequestStatus {
     if context.send(shard, message) { RequestStatus::Sent } else { RequestStatus::Unsent }
-}
-
-pub(super) fn catching_up(shard: ShardId) -> Error {
-    Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
 }
 
 /// The error for a read that has timed out although its shard has a stream. Clients back off when they are told of a load,
@@ -48,14 +45,9 @@ pub(super) fn fail_unanswered(read: &ReadJob, status: RequestStatus, context: &m
     // A deep pipeline gives up early, perhaps before the connection to a source that is out of reach has timed out.
     let is_reached =
         if read.deadline <= now.steady { source.node().is_some() } else { source.hears_from_source(now) };
-    let error = if status != RequestStatus::Unsent && is_reached {
-        unanswered(read.shard, context)
-    } else if source.is_catching_up(now) {
-        catching_up(read.shard)
+    if status != RequestStatus::Unsent && is_reached {
+        read.fail(&unanswered(read.shard, context), context)
     } else {
-        let shard = read.shard;
-        Code::Unavailable
-            .because(format!("no copy of shard {shard} that has caught up can be reached; try again"))
-    };
-    read.fail(&error, context);
+        read.deny(if source.is_catching_up(now) { Wait::Stream } else { Wait::Source }, context)
+    }
 }

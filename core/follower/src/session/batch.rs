@@ -12,8 +12,8 @@ use liana_model::{Key, Now, ShardId};
 use liana_protocol::resp::{CommandId, ReadRequest};
 use smallvec::SmallVec;
 
-use crate::reads::lost_floors::Witnesses;
-use crate::shared::{NodeView, ShardFreshness};
+use crate::gate::{ShardFreshness, Witnesses};
+use crate::shared::NodeView;
 
 /// A session's limits do not count the reads of its batch, so a batch must not hold many large queries.
 const MAX_INPUT_BYTES: usize = 16 << 10;

@@ -6,6 +6,7 @@
 use liana_protocol::resp::{Error, ReadRequest};
 
 use super::state::Session;
+use crate::gate;
 use crate::job::{ReplyBytes, ReplyId, error_reply};
 use crate::shared::NodeView;
 
@@ -17,7 +18,7 @@ pub(super) struct ConnectionLoads {
     /// The one that `CLIENT LOAD` has demanded for every read.
     pub pinned: Option<u64>,
     /// The one that the present batch's hits must come from.
-    of_hits: u64,
+    pub of_hits: u64,
     /// The furthest place among the replies that has an answer, and the same for the answers from before `shown`.
     answered_up_to: ReplyId,
     older_up_to: ReplyId,
@@ -26,7 +27,7 @@ pub(super) struct ConnectionLoads {
 impl ConnectionLoads {
     #[inline]
     pub fn begin_batch(&mut self, view: &NodeView) {
-        self.of_hits = view.shared.bulk_loads.needed_after(self.shown);
+        self.of_hits = gate::needed_load(self.shown, view.shared.bulk_loads.latest());
     }
 
     #[inline]

@@ -9,7 +9,8 @@ use liana_protocol::resp::{Code, Error};
 
 use super::state::{CatalogCheck, Session};
 use super::thread_state::ThreadState;
-use crate::job::{JobKind, PartitionJob, ReadJob, RequiredFreshness};
+use crate::gate::RequiredFreshness;
+use crate::job::{JobKind, PartitionJob, ReadJob};
 use crate::shared::NodeView;
 
 impl Session {
@@ -50,7 +51,7 @@ impl Session {
         self.read_ahead_buffer.mark_checked();
         let shard = view.topology().catalog_shard();
         let mut read = ReadJob::new(self.client, self.protocol, shard, Key::CATALOG, self.arrived_at);
-        read.required.floor = RequiredFreshness::FRESH;
+        read.demand.required.floor = RequiredFreshness::FRESH;
         thread.jobs.push(PartitionJob(JobKind::Read(read)));
         None
     }

@@ -97,7 +97,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
     let survive = spec.survive.as_str();
     let cells = Some(view.topology().most_cells()).filter(|&cells| cells > 1);
     let cells = cells.map_or(String::new(), |cells| format!("\r\ncells:{cells}"));
-    let load = view.shared.bulk_loads.needed_after(0);
+    let load = view.shared.bulk_loads.latest();
     // The catalog is the one shard that every follower watches.
     let is_cut_off = view.shared.route_status(view.topology().catalog_shard()).is_cut_off;
     let lines = [

@@ -17,12 +17,9 @@ impl KnownLoads {
         KnownLoads { of_partitions: vec![0; partitions].into(), latest: 0.into(), highest_ever: 0.into() }
     }
 
-    /// The load that a shard must have passed, to answer a connection that has been `shown` this one.
     #[inline]
-    pub fn needed_after(&self, shown: u64) -> u64 {
-        fail::fail_point!("load-of-others-ignored", |_| shown);
-        fail::fail_point!("shown-load-forgotten", |_| self.latest.load(Relaxed));
-        self.latest.load(Relaxed).max(shown)
+    pub fn latest(&self) -> u64 {
+        self.latest.load(Relaxed)
     }
 
     /// No connection has been shown a later load than this.

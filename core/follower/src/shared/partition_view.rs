@@ -1,6 +1,5 @@
 //! One partition's cache, with the watermarks and subscriptions that say what the cache is valid for.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -8,14 +7,14 @@ use liana_cache::Cache;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::cluster::Topology;
-use liana_model::gaps::{Fate, KnownVersions, VersionGaps};
+use liana_model::gaps::{KnownVersions, VersionGaps};
 use liana_model::history::ShardPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
-use liana_model::token::Entry;
-use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark, expiry};
+use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::StreamEvent;
 
 use crate::fallback::SeenVersion;
+use crate::gate::{ItemState, Origin, ShardFreshness};
 use crate::source::Source;
 use crate::subscriptions::UnsubscribePolicy;
 use crate::timeouts::SILENT_AFTER;
@@ -43,57 +42,11 @@ pub struct PartitionView {
     ticked_at: AtomicU64,
 }
 
-/// An item's state, and a version of its shard at which the item had that state.
-#[derive(Clone, Copy)]
-pub struct ItemState<'a> {
-    pub bytes: &'a [u8],
-    /// An absent object has no version of its own, so its connection records this one.
-    pub as_of: Version,
-}
-
-/// What a reader may see of an item that has this state at this watermark. An [overdue](expiry::is_overdue) object is absent.
-#[inline]
-pub(crate) fn visible_state<'s>(key: Key, state: &'s [u8], watermark: &Watermark) -> &'s [u8] {
-    if expiry::is_hidden(key, state, watermark.age) { &[] } else { state }
-}
-
 /// The versions above `after`, up to and including `through`.
 #[derive(Clone, Copy, Default)]
 struct StreamedVersions {
     after: Version,
     through: Version,
-}
-
-/// What a session must check before it serves a hit of one shard.
-#[derive(Clone, Default)]
-pub(crate) struct ShardFreshness {
-    pub watermark: Watermark,
-    /// Connections [record](crate::fallback) only the versions above this.
-    pub stable: Version,
-    /// The watermark is lower than it has been, so a connection may have seen a newer version than the cache
-    /// holds.
-    pub has_fallen_back: bool,
-    /// See [`Source::reads_held`].
-    pub reads_held: Range<Millis>,
-    /// The number of the last bulk load that the shard has passed, or 0.
-    pub bulk_load: u64,
-    pub versions: KnownVersions,
-}
-
-impl ShardFreshness {
-    /// Whether one of a token's entries for the shard names a write that has been lost. The watermark must be fresh enough
-    /// for the token. So if it is below an entry, it has reached a barrier, which covers every write that the history has.
-    #[inline]
-    pub fn has_lost(&self, entries: &[Entry]) -> bool {
-        entries.iter().any(|entry| match self.versions.fate_of(entry.version, entry.stamp) {
-            Fate::Settled => false,
-            Fate::Lost => true,
-            Fate::Unknown => {
-                entry.version > self.watermark.version
-                    && entry.stamp.is_some_and(|stamp| self.versions.is_of_history(stamp))
-            }
-        })
-    }
 }
 
 impl PartitionView {
@@ -267,7 +220,7 @@ impl PartitionView {
         let version = SeenVersion::in_state(shard, key, bytes, 0).version;
         let StreamedVersions { after, through } = self.before_fallback[usize::from(shard)];
         let is_newer = version > after.max(self.watermark(shard).version) && version <= through;
-        if is_newer { Some(ItemState { bytes, as_of: version }) } else { None }
+        if is_newer { Some(ItemState { bytes, as_of: version, origin: Origin::Kept }) } else { None }
     }
 
     pub(crate) fn subscriptions(&self, shard: ShardId) -> &Subscriptions {

@@ -181,6 +181,23 @@ fn after_a_fallback_without_a_detour_upto_binds_only_the_item_that_is_read() -> 
     Ok(())
 }
 
+/// The watermark meets the token when the miss is sent. The follower then falls back to before the token's write.
+#[test]
+fn a_miss_that_outlasts_a_fallback_waits_for_its_token_again() -> Checked {
+    let (mut cluster, [id, ..]) = streaming_without_a_detour(three_regions())?;
+    let write = cluster.model.registry.register(put(id, "during"), false).expect("the write is new");
+    let reply = cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
+    assert_eq!(reply.code(), None);
+    cluster.run_for(SECOND)?;
+
+    cluster.world.isolate(&FAR.nodes());
+    let options = Options { session: Some(0), ..Options::default() };
+    let reply = cluster.read(FAR.follower, Read { options, ..get(id) })?;
+    assert!(matches!(&reply, Reply::Error(why) if why.contains("fresh enough")), "{reply:?}");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "before", "the follower has fallen back");
+    Ok(())
+}
+
 /// A leader limits how many reads of its store it runs at a time. Here one follower with a huge window stands
 /// in for many followers.
 #[test]

@@ -9,8 +9,9 @@ use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{FollowerAnswer, HeartbeatEntry, Message};
 
 use super::PartitionState;
+use crate::gate::Refusal;
 use crate::shared::PartitionView;
-use crate::source::{Source, shard_is_lost};
+use crate::source::Source;
 
 impl PartitionState {
     pub(super) fn on_connection_up(&mut self, peer: NodeId, format: Format, view: &PartitionView) {
@@ -114,7 +115,7 @@ impl PartitionState {
         let mut reads = self.misses.take(shard);
         reads.extend(self.freshness_queues[usize::from(shard)].take());
         for read in reads {
-            read.fail(&shard_is_lost(shard), &mut self.context);
+            read.deny(Refusal::ShardLost, &mut self.context);
         }
     }
 

@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_model::{Key, NodeId, Now, ShardId, Version};
+use liana_model::{Key, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
 
 use self::bulk_loads::LoadBarriers;
@@ -41,7 +41,7 @@ pub struct PartitionState {
     freshness_queues: Vec<FreshnessQueue>,
     /// The shards whose freshness queues the next flush must check.
     shards_to_check: BTreeSet<ShardId>,
-    /// The reads whose tokens' [witnesses](crate::reads::lost_floors) cannot be judged yet, and the shards whose streams
+    /// The reads whose tokens' [witnesses](crate::gate::Witnesses) cannot be judged yet, and the shards whose streams
     /// have been requested for them since the last tick.
     awaiting_witnesses: Vec<Box<ReadJob>>,
     witness_shards: BTreeSet<ShardId>,
@@ -72,7 +72,7 @@ struct Fill {
     state: Bytes,
     /// The shard's watermark when the fill arrived. The stream may have advanced by the time that the readers
     /// are answered.
-    as_of: Version,
+    as_of: Watermark,
 }
 
 impl PartitionState {
@@ -144,7 +144,7 @@ impl PartitionState {
             JobKind::Read(read) => {
                 self.context.need_stream(read.shard);
                 self.context.sources[usize::from(read.shard)].note_read(read.arrived_at());
-                self.check_freshness(read, view)
+                self.read(read, view)
             }
             JobKind::Write(write) => self.writes.submit(write, view, &mut self.context),
             JobKind::Scan(scan) => {

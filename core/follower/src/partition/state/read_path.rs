@@ -4,19 +4,16 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
-use liana_model::gaps::Fate;
 use liana_model::list::List;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::resp::Code;
 
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
-use crate::fallback::SeenVersion;
-use crate::job::{AnswerContent, ReadJob, RequiredFreshness};
-use crate::reads::lost_floors::Witnesses;
-use crate::reads::{not_fresh_enough, unanswered};
+use crate::gate::{self, Denial, Wait, Witnesses};
+use crate::job::{AnswerContent, ReadJob};
+use crate::reads::unanswered;
 use crate::shared::{Gauge, PartitionView};
-use crate::source::shard_is_lost;
 
 /// With this many reads waiting for one shard's watermark, further reads are shed.
 const MAX_AWAITING_FRESHNESS: usize = 16_384;
@@ -35,53 +32,27 @@ const FEW_QUEUED: usize = 64;
 const FAILURES_PER_ITERATION: usize = 2 * MAX_QUEUED / 16;
 
 impl PartitionState {
-    /// The first step of every read: proceeds if the watermark is fresh enough, and otherwise waits for it.
+    /// The first step of every read, and the step to which it returns after any wait: asks the [gate], and does as it says.
     #[inline]
-    pub(super) fn check_freshness(&mut self, mut read: Box<ReadJob>, view: &PartitionView) {
-        let shard = usize::from(read.shard);
-        if self.context.source(read.shard).is_lost() {
-            read.fail(&shard_is_lost(read.shard), &mut self.context);
-        } else if read.required.is_met(&view.watermark(read.shard)) {
-            self.read(read, view);
-        } else if self.was_fresh_before_fallback(&read, view) {
-            read.seen = read.seen.and(SeenVersion::written(read.shard, read.required.floor));
-            self.read(read, view);
-        } else if view.topology.is_removed(view.me) {
-            let error =
-                Code::Unavailable.because("this follower has been removed from the cluster; use another");
-            read.fail(&error, &mut self.context);
-        } else if self.deep_pipelines.gives_up(&read, &self.context) {
-            read.fail(&not_fresh_enough(read.shard), &mut self.context);
-        } else if self.freshness_queues[shard].len() < MAX_AWAITING_FRESHNESS {
-            self.shards_to_check.insert(read.shard);
-            self.freshness_queues[shard].hold(read, &mut self.context);
-        } else {
-            self.shed(&read);
+    pub(super) fn read(&mut self, mut read: Box<ReadJob>, view: &PartitionView) {
+        let facts = self.context.facts(read.shard, read.key, view);
+        if let Some(seen) = gate::seen_before_fallback(&read.demand, &facts) {
+            read.demand.seen = seen;
+        }
+        let witnesses = Witnesses::judge(&read.witnesses, |entry| self.context.shared.fate_of(entry));
+        match gate::may_read(&read.demand, &facts, witnesses) {
+            Ok(()) | Err(Denial::Wait(Wait::NewerState | Wait::Source)) => self.look_for(read, false, view),
+            Err(Denial::Wait(Wait::Stream | Wait::Load)) => self.look_for(read, true, view),
+            Err(Denial::Wait(Wait::Watermark)) => self.await_watermark(read, view),
+            Err(Denial::Wait(Wait::Witnesses)) => self.await_witnesses(read),
+            Err(Denial::Refuse(refusal)) => read.deny(refusal, &mut self.context),
         }
     }
 
-    /// Whether the read lacks only an `UPTO` version that the stream had reached before it fell back. Only the read's own item must
-    /// then be that new. A token is not treated so, because only a watermark shows that its write has not been lost.
-    fn was_fresh_before_fallback(&self, read: &ReadJob, view: &PartitionView) -> bool {
-        self.context.fallbacks.fell_from(read.shard).is_some_and(|from| read.required.floor <= from.version)
-            && read.token.is_empty()
-            && RequiredFreshness { floor: 0, ..read.required }.is_met(&view.watermark(read.shard))
-    }
-
-    /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
-    pub(super) fn read(&mut self, read: Box<ReadJob>, view: &PartitionView) {
-        match self.fate_of_token(&read, view) {
-            Fate::Settled => {}
-            Fate::Unknown => return self.await_witnesses(read),
-            Fate::Lost => {
-                let reason = format!(
-                    "the session token covers a write that has been lost, as when old disks are restored, so it cannot read shard {}; start a new session",
-                    read.shard
-                );
-                return read.fail(&Code::Unavailable.because(reason), &mut self.context);
-            }
-        }
-        let Some(read) = self.admit(read, view) else { return };
+    /// Answers the read from the cache or from a leader, once it is admitted.
+    #[inline]
+    fn look_for(&mut self, read: Box<ReadJob>, is_held: bool, view: &PartitionView) {
+        let Some(read) = self.admit(read, is_held, view) else { return };
         // A hit that came here only because its partition's cache was being changed is not shed on account of
         // the misses.
         if self.misses_waiting() < MAX_MISSES || is_plain_hit(&read, view, self.context.now) {
@@ -91,29 +62,32 @@ impl PartitionState {
         }
     }
 
-    #[inline]
-    fn fate_of_token(&self, read: &ReadJob, view: &PartitionView) -> Fate {
-        let shard = view.shard(read.shard);
-        let own = read.token.iter().take_while(|entry| entry.shard().is_some()).count();
-        if shard.has_lost(&read.token[..own]) {
-            return Fate::Lost;
+    fn await_watermark(&mut self, read: Box<ReadJob>, view: &PartitionView) {
+        let queue = &mut self.freshness_queues[usize::from(read.shard)];
+        if view.topology.is_removed(view.me) {
+            let error =
+                Code::Unavailable.because("this follower has been removed from the cluster; use another");
+            read.fail(&error, &mut self.context);
+        } else if self.deep_pipelines.gives_up(&read, &self.context) {
+            read.deny(Wait::Watermark, &mut self.context);
+        } else if queue.len() < MAX_AWAITING_FRESHNESS {
+            self.shards_to_check.insert(read.shard);
+            queue.hold(read, &mut self.context);
+        } else {
+            self.shed(&read);
         }
-        let Some(floor) = read.token.get(own) else { return Fate::Settled };
-        let witnesses = Witnesses::judge(&read.token, |entry| self.context.shared.fate_of(entry));
-        witnesses.fate_of(floor.version, &shard.versions.gaps)
     }
 
     /// Opens the streams of the witnesses' shards, and keeps the read until the next tick.
     #[cold]
     fn await_witnesses(&mut self, mut read: Box<ReadJob>) {
         if read.deadline <= self.context.now.steady {
-            let reason = "the session token covers writes from before a restart, on shards that cannot be reached; try again";
-            return read.fail(&Code::Unavailable.because(reason), &mut self.context);
+            return read.deny(Wait::Witnesses, &mut self.context);
         }
         if self.awaiting_witnesses.len() >= MAX_AWAITING_FRESHNESS {
             return self.shed(&read);
         }
-        for shard in read.token.iter().filter_map(|entry| entry.shard()) {
+        for shard in read.witnesses.iter().filter_map(|entry| entry.shard()) {
             if self.witness_shards.insert(shard) {
                 self.context.need_stream(shard);
             }
@@ -132,13 +106,12 @@ impl PartitionState {
 
     /// Returns the read if it may proceed at once. Otherwise queues or sheds it.
     #[inline]
-    fn admit(&mut self, mut read: Box<ReadJob>, view: &PartitionView) -> Option<Box<ReadJob>> {
+    fn admit(&mut self, mut read: Box<ReadJob>, is_held: bool, view: &PartitionView) -> Option<Box<ReadJob>> {
         let context = &mut self.context;
         if context.answer_bytes > ITERATION_BYTES && is_large_hit(&read, view, context.now) {
             self.defer_large_hit(read);
             return None;
         }
-        let is_held = context.holds(&read, view);
         // A read that cannot be sent now is not counted against the window, where it would displace reads
         // that can.
         if read.admitted_to.is_some() || is_held {
@@ -168,14 +141,14 @@ impl PartitionState {
                 let wait = read.queued_at.map_or(0, |at| now.since(at));
                 self.context.answer(read.client, AnswerContent::Queued(wait));
             }
-            self.check_freshness(read, view);
+            self.read(read, view);
         }
         // Every iteration answers at least one deferred large hit, however much else it has answered.
         self.context.answer_bytes = self.context.answer_bytes.min(ITERATION_BYTES);
         while self.context.answer_bytes <= ITERATION_BYTES
             && let Some(read) = self.large_hits.pop()
         {
-            self.check_freshness(read, view);
+            self.read(read, view);
         }
     }
 
@@ -188,7 +161,7 @@ impl PartitionState {
             if is_late(&read) {
                 self.overdue.push_back(read);
             } else {
-                self.check_freshness(read, view);
+                self.read(read, view);
             }
         }
         for read in self.large_hits.take_if(is_late).iter() {
@@ -196,7 +169,7 @@ impl PartitionState {
         }
         self.witness_shards.clear();
         for read in std::mem::take(&mut self.awaiting_witnesses) {
-            self.check_freshness(read, view);
+            self.read(read, view);
         }
     }
 
@@ -253,6 +226,5 @@ fn is_plain_hit(read: &ReadJob, view: &PartitionView, now: Now) -> bool {
         read.key.is_object()
             || read.parts.iter().all(|(_, query)| query.select(&List::decode(state)).is_some())
     };
-    !view.shard(read.shard).reads_held.contains(&now.steady)
-        && view.cache.peek(read.shard, read.key).is_some_and(answers)
+    !view.shard(read.shard).is_held(now.steady) && view.cache.peek(read.shard, read.key).is_some_and(answers)
 }

@@ -6,7 +6,8 @@ use liana_model::{Key, Millis, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::{Message, StreamEvent};
 
 use super::{Fill, PartitionState};
-use crate::shared::{Gauge, ItemState, PartitionView, visible_state};
+use crate::gate::{ItemState, Origin};
+use crate::shared::{Gauge, PartitionView};
 
 impl PartitionState {
     pub(super) fn on_stream_event(
@@ -71,11 +72,10 @@ impl PartitionState {
             // A subscription to another shard's item would make every leader refuse this follower's `Subscribe`.
             StreamEvent::Fill { key, .. } if view.topology.shard_of(key.id) != shard => {}
             StreamEvent::Fill { key, depth, state } => {
-                self.on_fill(shard, Fill { from, key, depth, state, as_of: have.version }, view)
+                self.on_fill(shard, Fill { from, key, depth, state, as_of: view.watermark(shard) }, view)
             }
             StreamEvent::Answer { request, states, is_truncated } => {
-                let asked_at =
-                    self.misses.answered(request, &states, is_truncated, have.version, &mut self.context);
+                let asked_at = self.misses.answered(request, &states, is_truncated, view, &mut self.context);
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::SubscriptionDropped(subscription) => {
@@ -102,10 +102,9 @@ impl PartitionState {
             self.context.active_shards.filled(shard);
         }
         view.fill(shard, key, state);
-        self.context.fallbacks.kept_items.note_state(key, state, as_of);
+        self.context.fallbacks.kept_items.note_state(key, state, as_of.version);
         self.needs_catalog &= key != Key::CATALOG;
-        let state = state.slice_ref(visible_state(key, state, &view.watermark(shard)));
-        self.fills.push(Fill { state, ..fill });
+        self.fills.push(fill);
     }
 
     /// Answers the reads that waited for the fills of this iteration.
@@ -117,8 +116,9 @@ impl PartitionState {
         let mut fills = std::mem::take(&mut self.fills);
         fills.iter().for_each(|fill| self.misses.preload(fill.key));
         for Fill { from, key, depth, state, as_of } in fills.drain(..) {
-            let asked_at =
-                self.misses.filled(key, depth, ItemState { bytes: &state, as_of }, &mut self.context);
+            let state =
+                ItemState { bytes: &state, as_of: as_of.version, origin: Origin::Stream { age: as_of.age } };
+            let asked_at = self.misses.filled(key, depth, state, view, &mut self.context);
             self.note_miss_wait(from, asked_at, view, self.context.now);
         }
         self.fills = fills;
@@ -187,11 +187,7 @@ impl PartitionState {
         self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
         let has_other_load = self.update_load(shard, view);
-        if falls_back
-            || !is_same_history
-            || has_other_load
-            || view.shard(shard).reads_held.contains(&now.steady)
-        {
+        if falls_back || !is_same_history || has_other_load || view.shard(shard).is_held(now.steady) {
             self.recheck_misses(shard, view);
         } else {
             self.misses.resume(shard, &mut self.context);
@@ -256,10 +252,13 @@ impl PartitionState {
     /// follower knew that it is behind, so they start again.
     pub(super) fn recheck_misses(&mut self, shard: ShardId, view: &PartitionView) {
         fail::fail_point!("token-ignored-after-fallback", |_| {
-            self.misses.take(shard).into_iter().for_each(|read| self.read(read, view))
+            for mut read in self.misses.take(shard) {
+                read.demand.required = Default::default();
+                self.read(read, view);
+            }
         });
         for read in self.misses.take(shard) {
-            self.check_freshness(read, view);
+            self.read(read, view);
         }
     }
 

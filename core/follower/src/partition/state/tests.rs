@@ -13,9 +13,8 @@ use liana_protocol::resp::Protocol;
 
 use super::PartitionState;
 use crate::fallback::SeenVersion;
-use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, RequiredFreshness};
+use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob};
 use crate::shared::PartitionView;
-use crate::timeouts::READ_TIMEOUT;
 use crate::{Input, PartitionLayout, Settings, Shared, StreamPolicy, TICK};
 
 const LEADERS_PER_REGION: NodeId = 20;
@@ -135,27 +134,9 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         view,
         now,
     );
-    let read = ReadJob {
-        catalog_check: None,
-        charge: None,
-        client: 1,
-        protocol: Protocol::Resp2,
-        shard,
-        key,
-        parts: smallvec::smallvec![(0, Query::Object)],
-        required: RequiredFreshness::default(),
-        token: Default::default(),
-        seen: SeenVersion::default(),
-        shown_load: 0,
-        dates_absences: false,
-        sees_all_writes: false,
-        is_hedged: false,
-        deadline: READ_TIMEOUT,
-        admitted_to: None,
-        queued_at: None,
-        waits: Default::default(),
-    };
-    follower.submit(PartitionJob(JobKind::Read(Box::new(read))), view, now);
+    let mut read = ReadJob::new(1, Protocol::Resp2, shard, key, 0);
+    read.parts.push((0, Query::Object));
+    follower.submit(PartitionJob(JobKind::Read(read)), view, now);
 
     let (watermark, applied) = at(200);
     follower.handle(event(StreamEvent::Fill { key, depth: 0, state: Default::default() }), view, now);

@@ -12,8 +12,8 @@ use liana_protocol::resp::WriteRequest;
 
 use super::*;
 use crate::job::Placing;
+use crate::outage::Outage;
 use crate::shared::{RouteStatus, Shared};
-use crate::source::Outage;
 use crate::{PartitionLayout, Settings};
 
 fn delete(id: Id) -> BlockWrite {

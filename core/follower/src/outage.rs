@@ -4,7 +4,8 @@ use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::resp::{Code, Error};
 
-use super::Source;
+use crate::gate::{Denial, Refusal};
+use crate::source::Source;
 use crate::timeouts::INVERSE_OUTAGE;
 
 /// The reason why a shard takes no writes.
@@ -42,7 +43,7 @@ impl Outage {
         let name =
             |node: NodeId| topology.nodes().get(usize::from(node)).map_or("a leader", |spec| &spec.name);
         let why = match self {
-            Outage::Lost => return shard_is_lost(shard),
+            Outage::Lost => return Denial::Refuse(Refusal::ShardLost).error(shard),
             Outage::DiskFull(node) => {
                 return Code::Unavailable.because(format!(
                     "shard {shard} takes only deletes now: {} cannot write to its disk without filling it; nothing was written",
@@ -55,19 +56,6 @@ impl Outage {
         Code::Unavailable
             .because(format!("shard {shard} takes no writes now: {why}; nothing was written, so try again"))
     }
-}
-
-/// The error for every read and write of a shard that is lost.
-pub fn shard_is_lost(shard: ShardId) -> Error {
-    Code::Unavailable.because(format!(
-        "shard {shard} is lost; an operator must run `liana recover`, or `liana bootstrap` if the cluster is new"
-    ))
-}
-
-/// The error for every read and write of a shard that a bulk load has closed.
-pub fn closed_for_load(shard: ShardId) -> Error {
-    Code::Unavailable
-        .because(format!("shard {shard} is closed for a bulk load or a restore; try again later"))
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::fallback::{Fallbacks, SeenVersion};
-use crate::gate::Facts;
+use crate::gate::{Facts, Summary};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReplyBytes, ReplyId};
 use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
@@ -329,15 +329,15 @@ impl PartitionContext {
         if let AnswerContent::Read(_, bytes) = &content {
             self.answer_bytes += bytes.len();
         }
-        self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load: None });
+        self.answers.push(Answer { client, content, trace: Trace::default(), summary: Summary::default() });
     }
 
-    /// Queues the reply to one query, which shows that bulk load.
+    /// Queues the reply to one query of an item.
     #[inline]
-    pub fn answer_query(&mut self, client: ClientId, reply_id: ReplyId, bytes: ReplyBytes, load: u64) {
+    pub fn answer_query(&mut self, client: ClientId, reply_id: ReplyId, bytes: ReplyBytes, summary: Summary) {
         self.answer_bytes += bytes.len();
         let content = AnswerContent::Read(reply_id, bytes);
-        self.answers.push(Answer { client, content, trace: Trace::default(), bulk_load: Some(load) });
+        self.answers.push(Answer { client, content, trace: Trace::default(), summary });
     }
 
     /// What the [gate](crate::gate) must know to judge a read of this item.

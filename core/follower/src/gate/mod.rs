@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | [`may_read`] | Is the shard fit to answer this reader? | Before the item is looked for, and again if the watermark falls |
 //! | [`may_show`] | May this reader see this state? | For each state that is found, wherever it came from |
+//! | [`Summary::with`] | May one reply hold this answer and the command's others? | In the session, for each answer |
 //!
 //! Only [`may_show`] can make a [`Visible`], and nothing else can be encoded as an answer. Any other verdict is a [`Denial`]:
 //! the read must either wait for something, or be refused. A session does neither itself. It passes the read to its
@@ -15,6 +16,7 @@ mod demand;
 mod denial;
 mod facts;
 mod lost_floors;
+mod summary;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +30,7 @@ pub use self::demand::{Demand, RequiredFreshness};
 pub use self::denial::{Denial, Refusal, Wait};
 pub use self::facts::{Facts, ItemState, Origin, ShardFreshness};
 pub use self::lost_floors::Witnesses;
+pub use self::summary::{Mismatch, Summary};
 use crate::fallback::SeenVersion;
 
 /// Whether the shard may answer this reader now. `witnesses` is what the follower knows of its token's other entries.
@@ -120,10 +123,9 @@ impl<'s> Visible<'s> {
         self.state
     }
 
-    /// The last bulk load that the answer shows.
     #[inline]
-    pub fn load(&self) -> u64 {
-        self.load
+    pub fn summary(&self) -> Summary {
+        Summary { load: Some(self.load) }
     }
 
     /// What the reader will have seen of the item, once it has the answer.

@@ -136,7 +136,7 @@ impl ReadJob {
                 return false;
             };
             size += bytes.len();
-            context.answer_query(self.client, *reply_id, bytes, visible.load());
+            context.answer_query(self.client, *reply_id, bytes, visible.summary());
         }
         if self.key == Key::CATALOG {
             self.report_catalog(Ok(state.bytes), context);

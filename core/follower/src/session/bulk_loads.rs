@@ -1,14 +1,12 @@
-//! Keeps each command's answers on one side of a bulk load, and a connection from going back to before one.
+//! Keeps a connection's replies from going back to before a bulk load.
 //!
-//! The partitions hold the reads of a shard that lacks a load. But a load may also arrive between two answers to one `READ`.
-//! The first may have been sent by then, so the later one is refused. So is an answer that would make a pipeline's replies go back.
+//! The partitions hold the reads of a shard that lacks a load, and a [`Summary`] keeps each command's answers on one side of
+//! it. But a pipeline's commands are answered in any order, so an answer that would make its replies go back is refused.
 
-use liana_protocol::resp::{Error, ReadRequest};
+use liana_protocol::resp::ReadRequest;
 
-use super::state::Session;
-use crate::gate;
-use crate::job::{ReplyBytes, ReplyId, error_reply};
-use crate::shared::NodeView;
+use crate::gate::{self, Mismatch, Summary};
+use crate::job::ReplyId;
 
 /// The numbers of the bulk loads that concern one connection.
 #[derive(Default)]
@@ -25,37 +23,33 @@ pub(super) struct ConnectionLoads {
 }
 
 impl ConnectionLoads {
+    /// `latest` is the latest load that any of the follower's shards has.
     #[inline]
-    pub fn begin_batch(&mut self, view: &NodeView) {
-        self.of_hits = gate::needed_load(self.shown, view.shared.bulk_loads.latest());
+    pub fn begin_batch(&mut self, latest: u64) {
+        self.of_hits = gate::needed_load(self.shown, latest);
     }
 
+    /// The summary with which the read begins.
     #[inline]
-    fn demanded_by(&self, read: &ReadRequest) -> Option<u64> {
-        read.freshness.load.or(self.pinned)
+    pub fn demanded_by(&self, read: &ReadRequest) -> Summary {
+        Summary { load: read.freshness.load.or(self.pinned) }
     }
 
-    /// Whether a shard that has this load may answer from its cache.
+    /// Notes that a read's hits, which are at this place among the replies, have settled its load.
     #[inline]
-    pub fn allows_hit(&self, read: &ReadRequest, load: u64) -> bool {
-        load == self.of_hits && self.demanded_by(read).is_none_or(|demanded| demanded == load)
-    }
-
-    /// Returns the load that the read's other answers must come from, if that is settled.
-    #[inline]
-    pub fn note_read(&mut self, read: &ReadRequest, has_hits: bool, place: ReplyId) -> Option<u64> {
-        let demanded = self.demanded_by(read);
-        if demanded.is_some() || !has_hits {
-            return demanded;
-        }
+    pub fn note_hits(&mut self, place: ReplyId) {
         self.note_answer(self.of_hits, place);
-        Some(self.of_hits)
     }
 
-    /// Whether the replies' loads would still rise in their order.
+    /// The same for a partition's answer, unless the replies' loads would then fall in their order.
     #[inline]
-    fn keeps_order(&self, load: u64, place: ReplyId) -> bool {
-        load >= self.shown && place >= if load > self.shown { self.answered_up_to } else { self.older_up_to }
+    pub fn settle(&mut self, load: u64, place: ReplyId) -> Result<(), Mismatch> {
+        if load < self.shown || place < if load > self.shown { self.answered_up_to } else { self.older_up_to }
+        {
+            return Err(Mismatch::OtherLoad(load));
+        }
+        self.note_answer(load, place);
+        Ok(())
     }
 
     #[inline]
@@ -64,19 +58,5 @@ impl ConnectionLoads {
             (self.shown, self.older_up_to) = (load, self.answered_up_to);
         }
         self.answered_up_to = self.answered_up_to.max(place);
-    }
-}
-
-impl Session {
-    /// Returns the reply, which comes from this load, or else the error that takes its place.
-    #[inline]
-    pub(super) fn check_load(&mut self, reply_id: ReplyId, load: u64, reply: ReplyBytes) -> ReplyBytes {
-        fail::fail_point!("read-spans-load", |_| reply.clone());
-        let settled = &mut self.account.unanswered.command_of(reply_id).bulk_load;
-        if settled.is_none() && self.bulk_loads.keeps_order(load, reply_id) {
-            self.bulk_loads.note_answer(load, reply_id);
-            *settled = Some(load);
-        }
-        if *settled == Some(load) { reply } else { error_reply(&Error::other_load(load)).into() }
     }
 }

@@ -16,7 +16,7 @@ We logged each follower's view of its replicas. All late renders came in episode
 |---|---|
 | Take a late heartbeat from another region for a partition, and restart the five seconds of promise 4 | Not built. A busy leader or a full link delays heartbeats too, and there the promise forbids stale answers. |
 | Wait longer before moving | Not built. The promise leaves under a second more, which a new connection over such a link outlasts, and every real failover would be slower. |
-| [Count a follower as current if it has reached what a current replica reported](../core/follower/src/source/keeping_pace.rs) | Kept. It addresses only the first cause. |
+| [Count a follower as current if it has reached what a current replica reported](../core/source/src/keeping_pace.rs) | Kept. It addresses only the first cause. |
 | [Let the lagging replica answer misses while the stream is remote](../core/follower/src/fallback/detour.rs) | Kept. It makes a move nearly harmless, whatever its cause. We had [once rejected it](on-time-through-faults.md#what-is-left), before there were tickets. |
 
 The last needs no new message. The follower sends a hedge that names the position at which it left, and a `Subscribe` with whole slots, both of which format 10 knows.

@@ -6,7 +6,7 @@ A start of all nodes at once did the same with no client.
 **The cause.** A follower asked every replica of a shard while none was current, which is so during every election. So each follower connected to every remote leader, and those packets kept the elections from ending.
 Each such connection also made the leader send its list of followers to that whole remote region.
 
-**The fix.** A follower has eight [scouts](../../core/follower/src/source/scouts.rs) for all of its partitions together, and gets more only as they find replicas that it needs. A leader lists followers only for its own region.
+**The fix.** A follower has eight [scouts](../../core/source/src/scouts.rs) for all of its partitions together, and gets more only as they find replicas that it needs. A leader lists followers only for its own region.
 
 | Option | Why not |
 |---|---|

@@ -8,7 +8,7 @@
 
 A review of the same rule found a second case. After a [stall](starved-thread-leaves-stale-hits.md), every heartbeat is old, so no replica seemed able to answer. An earlier correction had exempted only the hold from giving up.
 
-**Fix.** A hold [strands](../../core/follower/src/source/route.rs) a read only once another region has answered a request that was sent after the read arrived. And no shard counts as stuck until the follower has listened for 2.4 s since a stall.
+**Fix.** A hold [strands](../../core/source/src/route.rs) a read only once another region has answered a request that was sent after the read arrived. And no shard counts as stuck until the follower has listened for 2.4 s since a stall.
 
 **Tests.** The stories `a_deep_pipeline_gives_up_on_a_long_hold_only_if_its_region_has_not_been_cut_off` and `a_deep_pipeline_does_not_give_up_on_a_replica_that_its_follower_has_not_listened_to` failed without the fix.
 

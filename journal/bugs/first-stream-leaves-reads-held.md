@@ -7,7 +7,7 @@ A `READ` that arrived with the cut got `OVERLOADED the leader of shard 1 is too 
 Seed 410019923, at 29eaef6f and at ed53cd5e, showed the same on a follower that opens its streams on demand, and so needed no restart.
 
 **Cause.** The follower waits 2.4 s for a current replica before it opens its first stream from one that is not. Until that opens, it is behind every position that it has heard of.
-If a remote leader is waiting for a scout's turn in that moment, [being behind](../../core/follower/src/source/search.rs) counts as having seen a newer replica, as [an earlier fix](stale-until-a-scout-comes.md) intends.
+If a remote leader is waiting for a scout's turn in that moment, [being behind](../../core/source/src/search.rs) counts as having seen a newer replica, as [an earlier fix](stale-until-a-scout-comes.md) intends.
 That held reads for another 2.4 s, and the stream did not end the hold by reaching that position. In the first seed, the hold ended at the read's deadline, and a read that expires just after a hold is taken for shed.
 
 **Fix.** That reason for a hold is recorded apart from the others, and is dropped if the first stream opens at the furthest position that the follower has heard of. The follower then acts like one that has had the stream all along.

@@ -11,6 +11,6 @@ The rule is the same in d155d02d. In the story, a single read on another connect
 
 **Attempts.** With a wait of 3 s, the story passes. The seed's run is the same up to the refusal, and the read is answered 0.3 s later. That was only a test of the cause, since it delays every deep pipeline that must fail.
 
-**Fix.** The misses give up only once [no replica has been allowed to answer](../../core/follower/src/source/route.rs) for 1.5 s.
+**Fix.** The misses give up only once [no replica has been allowed to answer](../../core/source/src/route.rs) for 1.5 s.
 
 **Cost.** If the leader does not return, such a pipeline fails up to 1.5 s later.

@@ -6,7 +6,7 @@
 
 **Cause.** The follower heard of the new primary's first entry a moment before its own replica had it. That counted as a reason to hold reads for 2.4 s, although it had caught up within 150 ms.
 
-**Fix.** [That reason ends](../../core/follower/src/source/search.rs) once the follower has reached every position that it has heard of. Only a shard's first stream had had that rule.
+**Fix.** [That reason ends](../../core/source/src/search.rs) once the follower has reached every position that it has heard of. Only a shard's first stream had had that rule.
 A first attempt ignored the scouts' finds in other shards. It changed nothing, since they were not the cause.
 
 **Test.** That story was an expected failure.

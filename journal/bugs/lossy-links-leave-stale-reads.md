@@ -11,7 +11,7 @@
 3. A fallback can come 2.4 s after the last current stream, and reads were held only 3 s after it. In between, the follower served its own region's replica, however far behind that was. A log showed fallbacks by 17 s and 18 s.
 4. A stream that was up to 1.5 s late counted as current when it arrived. This one was only read.
 
-**Fix.** [Only the first heal earns time](../../core/follower/src/source/health.rs), until the follower has caught up. A fallback gets none. A late stream is dated by its heartbeat.
+**Fix.** [Only the first heal earns time](../../core/source/src/health.rs), until the follower has caught up. A fallback gets none. A late stream is dated by its heartbeat.
 
 **Tests.** `repeated_gaps_on_a_link_earn_a_stale_follower_no_further_time` catches *each-gap-earns-time*, and `a_follower_that_falls_back_does_not_pass_for_up_to_date` catches *fallback-passes-for-recent*.
 With 25%, 30% and 35% lost, the script's stalest answers were 3.1, 3.3 and 3.7 s old.

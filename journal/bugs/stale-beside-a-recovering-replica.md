@@ -4,7 +4,7 @@
 
 **The cause.** Reads were held only if a *current* replica was ahead. A recovering one did not count, so the follower behaved as if its region were cut off.
 
-**The fix.** [Reads are held](../../core/follower/src/source/health.rs) if any replica is ahead and another region answers. A stream that is opened on demand, and is not current, gets no time to catch up, since nothing bounds its age.
+**The fix.** [Reads are held](../../core/source/src/health.rs) if any replica is ahead and another region answers. A stream that is opened on demand, and is not current, gets no time to catch up, since nothing bounds its age.
 
 **The tests.** The story `a_follower_that_hears_of_a_newer_replica_which_may_not_answer_refuses_until_it_is_cut_off`, a unit test of the rule, and `stale_long_after_a_heal.py`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A region missed some writes. When the network healed, one voter was slow to start, so no replica was current. The region's follower served the old values for up to 19 s, although another region's replica had the new ones and could be reached.
 
-**The cause.** Without a current replica, [the rule](../../core/follower/src/source/rule/mod.rs) took the furthest one only if *every* replica answered.
+**The cause.** Without a current replica, [the rule](../../core/source/src/rule/mod.rs) took the furthest one only if *every* replica answered.
 
 **The fix.** After three seconds without a current stream, silent replicas are left out of that test. It is a second later than the move when all answer, because a silent replica usually means an ordinary failover, which has ended by then.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A follower listened only to the heartbeats of the shard's replicas, and took 2.4 s without a timely remote one for a partition.
 
-**Fix.** Reads are held while [a remote voter is slow](../../core/follower/src/source/contacts.rs): it owes a heartbeat, its machine accepts connections, and some node of its region is heard in the follower's region. The leaders' network threads report the last of these.
+**Fix.** Reads are held while [a remote voter is slow](../../core/source/src/contacts.rs): it owes a heartbeat, its machine accepts connections, and some node of its region is heard in the follower's region. The leaders' network threads report the last of these.
 
 | Option | Result |
 |---|---|

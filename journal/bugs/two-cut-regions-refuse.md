@@ -10,7 +10,7 @@ cannot tell this partition from a heal after which a voter is slow to start. In 
 **The fix.** The newer data satisfies both promises, so it now has two ways to the follower. Both need format 10.
 
 1. [A replica without a primary catches up from a peer](../../core/store/src/replica/replication/catch_up.rs) that has reported a later position for a second. What a replica has applied was committed, however old its disk is.
-2. [A follower streams from the restarted replica](../../core/follower/src/source/rule/mod.rs) if it knew that replica before, and finds that it holds all that it had reported, as promise 7 allows. In a small cluster a follower asks each replica once, so that it knows them all.
+2. [A follower streams from the restarted replica](../../core/source/src/rule/mod.rs) if it knew that replica before, and finds that it holds all that it had reported, as promise 7 allows. In a small cluster a follower asks each replica once, so that it knows them all.
 
 The first serves followers that never knew the replica, as in a large cluster. The second serves a region whose own replica is stalled, or is a voter behind a learner.
 
@@ -76,7 +76,7 @@ It does not cover a replica that runs, but [cannot save the write](stalled-disk-
 The argument above needs a region all of whose processes are silent although they have been started. A follower opens no store, and [such a region cannot be told from one that is cut off](starved-leaders-look-like-partition.md) anyway.
 
 **The fix.** The follower asks the leaders within reach, the newer replica's among them, whom they hear. If a region with a follower has been silent to all of them for 2.4 s, while one of them was listening, the faults have not healed, and promise 4 sets no bound.
-A newer replica that is not current then [holds no reads](../../core/follower/src/source/health.rs).
+A newer replica that is not current then [holds no reads](../../core/source/src/health.rs).
 
 Nor does a slow voter, if most voters are in such regions. Each leader says how long it has been listening. At first the follower counted that from its own first question, which was too late: `cut_region_refuses_reads.py` had up to a quarter of its reads refused between two lossy regions.
 

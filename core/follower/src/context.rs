@@ -10,6 +10,7 @@ use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
+use liana_source::{CatalogWords, Choice, Contacts, HeartbeatRequests, LocalLeaders, Source};
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::fallback::{Fallbacks, SeenVersion};
@@ -19,7 +20,6 @@ use crate::monitoring::{Activity, Trace};
 use crate::mutex::lock;
 use crate::outage::Outage;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
-use crate::source::{CatalogWords, Choice, Contacts, HeartbeatRequests, LocalLeaders, Source};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK};
 

@@ -33,7 +33,7 @@
 //!
 //! # Where to read next
 //!
-//! Each module depends only on the modules below it in this table.
+//! Each module depends only on the modules below it in this table. [`liana_source`] chooses each shard's source.
 //!
 //! | Module | What it explains |
 //! |---|---|
@@ -51,7 +51,6 @@
 //! | `outage` | What a client is told when a shard takes no writes. |
 //! | `gate` | The only judge of whether a reader may see a state. |
 //! | `fallback` | What keeps each reader from going back when a shard's watermark must fall. |
-//! | `source` | How a shard's source is chosen. |
 //! | `subscriptions` | Which shards have a stream, and when a subscription is dropped. |
 //! | `monitoring` | Counters, status, the slow log and the list of clients. |
 //! | `timeouts` | The timeouts, with the reason for the length of each. |
@@ -75,7 +74,6 @@ mod random;
 mod reads;
 mod session;
 mod shared;
-mod source;
 mod subscriptions;
 mod timeouts;
 mod writes;

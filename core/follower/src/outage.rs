@@ -3,9 +3,9 @@
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::resp::{Code, Error};
+use liana_source::Source;
 
 use crate::gate::{Denial, Refusal};
-use crate::source::Source;
 use crate::timeouts::INVERSE_OUTAGE;
 
 /// The reason why a shard takes no writes.

@@ -23,8 +23,7 @@ use liana_model::history::ShardPosition;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, NodeId, Now, ShardId, Version, Watermark, mix64};
-
-use crate::source::Source;
+use liana_source::Source;
 
 /// Beyond this, the kept changes are forgotten, and the misses of their items wait for the source.
 const MAX_KEPT_BYTES: usize = 256 << 10;

@@ -12,10 +12,10 @@ use liana_model::history::ShardPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::StreamEvent;
+use liana_source::Source;
 
 use crate::fallback::SeenVersion;
 use crate::gate::{ItemState, Origin, ShardFreshness};
-use crate::source::Source;
 use crate::subscriptions::UnsubscribePolicy;
 use crate::timeouts::SILENT_AFTER;
 

@@ -30,10 +30,10 @@ use std::ops::RangeInclusive;
 
 use liana_model::pipeline::Run;
 use liana_model::{Map, Millis};
+use liana_source::Route;
 
 use super::pending::OrderingKey;
 use crate::job::{ClientId, PendingWrite};
-use crate::source::Route;
 
 /// An `OBJ.MERGE` can cost a thousand times its size, so one object has no more merges in flight than fit in
 /// one log entry.

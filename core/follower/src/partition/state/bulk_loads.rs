@@ -34,7 +34,7 @@ impl PartitionState {
         let source = self.context.source(shard);
         let is_reached = |it: &&LoadBarrier| it.committed.is_some_and(|at| at <= source.position().version);
         let passed = self.load_barriers.get(&shard).filter(is_reached).map_or(0, |barrier| barrier.load);
-        let load = source.announced_load.max(passed);
+        let load = source.announced_load().max(passed);
         // Until a new stream has opened, the cache is still that of the last one.
         if load == view.shard(shard).bulk_load || source.node().is_none() {
             return false;

@@ -7,11 +7,11 @@ use liana_model::command::Outcome;
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{FollowerAnswer, HeartbeatEntry, Message};
+use liana_source::Source;
 
 use super::PartitionState;
 use crate::gate::Refusal;
 use crate::shared::PartitionView;
-use crate::source::Source;
 
 impl PartitionState {
     pub(super) fn on_connection_up(&mut self, peer: NodeId, format: Format, view: &PartitionView) {

@@ -39,7 +39,7 @@ impl PartitionState {
                 view.replace_gaps_after(shard, after, gaps)
             }
             StreamEvent::Loaded(load) if source.is_subscribed_to(from) => {
-                source.announced_load = load;
+                source.note_loaded(load);
                 self.follow_load(shard, view);
             }
             StreamEvent::Gaps { .. } | StreamEvent::Loaded(_) => {}
@@ -62,7 +62,7 @@ impl PartitionState {
                 source.forget_peer(from, &mut self.context.connections);
                 self.context.to_poll.insert(shard);
             }
-            StreamEvent::Ending => source.is_stream_ending = true,
+            StreamEvent::Ending => source.note_ending(),
             StreamEvent::Primary(primary) => {
                 source.set_primary(primary, now);
                 view.sync_with_source(shard, source);

@@ -6,7 +6,13 @@ use liana_model::Now;
 use liana_model::cluster::Topology;
 use liana_protocol::peer::Connections;
 
-use super::{Choice, Contacts, HeartbeatRequests, Scouts, Source, Stream, rule};
+use crate::contacts::Contacts;
+use crate::heartbeats::HeartbeatRequests;
+use crate::rule;
+use crate::scouts::Scouts;
+use crate::source::Source;
+use crate::stream::Choice;
+use crate::timers::Timer;
 
 impl Source {
     /// Requests the heartbeats that are due, and returns the replica to [subscribe](Source::subscribe) to, if the rule
@@ -22,21 +28,18 @@ impl Source {
         now: Now,
     ) -> Option<Choice> {
         if self.route(now).is_some() {
-            self.routed_at = now.steady;
+            self.timers.set(Timer::Routed, now.steady);
         }
         if self.replicas.iter().any(|replica| replica.may_answer(now)) {
-            self.answerable_at = now.steady;
+            self.timers.set(Timer::Answerable, now.steady);
         }
         self.request_heartbeats(requests, scouts, connections, now);
         self.request_contacts(contacts, connections, now);
         self.review_contacts(contacts, topology, now);
         if self.reads_held().contains(&now.steady) {
-            self.held_at = Some(now.steady);
+            self.timers.set(Timer::Held, now.steady);
         }
-        rule::choose(self, now).filter(|&choice| match self.stream {
-            Stream::Absent => true,
-            Stream::Opening { choice: awaited, .. } => choice != awaited,
-            Stream::Open { from } => choice.node != from,
-        })
+        self.assert_invariants();
+        rule::choose(self, now).filter(|&choice| !self.stream.satisfies(choice))
     }
 }

@@ -11,12 +11,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::Topology;
+use liana_model::command::Outcome;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::Connections;
 
-use super::replica::{Replica, reaches};
-use super::{HeartbeatRequests, Source};
+use crate::heartbeats::HeartbeatRequests;
+use crate::replica::{Replica, reaches};
+use crate::source::Source;
 
 /// The leaders of the follower's region, as far as one partition needs them when no command does.
 #[derive(Default)]
@@ -30,12 +32,14 @@ pub struct LocalLeaders {
 }
 
 impl LocalLeaders {
+    /// The leaders of the follower `me`.
     pub fn new(topology: &Topology, me: NodeId) -> LocalLeaders {
         let mut leaders = LocalLeaders::default();
         leaders.reconfigure(topology, me);
         leaders
     }
 
+    /// Takes the follower's cell from a new cluster config.
     pub fn reconfigure(&mut self, topology: &Topology, me: NodeId) {
         self.cell = topology.leaders_of_follower(me).to_vec();
     }
@@ -45,6 +49,7 @@ impl LocalLeaders {
         &self.cell
     }
 
+    /// Whether the leader must be told that this follower is working.
     pub fn takes_attendance(&self, leader: NodeId) -> bool {
         self.cell.contains(&leader)
     }
@@ -54,7 +59,7 @@ impl LocalLeaders {
         self.cell.iter().chain(&self.visited).for_each(|&leader| _ = connections.want(leader));
     }
 
-    /// Takes the [directory's](crate::shared::directory) word on the other cells. Every inactive shard must be polled next.
+    /// Takes the word of the directory of followers on the other cells. Every inactive shard must be polled next.
     pub fn review(&mut self, vouched_for: BTreeMap<NodeId, u64>, now: Now) {
         let since = |(leader, number)| {
             let unchanged = self.vouched.get(&leader).copied().filter(|known| known.0 == number);
@@ -73,11 +78,30 @@ impl LocalLeaders {
 }
 
 impl Source {
+    /// Remembers, for each shard that the outcome names, that the follower has written there.
+    pub fn note_writes(sources: &mut [Source], shard: ShardId, outcome: &Outcome) {
+        let mut note = |shard: ShardId, version: Version| {
+            if let Some(source) = sources.get_mut(usize::from(shard)) {
+                source.forks.note_write(version);
+            }
+        };
+        match outcome {
+            Outcome::Done(receipt) => {
+                note(shard, receipt.version);
+                receipt.inverse.into_iter().for_each(|(shard, version)| note(shard, version));
+            }
+            Outcome::BlockDone(receipt) => {
+                receipt.watermarks.iter().for_each(|(&shard, &version)| note(shard, version))
+            }
+            _ => {}
+        }
+    }
+
     /// The positions that restarted voters must have, unless their disks are old.
     pub fn evidence(&self, history: HistoryId) -> Vec<ShardPosition> {
         let reported = self.replicas.iter().map(|it| it.reported).filter(|it| it.history == history);
         let kept = self.replicas.iter().filter_map(|it| it.unsaved_evidence);
-        let mut positions = Vec::from_iter(reported.chain(kept).chain([self.furthest]));
+        let mut positions = Vec::from_iter(reported.chain(kept).chain([self.furthest()]));
         positions.retain(|it| it.version > 0 && it.is_possible());
         positions.dedup();
         positions
@@ -93,10 +117,12 @@ impl Source {
     ) {
         for replica in self.replicas.iter_mut().filter(|replica| replica.is_local()) {
             if !leaders.cell.contains(&replica.node) {
-                let holds_all_evidence = reaches(&replica.reported, &self.furthest)
+                let holds_all_evidence = reaches(&replica.reported, &self.progress.furthest())
                     && replica.unsaved_evidence.is_none()
-                    && self.supposed_fork.is_none();
-                if self.furthest.version == 0 || (holds_all_evidence && leaders.is_still_sound(replica)) {
+                    && !self.forks.awaits_judgement();
+                if self.progress.furthest().version == 0
+                    || (holds_all_evidence && leaders.is_still_sound(replica))
+                {
                     replica.has_rested = true;
                     continue;
                 }

@@ -13,7 +13,7 @@
 //!    step lowers a watermark.
 //!
 //! Steps 2 and 3 have one exception. If reads are held because a restarted replica in another region is ahead of all
-//! those replicas, take that one, provided that this follower [knows it to be intact](super::replica::Heartbeat).
+//! those replicas, take that one, provided that this follower [knows it to be intact](crate::replica::Heartbeat).
 //!
 //! A replica answers *promptly* if its last heartbeat is so recent that cache misses would probably get through too.
 
@@ -21,9 +21,11 @@ use std::cmp::Reverse;
 
 use liana_model::Now;
 
-use super::replica::{Replica, reaches};
-use super::{Choice, Source};
+use crate::replica::{Replica, reaches};
+use crate::source::Source;
+use crate::stream::Choice;
 use crate::timeouts::{HOLD_READS_AFTER, MOVE_REMOTE_AFTER};
+use crate::timers::Timer;
 
 /// A remote replica displaces a local one only after this many consecutive heartbeats in which it is current.
 /// After an election the replicas become current in any order, and packet loss makes them come and go.
@@ -64,8 +66,8 @@ fn choose_among_current(source: &Source, now: Now) -> Option<Choice> {
 /// Steps 2 and 3 of the rule.
 fn choose_without_current(source: &Source, now: Now) -> Option<Choice> {
     let usable = || usable_replicas(source, now);
-    let own = source.position;
-    let has_waited = now.steady >= source.fall_back_at;
+    let own = source.position();
+    let has_waited = now.steady >= source.timers.at(Timer::FallBack);
     if must_wait_for_current(source, has_waited) {
         return None;
     }
@@ -80,7 +82,7 @@ fn choose_without_current(source: &Source, now: Now) -> Option<Choice> {
     // Connections record only the versions above `stable`, so a fallback below it could show a connection an
     // older version than it has seen, without that being detected.
     let is_fallback =
-        |replica: &Replica| falls_back && replica.is_local() && replica.reported.version >= source.stable;
+        |replica: &Replica| falls_back && replica.is_local() && replica.reported.version >= source.stable();
     let wants_furthest = wants_furthest(source, now);
     // Lower is better, and the earlier fields matter more.
     let preference = |replica: &&Replica| {
@@ -96,15 +98,15 @@ fn choose_without_current(source: &Source, now: Now) -> Option<Choice> {
     };
     let best =
         usable().filter(|replica| is_caught_up(replica) || is_fallback(replica)).min_by_key(preference)?;
-    Some(Choice { node: best.node, at_least: if is_caught_up(best) { own.version } else { source.stable } })
+    Some(Choice { node: best.node, at_least: if is_caught_up(best) { own.version } else { source.stable() } })
 }
 
 /// A follower that hears of a newer replica cannot tell a partition of two regions from a heal after which a voter is
 /// slow to start. Promise 7 demands an answer in the first case, and promise 4 forbids the older one in the second, so
 /// only that replica's data satisfies both.
 fn restarted_replica_ahead(source: &Source, now: Now) -> Option<&Replica> {
-    let own = source.position;
-    let is_held = !source.awaits_first_stream && source.reads_held().contains(&now.steady);
+    let own = source.position();
+    let is_held = !source.awaits_first_stream() && source.reads_held().contains(&now.steady);
     let candidates = source.replicas.iter().filter_map(|replica| {
         let position = replica.heartbeat.filter(|heartbeat| heartbeat.is_known_intact)?.status.position;
         let is_needed = Some(replica.node) == source.node() || (is_held && position.version > own.version);
@@ -120,7 +122,7 @@ fn restarted_replica_ahead(source: &Source, now: Now) -> Option<&Replica> {
 /// takes, and a remote replica may have writes that the local one lacks. A silent replica suggests an ordinary failover,
 /// which a move would only delay, so the follower then stays until its reads would be held.
 fn wants_furthest(source: &Source, now: Now) -> bool {
-    let behind_for = now.since(source.behind_since);
+    let behind_for = source.timers.since(Timer::Behind, now);
     let is_left_out =
         |replica: &Replica| behind_for >= HOLD_READS_AFTER && replica.recent_heartbeat(now).is_none();
     behind_for >= MOVE_REMOTE_AFTER
@@ -129,20 +131,20 @@ fn wants_furthest(source: &Source, now: Now) -> bool {
 
 /// Of two equally good replicas, the rule keeps the one that the follower has already subscribed to.
 fn requires_move(source: &Source, replica: &Replica) -> bool {
-    Some(replica.node) != source.stream.node()
+    Some(replica.node) != source.stream.subscribed_to()
 }
 
 /// A current replica may still be a moment behind the follower. Its stream must not open until it has caught
 /// up.
 fn continue_from(replica: &Replica, source: &Source) -> Choice {
     fail::fail_point!("watermark-falls-on-move", |_| Choice { node: replica.node, at_least: 0 });
-    Choice { node: replica.node, at_least: source.position.version }
+    Choice { node: replica.node, at_least: source.position().version }
 }
 
 /// A shard that has had no stream yet has no recent watermark against which to judge how stale a replica is.
 fn must_wait_for_current(source: &Source, has_waited: bool) -> bool {
     fail::fail_point!("first-stream-from-stale-replica", |_| false);
-    source.awaits_first_stream && !has_waited
+    source.awaits_first_stream() && !has_waited
 }
 
 /// A fallback lowers the watermark, so it must wait until an election would have ended.
@@ -159,8 +161,8 @@ fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now
         return source.preference_key(other, now) < source.preference_key(present, now) && heartbeat.keeps_up;
     }
     let local_has_timed_out = heartbeat.current_streak >= CONSECUTIVE_HEARTBEATS
-        && now.since(source.behind_since) >= MOVE_REMOTE_AFTER;
-    !reaches(&source.position, &other.reported)
+        && source.timers.since(Timer::Behind, now) >= MOVE_REMOTE_AFTER;
+    !source.progress.reaches(&other.reported)
         && (other.is_local() || !present.is_local() || local_has_timed_out)
 }
 

@@ -12,10 +12,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
 
 use liana_model::{Millis, NodeId, Now, RegionId};
 
-use super::replica::Replica;
+use crate::replica::Replica;
 use crate::timeouts::{HEARTBEAT_EVERY, SCOUT_TURN};
 
 /// The scouts of all other regions together, while there is no find.
@@ -31,9 +32,9 @@ pub struct Scouts {
     regions: BTreeMap<RegionId, RegionSearch>,
     newest_find_at: Option<Millis>,
     /// When a shard without a current replica last heard from another region.
-    pub(super) remote_heard_at: Option<Millis>,
+    pub(crate) remote_heard_at: Option<Millis>,
     /// When such a shard last concluded that the follower's region is cut off.
-    pub(super) cut_off_at: Option<Millis>,
+    pub(crate) cut_off_at: Option<Millis>,
     reviewed_at: Millis,
 }
 
@@ -50,9 +51,13 @@ struct RegionSearch {
     finds: BTreeMap<NodeId, Millis>,
 }
 
+pub(crate) fn lock(scouts: &Mutex<Scouts>) -> MutexGuard<'_, Scouts> {
+    scouts.lock().expect("a panic ends the process")
+}
+
 impl Scouts {
     /// Returns whether the replica's leader may be asked now. Otherwise it waits for a turn, for as long as it is wanted.
-    pub(super) fn admit(&mut self, replica: &Replica, other_regions: usize, now: Now) -> bool {
+    pub(crate) fn admit(&mut self, replica: &Replica, other_regions: usize, now: Now) -> bool {
         self.review(now);
         let search = self.regions.entry(replica.region).or_default();
         if search.finds.contains_key(&replica.node) {
@@ -71,14 +76,14 @@ impl Scouts {
     }
 
     /// Whether the replica's leader has had a whole turn, and so the chance to answer, since that time.
-    pub(super) fn has_had_turn_since(&self, replica: &Replica, since: Millis) -> bool {
+    pub(crate) fn has_had_turn_since(&self, replica: &Replica, since: Millis) -> bool {
         let began =
             self.regions.get(&replica.region).and_then(|search| search.finished_turns.get(&replica.node));
         began.is_some_and(|&began| began >= since)
     }
 
     /// Notes that a shard needs this current replica. It counts as a find for as long as these calls go on.
-    pub(super) fn note_find(&mut self, replica: &Replica, now: Now) {
+    pub(crate) fn note_find(&mut self, replica: &Replica, now: Now) {
         self.review(now);
         if self.regions.entry(replica.region).or_default().finds.insert(replica.node, now.steady).is_none() {
             self.newest_find_at = Some(now.steady);
@@ -86,7 +91,7 @@ impl Scouts {
     }
 
     /// When a leader last became a find.
-    pub(super) fn newest_find_at(&self) -> Option<Millis> {
+    pub(crate) fn newest_find_at(&self) -> Option<Millis> {
         self.newest_find_at
     }
 

@@ -5,10 +5,13 @@ use std::sync::Mutex;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 
-use super::replica::{Replica, reaches};
-use super::{HeartbeatRequests, Scouts, Source};
-use crate::mutex::lock;
+use crate::heartbeats::HeartbeatRequests;
+use crate::replica::Replica;
+use crate::scouts::Scouts;
+use crate::scouts::lock;
+use crate::source::Source;
 use crate::timeouts::{ASK_PRIMARY_AFTER, FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timers::Timer;
 
 /// After an election the replicas become current in any order, so one heartbeat does not make a find.
 const HEARTBEATS_OF_A_FIND: u32 = 2;
@@ -16,7 +19,7 @@ const HEARTBEATS_OF_A_FIND: u32 = 2;
 impl Source {
     /// Asks the replicas that are no further away than the nearest current one. So a healthy follower asks
     /// only its own region. In a large cluster, remote replicas may have to wait for a turn among the [`Scouts`].
-    pub(super) fn request_heartbeats(
+    pub(crate) fn request_heartbeats(
         &mut self,
         requests: &mut HeartbeatRequests,
         scouts: &Mutex<Scouts>,
@@ -26,12 +29,13 @@ impl Source {
         let reach = self.reach(connections, now);
         let current = self.replicas.iter().find(|replica| replica.is_current(now)).copied();
         if current.is_some() {
-            self.current_at = now.steady;
+            self.timers.set(Timer::Current, now.steady);
         }
-        if current.is_some() || self.primary.is_none() {
-            self.lags_primary_since = now.steady;
+        if current.is_some() || self.primary().is_none() {
+            self.timers.set(Timer::LagsPrimary, now.steady);
         }
-        let needed = [self.stream.node(), current.map(|replica| replica.node), self.overdue_primary(now)];
+        let needed =
+            [self.stream.subscribed_to(), current.map(|replica| replica.node), self.overdue_primary(now)];
         // The catalog's source tells all the others whether the region is cut off, so it must not wait for a turn.
         let takes_turns = !self.keeps_remote_connections && !self.is_catalog;
         let mut awaiting_turn = Vec::new();
@@ -70,7 +74,8 @@ impl Source {
     fn reach(&self, connections: &Connections, now: Now) -> Millis {
         // Local replicas get one period to answer first. Otherwise every activation would connect to every
         // region.
-        let was_just_activated = self.awaits_first_stream && now.since(self.behind_since) < HEARTBEAT_EVERY;
+        let was_just_activated =
+            self.awaits_first_stream() && self.timers.since(Timer::Behind, now) < HEARTBEAT_EVERY;
         let may_still_answer = |replica: &Replica| {
             replica.is_local()
                 && replica.recent_heartbeat(now).is_none()
@@ -78,7 +83,7 @@ impl Source {
         };
         let is_enough =
             |replica: &&Replica| replica.is_current(now) || (was_just_activated && may_still_answer(replica));
-        let stopping = self.node().filter(|_| self.is_stream_ending);
+        let stopping = self.stream.ending_from();
         let mut staying = self.replicas.iter().filter(|replica| Some(replica.node) != stopping);
         staying.find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip)
     }
@@ -86,9 +91,9 @@ impl Source {
     /// The primary, if the source has reached it for long enough to have become current, and has not. The shard is
     /// then not holding an election, so it does not queue behind those that are.
     fn overdue_primary(&self, now: Now) -> Option<NodeId> {
-        let primary = self.primary?.node;
+        let primary = self.primary()?.node;
         let round_trip = self.replicas.iter().find(|replica| replica.node == primary)?.round_trip;
-        (now.since(self.lags_primary_since) >= ASK_PRIMARY_AFTER + 2 * round_trip).then_some(primary)
+        (self.timers.since(Timer::LagsPrimary, now) >= ASK_PRIMARY_AFTER + 2 * round_trip).then_some(primary)
     }
 
     /// Holds the reads of a shard that is probably behind, as if it had seen the newer replica itself. That is so while the
@@ -103,43 +108,44 @@ impl Source {
         scouts.remote_heard_at = scouts
             .remote_heard_at
             .max(heard_at)
-            .max(self.peers_reported_at)
-            .max(self.slow_voter_at)
+            .max(self.timers.get(Timer::PeersReported))
+            .max(self.timers.get(Timer::SlowVoter))
             .filter(is_recent);
-        if scouts.remote_heard_at.is_none() && now.steady >= self.fall_back_at {
+        if scouts.remote_heard_at.is_none() && now.steady >= self.timers.at(Timer::FallBack) {
             scouts.cut_off_at = Some(now.steady);
         }
         let found_at = scouts.newest_find_at().filter(|at| is_recent(at) && heard_at.is_none());
         let doubted_at =
             scouts.remote_heard_at.filter(|_| self.may_have_missed_writes(awaiting_turn, scouts, now));
-        let is_behind = !awaiting_turn.is_empty() && !reaches(&self.position, &self.furthest_heard);
+        let is_behind = !awaiting_turn.is_empty() && !self.progress.reaches(&self.furthest_heard);
         let behind_at = scouts.remote_heard_at.filter(|_| is_behind);
         if let Some(at) = found_at.max(doubted_at).max(behind_at) {
             self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
-            self.newer_seen_at = self.newer_seen_at.max(found_at).max(doubted_at);
-            self.behind_heard_at = self.behind_heard_at.max(behind_at);
-            self.remote_reached_at = self.remote_reached_at.max(at.saturating_sub(round_trip));
+            self.timers.raise(Timer::NewerSeen, found_at.max(doubted_at));
+            self.timers.raise(Timer::BehindHeard, behind_at);
+            self.timers.raise(Timer::RemoteReached, at.saturating_sub(round_trip));
         }
     }
 
     /// Whether a replica that waits for a turn may have writes that the follower lacks. No partition is too short for
     /// that. A local replica hears from its peers anyway, so its report usually settles the matter without a turn.
     fn may_have_missed_writes(&self, awaiting_turn: &[Replica], scouts: &Scouts, now: Now) -> bool {
-        let since = self.current_at.max(scouts.cut_off_at.unwrap_or(0));
+        let since = self.timers.at(Timer::Current).max(scouts.cut_off_at.unwrap_or(0));
         let is_unknown = |replica: &Replica| {
             replica.heartbeat.is_none_or(|heartbeat| heartbeat.dated < since)
                 && !scouts.has_had_turn_since(replica, since)
         };
-        let has_report = self.peers_reported_at.is_some_and(|at| now.since(at) < SILENT_AFTER);
+        let has_report = self.timers.is_within(Timer::PeersReported, SILENT_AFTER, now);
         !has_report && awaiting_turn.iter().any(is_unknown)
     }
 
     /// When the follower was last behind a position that it has heard of, unless it has since reached all of those. While
     /// a region is away, nobody within reach need have that position, and promise 4 sets no bound.
-    pub(super) fn behind_heard_at(&self) -> Option<Millis> {
-        fail::fail_point!("first-stream-leaves-reads-held", |_| self.behind_heard_at);
-        self.behind_heard_at
-            .filter(|_| !self.is_a_region_away && !reaches(&self.position, &self.furthest_heard))
+    pub(crate) fn behind_heard_at(&self) -> Option<Millis> {
+        fail::fail_point!("first-stream-leaves-reads-held", |_| self.timers.get(Timer::BehindHeard));
+        self.timers
+            .get(Timer::BehindHeard)
+            .filter(|_| !self.is_a_region_away && !self.progress.reaches(&self.furthest_heard))
     }
 }
 
@@ -158,8 +164,10 @@ mod tests {
     use liana_protocol::peer::Primary;
 
     use super::*;
-    use crate::source::Contacts;
-    use crate::timeouts::{HOLD_READS_AFTER, SCOUT_TURN, TICK};
+    use crate::timeouts::{HOLD_READS_AFTER, SCOUT_TURN};
+    use crate::{Choice, Contacts};
+
+    const TICK: Millis = 50;
 
     /// A follower with a source for each of 60 shards, none of whose replicas answers.
     struct Fixture {
@@ -205,6 +213,13 @@ mod tests {
     fn a_primary_that_the_source_reaches_in_vain_needs_no_turn() {
         let mut fixture = Fixture::new();
         let node = fixture.sources[59].replicas[1].node;
+        assert!(
+            !fixture.run_for(HEARTBEAT_EVERY).contains(&node),
+            "other shards' leaders are the first scouts"
+        );
+        let local = Choice { node: fixture.sources[59].replicas[0].node, at_least: 0 };
+        let number = fixture.sources[59].stream.subscribe(local);
+        assert!(fixture.sources[59].on_opened(local.node, number, &ShardPosition::default(), fixture.now));
         fixture.sources[59].set_primary(Some(Primary { node, term: 1 }), fixture.now);
         assert!(!fixture.run_for(ASK_PRIMARY_AFTER).contains(&node));
         assert!(fixture.run_for(HEARTBEAT_EVERY).contains(&node));

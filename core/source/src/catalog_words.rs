@@ -13,6 +13,7 @@ use liana_protocol::peer::timing::CATALOG_WORD_EVERY;
 /// A word counts until two more should have come.
 const WORD_EXPIRY: Millis = 2 * CATALOG_WORD_EVERY + 100;
 
+/// What the catalog's replicas have lately said.
 #[derive(Default)]
 pub struct CatalogWords {
     /// Each replica's last mark, and when it came.
@@ -21,6 +22,7 @@ pub struct CatalogWords {
 }
 
 impl CatalogWords {
+    /// Notes a replica's word. With no mark, it has withdrawn its word.
     pub fn note(&mut self, leader: NodeId, mark: Option<(HistoryId, u64)>, now: Now) {
         let Some(mark) = mark else {
             self.marks.remove(&leader);

@@ -13,9 +13,10 @@ use liana_model::{Millis, NodeId, Now, RegionId};
 use liana_protocol::peer::timing::HANDSHAKE_TIMEOUT;
 use liana_protocol::peer::{Connections, Message};
 
-use super::Source;
-use super::replica::{Heartbeat, Replica, reaches};
+use crate::replica::{Heartbeat, Replica};
+use crate::source::Source;
 use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timers::Timer;
 
 /// What one cache partition knows of which regions and leaders are within reach.
 #[derive(Default)]
@@ -121,12 +122,12 @@ fn extend(periods: &mut BTreeMap<RegionId, Range<Millis>>, region: RegionId, at:
 
 impl Source {
     /// Asks the leaders of the shard's replicas whom they hear, if none is current, and the answer may soon matter.
-    pub(super) fn request_contacts(&self, contacts: &mut Contacts, connections: &mut Connections, now: Now) {
+    pub(crate) fn request_contacts(&self, contacts: &mut Contacts, connections: &mut Connections, now: Now) {
         let has_copy =
-            !self.awaits_first_stream || self.replicas.iter().any(|replica| replica.may_answer(now));
+            !self.awaits_first_stream() || self.replicas.iter().any(|replica| replica.may_answer(now));
         let is_in_doubt = |replica: &Replica| {
             let is_unusable_ahead =
-                |it: Heartbeat| !it.may_stream() && !reaches(&self.position, &it.status.position);
+                |it: Heartbeat| !it.may_stream() && !self.progress.reaches(&it.status.position);
             (!replica.is_local() && replica.has_been_awaited(2 * HEARTBEAT_EVERY, now))
                 || (has_copy && replica.heartbeat.is_some_and(is_unusable_ahead))
         };
@@ -144,7 +145,8 @@ impl Source {
     /// may have writes that the follower lacks. Acceptance alone shows nothing, because it may come from a proxy on this
     /// side of a network partition.
     pub fn review_contacts(&mut self, contacts: &Contacts, topology: &Topology, now: Now) {
-        (self.slow_voter_at, self.is_a_region_away) = (None, false);
+        self.timers.clear(Timer::SlowVoter);
+        self.is_a_region_away = false;
         if self.knows_current_replica(now) {
             return;
         }
@@ -165,11 +167,11 @@ impl Source {
         });
         let heard = slow.filter_map(|it| Some((contacts.heard_here.get(&it.region)?, it.round_trip)));
         if let Some((heard, round_trip)) = heard.max_by_key(|(heard, _)| heard.end) {
-            self.slow_voter_at = Some(heard.end);
+            self.timers.set(Timer::SlowVoter, heard.end);
             // A heartbeat would have come a round trip after the first message.
             self.note_contact((heard.start + round_trip).min(now.steady), round_trip);
-            self.contact_at = self.contact_at.max(heard.end);
-            self.remote_reached_at = self.remote_reached_at.max(heard.end.saturating_sub(SILENT_AFTER));
+            self.timers.raise(Timer::Contact, heard.end);
+            self.timers.raise(Timer::RemoteReached, heard.end.saturating_sub(SILENT_AFTER));
         }
     }
 }

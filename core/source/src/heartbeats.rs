@@ -11,9 +11,10 @@ use liana_model::seal::SealedPosition;
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, HeartbeatEntry, Message};
 
-use super::Source;
-use super::replica::{Heartbeat, Replica, reaches};
+use crate::replica::{Heartbeat, Replica, reaches};
+use crate::source::Source;
 use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timers::Timer;
 
 /// Collects the requests of one iteration, so that each leader gets one message for all of its shards.
 #[derive(Default)]
@@ -22,7 +23,7 @@ pub struct HeartbeatRequests(BTreeMap<NodeId, Vec<ShardId>>);
 impl HeartbeatRequests {
     /// Asks the replica at most once in each period of [`HEARTBEAT_EVERY`]. If it is not connected, asks for
     /// a connection instead.
-    pub(super) fn add(
+    pub(crate) fn add(
         &mut self,
         shard: ShardId,
         replica: &mut Replica,
@@ -37,6 +38,7 @@ impl HeartbeatRequests {
         }
     }
 
+    /// Sends what has been collected.
     pub fn send(&mut self, connections: &mut Connections, now: Now) {
         for (leader, shards) in std::mem::take(&mut self.0) {
             connections.send(leader, &Message::HeartbeatRequest { stamp: now.steady, shards });
@@ -54,34 +56,38 @@ impl Source {
         connections: &mut Connections,
         now: Now,
     ) {
-        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) else { return };
+        let own = self.position().version;
+        let Some(replica) = self.replica_mut(from) else { return };
         let is_first = replica.heartbeat.is_none();
         let was_current = replica.heartbeat.is_some_and(|last| last.status.health == Health::Current);
-        let heartbeat = replica.on_heartbeat(status, asked_at, self.position.version, now);
+        let heartbeat = replica.on_heartbeat(status, asked_at, own, now);
         let replica = *replica;
         if !heartbeat.status.may_answer && now.steady >= replica.reminded_from {
             self.send_last_reported(&replica, connections);
         }
         self.note_loss(from, &heartbeat, now);
-        if self.is_lost() || (!heartbeat.may_stream() && self.stream.node() == Some(from)) {
+        if self.is_lost() || (!heartbeat.may_stream() && self.is_subscribed_to(from)) {
             self.close(connections);
         }
         if is_first && let Some(position) = replica.unsaved_evidence {
             connections.send(from, &Message::FurthestSeen { shard: self.shard, position });
         }
-        if is_first || status.health != Health::Current || status.position.history < self.furthest.history {
+        if is_first || status.health != Health::Current || status.position.history < self.furthest().history {
             self.send_furthest_seen(from, connections);
         }
-        if !was_current || self.supposed_fork.is_some() {
-            self.send_earlier_eras(from, &status.position, connections, now);
-            self.note_fork_shown(&status.position, status.health, now);
+        if !was_current || self.forks.awaits_judgement() {
+            let furthest = (self.furthest(), self.timers.at(Timer::Furthest));
+            for (position, age) in self.forks.seen_in_earlier_eras(furthest, &status.position, now) {
+                connections.send(from, &Message::SeenInEarlierEra { shard: self.shard, position, age });
+            }
+            self.forks.note_shown(&status.position, status.health, now);
         }
         // The heartbeat has come through the same queue as the stream.
-        if self.node() == Some(from) && replica.is_prompt(now) && reaches(&self.position, &status.position) {
-            self.backlog_at = None;
+        if self.node() == Some(from) && replica.is_prompt(now) && self.progress.reaches(&status.position) {
+            self.timers.clear(Timer::Backlog);
         }
         if !replica.is_local() {
-            self.remote_reached_at = self.remote_reached_at.max(asked_at);
+            self.timers.raise(Timer::RemoteReached, asked_at);
         }
         if !replica.is_local() || heartbeat.is_current() {
             self.note_contact(heartbeat.dated, replica.round_trip);
@@ -90,25 +96,27 @@ impl Source {
             self.furthest_heard = status.position;
         }
         if heartbeat.is_current() {
-            self.fall_back_at = self.fall_back_at.max(heartbeat.dated + FALL_BACK_AFTER);
+            self.timers.raise(Timer::FallBack, heartbeat.dated + FALL_BACK_AFTER);
         }
         if heartbeat.is_current() && self.node() != Some(from) {
-            self.note_current_position(status.position, asked_at, now);
-            if !reaches(&self.position, &status.position) {
-                self.newer_seen_at = Some(heartbeat.dated).max(self.newer_seen_at);
+            self.current_positions.note(status.position, asked_at, self.timers.at(Timer::Behind), now);
+            self.credit_reached_positions();
+            if !self.progress.reaches(&status.position) {
+                self.timers.raise(Timer::NewerSeen, heartbeat.dated);
             }
         }
         self.raise_stable();
+        self.assert_invariants();
     }
 
     /// The latest history that any replica has shown.
     pub fn latest_history(&self) -> HistoryId {
-        self.replicas.iter().map(|replica| replica.reported.history).fold(self.furthest.history, Ord::max)
+        self.replicas.iter().map(|replica| replica.reported.history).fold(self.furthest().history, Ord::max)
     }
 
     /// Keeps a position for a read-only replica, which gets it back on each new connection.
     pub fn keep_evidence(&mut self, from: NodeId, position: ShardPosition) {
-        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from)
+        if let Some(replica) = self.replica_mut(from)
             && position.is_possible()
         {
             replica.unsaved_evidence = Some(position);
@@ -117,7 +125,7 @@ impl Source {
 
     /// Handles a local replica's report of how far the replicas in other regions have come.
     pub fn on_peers_position(&mut self, position: ShardPosition, now: Now) {
-        self.peers_reported_at = Some(now.steady);
+        self.timers.set(Timer::PeersReported, now.steady);
         if reaches(&position, &self.furthest_heard) {
             self.furthest_heard = position;
         }
@@ -129,8 +137,8 @@ impl Source {
     fn note_loss(&mut self, from: NodeId, heartbeat: &Heartbeat, now: Now) {
         let HeartbeatEntry { position, health, may_answer, .. } = heartbeat.status;
         // A replica with no history is empty, and its heartbeat applies to whichever history the shard had.
-        let is_superseded = position.history != HistoryId::NONE && position.history < self.furthest.history;
-        let history = position.history.max(self.furthest.history);
+        let is_superseded = position.history != HistoryId::NONE && position.history < self.furthest().history;
+        let history = position.history.max(self.furthest().history);
         let disproves = |replica: &Replica| replica.is_current(now) && replica.reported.history >= history;
         if health == Health::Lost && !is_superseded && !self.replicas.iter().any(disproves) {
             self.lost = Some((from, history));
@@ -145,14 +153,17 @@ impl Source {
 
     /// Detects the end of a network partition, from which the follower's time to catch up is counted. The silence of
     /// a stall was no network partition, so its end earns no such time.
-    pub(super) fn note_contact(&mut self, at: Millis, round_trip: Millis) {
-        if at > self.contact_at + SILENT_AFTER && self.listened_for(at) >= FALL_BACK_AFTER {
+    pub(crate) fn note_contact(&mut self, at: Millis, round_trip: Millis) {
+        if at > self.timers.at(Timer::Contact) + SILENT_AFTER && self.listened_for(at) >= FALL_BACK_AFTER {
             // The network healed three round trips ago: the new connection took two, and the heartbeat took
             // one.
-            self.behind_since = self.behind_since.max(at.saturating_sub(3 * round_trip));
-            self.first_healed_at.get_or_insert(self.behind_since);
+            self.timers.raise(Timer::Behind, at.saturating_sub(3 * round_trip));
+            self.timers.set(
+                Timer::FirstHealed,
+                self.timers.get(Timer::FirstHealed).unwrap_or(self.timers.at(Timer::Behind)),
+            );
         }
-        self.contact_at = self.contact_at.max(at);
+        self.timers.raise(Timer::Contact, at);
     }
 
     /// Reminds a restarted local replica, which is not yet allowed to answer reads, of the position that it
@@ -176,13 +187,13 @@ impl Source {
     /// The stream's replica is closed for a bulk load, at the present position.
     pub fn note_closed_for_load(&mut self) {
         for replica in &mut self.replicas {
-            replica.may_predate_close |= !reaches(&replica.reported, &self.position);
+            replica.may_predate_close |= !reaches(&replica.reported, &self.progress.position());
         }
     }
 
     /// Keeps the proof that a reminder needs.
     pub fn note_sealed(&mut self, from: NodeId, sealed: SealedPosition) {
-        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from)
+        if let Some(replica) = self.replica_mut(from)
             && sealed.position.is_possible()
             && reaches(&sealed.position, &replica.sealed.map_or(replica.reported, |known| known.position))
         {
@@ -192,9 +203,10 @@ impl Source {
 
     /// Lets the replica detect that its history does not pass through the position that this follower has
     /// seen.
-    pub(super) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
-        if self.furthest.version > 0 && self.furthest.is_possible() {
-            connections.send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest });
+    pub(crate) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
+        if self.furthest().version > 0 && self.furthest().is_possible() {
+            connections
+                .send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest() });
         }
     }
 }

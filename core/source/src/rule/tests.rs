@@ -7,8 +7,8 @@ use liana_model::{NodeId, Version};
 use liana_protocol::peer::Health::{Behind, Current};
 use liana_protocol::peer::{Connections, Health, HeartbeatEntry};
 
-use super::super::{HeartbeatRequests, Stream};
 use super::*;
+use crate::HeartbeatRequests;
 
 const LOCAL: NodeId = 0;
 const REMOTE: NodeId = 2;
@@ -29,8 +29,8 @@ impl Fixture {
         let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
         let now = Now { steady: 10_000, wall_us: 0 };
         let mut fixture = Fixture { source: Source::new(&topology, 0, 1, true, now), now };
-        fixture.source.stream = Stream::Open { from: node };
-        fixture.source.awaits_first_stream = false;
+        let number = fixture.source.stream.subscribe(Choice { node, at_least: 0 });
+        assert!(fixture.source.on_opened(node, number, &at(200), now));
         fixture.source.note_reported(node, at(200));
         fixture.source.on_advanced(at(200), Current, now);
         for replica in [LOCAL, REMOTE] {
@@ -190,7 +190,7 @@ fn every_remote_replica_is_asked_as_soon_as_the_local_one_is_not_current_though_
 #[test]
 fn a_replica_that_did_not_catch_up_with_the_follower_is_passed_over_once_it_knows_that_it_is_behind() {
     let mut fixture = Fixture::streaming_from(REMOTE);
-    fixture.source.stream = Stream::Absent;
+    fixture.source.stream.close();
     fixture.on_heartbeat(REMOTE, at(200), Behind);
     for (health, node) in [(Current, LOCAL), (Behind, REMOTE)] {
         fixture.on_heartbeat(LOCAL, at(150), health);

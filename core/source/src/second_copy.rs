@@ -3,11 +3,13 @@
 use liana_model::history::ShardPosition;
 use liana_model::{NodeId, Now};
 
-use super::Source;
-use super::replica::{Replica, reaches};
+use crate::replica::{Replica, reaches};
+use crate::source::Source;
 use crate::timeouts::AVOID_FOR;
+use crate::timers::Timer;
 
 impl Source {
+    /// Whether the follower's region has a replica of the shard.
     pub fn has_local_replica(&self) -> bool {
         self.replicas[0].is_local()
     }
@@ -37,20 +39,21 @@ impl Source {
 
     /// A hedge is answered at the follower's watermark, so no connection may have seen beyond that watermark.
     fn may_hedge(&self) -> bool {
-        !self.awaits_first_stream && self.position.version >= self.furthest.version
+        !self.awaits_first_stream() && self.position().version >= self.furthest().version
     }
 
     /// If `leader` is the source, makes the rule prefer the region's other replicas for [`AVOID_FOR`].
     pub fn avoid(&mut self, leader: NodeId, now: Now) {
         if self.node() == Some(leader) {
-            self.avoided = Some((leader, now.steady + AVOID_FOR));
+            self.avoided = Some(leader);
+            self.timers.set(Timer::AvoidUntil, now.steady + AVOID_FOR);
         }
     }
 
     /// A replica with a lower key is a better source. Of two regions that are equally far, the shard's home
     /// wins, because it saves each write a hop.
-    pub(super) fn preference_key(&self, replica: &Replica, now: Now) -> impl Ord + use<> {
-        let is_avoided = self.avoided.is_some_and(|(node, until)| node == replica.node && now.steady < until);
+    pub(crate) fn preference_key(&self, replica: &Replica, now: Now) -> impl Ord + use<> {
+        let is_avoided = self.avoided == Some(replica.node) && now.steady < self.timers.at(Timer::AvoidUntil);
         (replica.round_trip, replica.is_leaving, !replica.is_at_home, is_avoided, !replica.is_paired)
     }
 }

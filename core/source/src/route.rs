@@ -3,33 +3,38 @@
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Health, Primary};
 
-use super::Source;
-use super::replica::Replica;
+use crate::replica::Replica;
+use crate::source::Source;
 use crate::timeouts::{
     FALL_BACK_AFTER, GIVE_UP_AFTER, GIVE_UP_MISSES_AFTER, LONG_OUTAGE, READ_TIMEOUT, SILENT_AFTER,
     WRITE_TIMEOUT,
 };
+use crate::timers::Timer;
 
 /// The path of a shard's writes. One route never reorders writes, but two different routes may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     /// The follower's source, which forwards the writes.
     pub via: NodeId,
+    /// The primary that it forwards them to.
     pub primary: Primary,
 }
 
 impl Source {
+    /// The shard's primary, as last named by the open stream.
     pub fn primary(&self) -> Option<Primary> {
-        self.primary
+        self.stream.primary()
     }
 
+    /// The open stream has named this primary.
     pub fn set_primary(&mut self, primary: Option<Primary>, now: Now) {
-        if primary != self.primary {
-            self.lags_primary_since = now.steady;
+        if primary != self.primary() {
+            self.timers.set(Timer::LagsPrimary, now.steady);
         }
-        self.primary = primary;
-        if let Some(primary) = primary.filter(|primary| primary.term > self.elected.0) {
-            self.elected = (primary.term, now.steady);
+        self.stream.set_primary(primary);
+        if let Some(primary) = primary.filter(|primary| primary.term > self.highest_term) {
+            self.highest_term = primary.term;
+            self.timers.set(Timer::Elected, now.steady);
         }
     }
 
@@ -39,11 +44,10 @@ impl Source {
     /// elected: its stream cannot advance until its first commit, and writes need not wait for that. On slow disks that
     /// commit takes as long as any write, so the exception lasts that long if the source is alive.
     pub fn route(&self, now: Now) -> Option<Route> {
-        let route = Route { via: self.node()?, primary: self.primary? };
-        let (_, elected_at) = self.elected;
+        let route = Route { via: self.node()?, primary: self.primary()? };
         let is_live_source =
             |replica: &Replica| replica.node == route.via && replica.recent_heartbeat(now).is_some();
-        let is_newly_elected = || match now.since(elected_at) {
+        let is_newly_elected = || match self.timers.since(Timer::Elected, now) {
             ..SILENT_AFTER => true,
             SILENT_AFTER..WRITE_TIMEOUT => self.replicas.iter().any(is_live_source),
             _ => false,
@@ -53,13 +57,14 @@ impl Source {
 
     /// How long writes have had no route.
     pub fn outage(&self, now: Now) -> Millis {
-        if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
+        if self.route(now).is_some() { 0 } else { self.timers.since(Timer::Routed, now) }
     }
 
     /// Whether the shard has no route, and an ordinary failover would have ended by now. A follower that has just been
     /// in a stall cannot tell.
     pub fn is_stuck(&self, now: Now) -> bool {
-        let is_overdue = now.since(self.behind_since) >= GIVE_UP_AFTER || self.outage(now) > LONG_OUTAGE;
+        let is_overdue =
+            self.timers.since(Timer::Behind, now) >= GIVE_UP_AFTER || self.outage(now) > LONG_OUTAGE;
         is_overdue && self.route(now).is_none() && self.listened_for(now.steady) >= FALL_BACK_AFTER
     }
 
@@ -73,17 +78,18 @@ impl Source {
             return None;
         }
         if !self.replicas.iter().any(|replica| replica.may_answer(now)) {
-            return (now.since(self.answerable_at) >= GIVE_UP_MISSES_AFTER).then_some(Millis::MAX);
+            return (self.timers.since(Timer::Answerable, now) >= GIVE_UP_MISSES_AFTER)
+                .then_some(Millis::MAX);
         }
         let stays_held = self.reads_held().contains(&now.steady)
-            && now.since(self.behind_since) >= READ_TIMEOUT
+            && self.timers.since(Timer::Behind, now) >= READ_TIMEOUT
             && !self.knows_current_replica(now);
-        stays_held.then_some(self.remote_reached_at)
+        stays_held.then_some(self.timers.at(Timer::RemoteReached))
     }
 
     /// Whether the shard is between two streams, and a current replica may still turn up.
     pub fn is_changing(&self, now: Now) -> bool {
-        self.node().is_none() && now.steady < self.fall_back_at
+        self.node().is_none() && now.steady < self.timers.at(Timer::FallBack)
     }
 
     /// A replica that has lately reported that it cannot write to its disk.

@@ -18,7 +18,7 @@ LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
-.PHONY: profile dist test-dist bench bench-disk bench-deep bench-stalls
+.PHONY: profile dist test-dist bench bench-fleet bench-disk bench-deep bench-stalls
 .PHONY: step-compile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
 .PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
 
@@ -166,6 +166,10 @@ model-check: build ## Explore the models of our changes to Raft, and of isolated
 
 bench: build ## Render feeds in five regions, with the store in memory
 	@benchmarks/renders.sh
+
+bench-fleet: build ## Render feeds from a thousand independent clients, directly and through proxies
+	@scripts/install.sh fleet
+	@benchmarks/fleet.sh
 
 bench-disk: build ## Render feeds in one region, from a graph four times the memory
 	@benchmarks/disk.sh

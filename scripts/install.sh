@@ -89,6 +89,9 @@ browser)
 disk)
     has fio || install "fio (to measure the disk)" fio fio fio
     ;;
+fleet)
+    has ss || install iproute2 iproute2 iproute iproute2mac
+    ;;
 stalls)
     has curl || install curl curl curl curl
     ;;
@@ -134,6 +137,6 @@ shells)
     has fish || install fish fish fish fish
     ;;
 *)
-    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|stalls|compare|postgres|seaweedfs|defects|deb|image|containers|shells"
+    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|fleet|stalls|compare|postgres|seaweedfs|defects|deb|image|containers|shells"
     ;;
 esac

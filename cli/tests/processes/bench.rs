@@ -91,3 +91,26 @@ fn a_stock_cluster_client_is_never_redirected_and_gets_right_answers() {
         assert!(report.contains(" in 3 s, 0 failed") && report.contains("answers:   0 wrong"), "{report}");
     }
 }
+
+#[test]
+fn a_fleet_renders_in_one_region_and_writes_in_all() {
+    let env = TestEnv::new();
+    let _dev = DevCluster::start(&env, &["a", "b"], 0, "--survive nothing --followers 2");
+    let graph = format!("--address {} --users 200", env.address());
+    env.run(&format!("bench load {graph}"));
+    // A follower answers a plain client as a proxy does.
+    for shape in ["", "--stock-cluster", &format!("--proxy {}", env.address())] {
+        let load = "--clients 40 --threads 2 --rate 300 --reads-per-write 100 --warm-up 0 --seconds 3";
+        let text = env.run(&format!("bench fleet {graph} {shape} {load} --json fleet.json"));
+        assert!(text.contains(" in 3 s, 0 failed") && text.contains("answers:   0 wrong"), "{text}");
+        let report: serde_json::Value =
+            serde_json::from_slice(&std::fs::read(env.path("fleet.json")).unwrap()).unwrap();
+        let [here, elsewhere] = ["a", "b"].map(|region| &report["regions"][region]);
+        assert_eq!([here, elsewhere].map(|it| it["seconds"].as_array().unwrap().len()), [3, 0]);
+        // Each region is due 90 writes.
+        assert!(
+            [here, elsewhere].iter().all(|it| (40..160).contains(&it["writes"].as_u64().unwrap())),
+            "{text}"
+        );
+    }
+}

@@ -11,6 +11,7 @@ use clap::{Args, Subcommand, value_parser};
 
 use crate::celebrity::Celebrity;
 use crate::check::CONVERGENCE;
+use crate::fleet::FleetRun;
 use crate::hits::{Fill, Hits, Objects};
 use crate::net::resolve;
 use crate::targets::Requests;
@@ -50,6 +51,8 @@ pub(crate) enum Action {
         #[arg(long, value_name = "N", default_value = "1")]
         check_one_in: NonZeroU64,
     },
+    /// Offer feed renders to one region from many independent clients, and writes to every region
+    Fleet(FleetRun),
     /// Store the uniform items that `hits` reads, and read each back so that it is cached
     Fill(Fill),
     /// Measure one server's best case: renders of one round that always hit, in a closed loop

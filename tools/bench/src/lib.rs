@@ -12,7 +12,7 @@
 //!
 //! ```text
 //! cli                    arguments
-//! celebrity              one post that everyone reads and likes
+//! celebrity  fleet       one post that everyone reads and likes; the feed benchmark from independent clients
 //! drive     hits         the feed benchmark, open-loop; one server's best case, closed-loop
 //! report                 statistics that can be merged, as text and JSON
 //! targets                the systems under test, behind one trait
@@ -25,6 +25,7 @@ mod celebrity;
 mod check;
 mod cli;
 mod drive;
+mod fleet;
 mod graph;
 mod hits;
 mod net;
@@ -56,6 +57,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Action::Fill(fill) => fill.run(),
         Action::Celebrity(celebrity) => celebrity.run(),
+        Action::Fleet(fleet) => {
+            publish(&fleet.run()?, fleet.measure.json.as_deref(), &fleet.measure.stale_limit)
+        }
         Action::Hits(hits) => hits.run(),
         Action::Objects(objects) => objects.run(),
         Action::Merge { reports, json, stale_limit } => {

@@ -28,7 +28,7 @@ use crate::graph::Graph;
 use crate::report::Report;
 use crate::targets::Target;
 use crate::workload::Workload;
-use worker::Worker;
+use worker::{Task, Worker};
 
 /// A target, and the load to offer to it.
 pub struct Bench<'a, T> {
@@ -45,7 +45,7 @@ pub struct Bench<'a, T> {
 /// One period of load.
 #[derive(Clone, Copy)]
 pub struct Trial {
-    /// The rate is the total over all regions; the number in flight is for each thread.
+    /// The rate is the total over all regions with renders; the number in flight is for each thread.
     pub pace: Pace,
     /// Load is offered, and answers are checked, for this long before measuring starts.
     pub warm_up: Duration,
@@ -73,14 +73,17 @@ impl Shared<'_> {
 }
 
 impl<T: Target> Bench<'_, T> {
-    /// The region of each thread, as an index into the target's regions.
+    /// The region of each thread, as an index into the target's regions. A region without renders has one thread.
     fn worker_regions(&self) -> Vec<usize> {
-        let regions = self.target.regions().len();
-        (0..regions * self.threads).map(|worker| worker % regions).collect()
+        let regions = self.target.regions();
+        let is_needed = |&worker: &usize| {
+            self.target.has_renders(&regions[worker % regions.len()])
+                || (worker < regions.len() && self.workload.reads_per_write > 0)
+        };
+        (0..regions.len() * self.threads).filter(is_needed).map(|worker| worker % regions.len()).collect()
     }
 
     pub fn run(&self, trial: Trial) -> anyhow::Result<Report> {
-        const TIME_TO_CONNECT: Duration = Duration::from_millis(200);
         let regions = self.target.regions();
         let worker_regions = self.worker_regions();
         let shared = &Shared {
@@ -90,14 +93,20 @@ impl<T: Target> Bench<'_, T> {
             batch_interval: self.batch_interval,
             acknowledged_writes: AcknowledgedWrites::default(),
             last_posts: regions.iter().map(|_| AtomicU64::new(0)).collect(),
-            origin: Instant::now() + TIME_TO_CONNECT,
-            origin_unix: unix_time() + TIME_TO_CONNECT,
+            origin: Instant::now() + T::TIME_TO_CONNECT,
+            origin_unix: unix_time() + T::TIME_TO_CONNECT,
         };
         let window = trial.warm_up..trial.warm_up + trial.length;
-        let pace = trial.pace.split(worker_regions.len());
+        let has_renders = |region: usize| self.target.has_renders(&regions[region]);
+        let share = 1.0 / worker_regions.iter().filter(|&&region| has_renders(region)).count() as f64;
         let drive = |number: usize, region: usize| {
             let client = self.target.connect(&regions[region], &self.graph.payloads)?;
-            Worker::new(shared, number, region, window.clone()).run(client, Schedule::new(pace, window.end))
+            let (task, share) = match has_renders(region) {
+                true => (Task::Renders, share),
+                false => (Task::Writes, share * self.threads as f64 * self.workload.writes_per_render()),
+            };
+            let schedule = Schedule::new(trial.pace.times(share), window.end);
+            Worker::new(shared, number, region, task, window.clone()).run(client, schedule)
         };
         thread::scope(|scope| {
             let spawn = |(number, &region)| scope.spawn(move || drive(number, region));

@@ -18,11 +18,11 @@ pub enum Pace {
 }
 
 impl Pace {
-    pub(super) fn split(self, workers: usize) -> Pace {
+    pub(super) fn times(self, share: f64) -> Pace {
         match self {
-            Pace::Open(rate) => Pace::Open(rate / workers as f64),
+            Pace::Open(rate) => Pace::Open(rate * share),
             Pace::Changing { first, until, then } => {
-                Pace::Changing { first: first / workers as f64, until, then: then / workers as f64 }
+                Pace::Changing { first: first * share, until, then: then * share }
             }
             closed @ Pace::Closed(_) => closed,
         }

@@ -43,9 +43,18 @@ struct PendingWrite {
     due: Duration,
 }
 
+/// What a thread starts whenever its schedule says so.
+#[derive(Clone, Copy)]
+pub enum Task {
+    /// A render and, now and then, a write.
+    Renders,
+    Writes,
+}
+
 pub struct Worker<'a> {
     shared: &'a Shared<'a>,
     region: usize,
+    task: Task,
     /// Only the renders and writes that are due in this period are measured.
     window: Range<Duration>,
     users: Users<'a>,
@@ -61,7 +70,13 @@ pub struct Worker<'a> {
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(shared: &'a Shared<'a>, number: usize, region: usize, window: Range<Duration>) -> Worker<'a> {
+    pub fn new(
+        shared: &'a Shared<'a>,
+        number: usize,
+        region: usize,
+        task: Task,
+        window: Range<Duration>,
+    ) -> Worker<'a> {
         let Shared { graph, workload, .. } = *shared;
         // New ids and ONCE keys must differ from those of every other trial and machine.
         let nonce = mix(shared.origin_unix.as_nanos() as u64, number as u64);
@@ -69,6 +84,7 @@ impl<'a> Worker<'a> {
         Worker {
             shared,
             region,
+            task,
             window,
             users: Users::new(graph, SmallRng::from_rng(&mut rng)),
             planner: Planner::new(graph, workload, SmallRng::from_rng(&mut rng)),
@@ -121,9 +137,11 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Starts a render and, now and then, a write.
     fn offer(&mut self, due: Duration, now: Duration, client: &mut impl Client) {
         let unix_ms = (self.shared.origin_unix + due).as_millis() as u64;
+        if let Task::Writes = self.task {
+            return self.start_write(due, unix_ms, client);
+        }
         let (session, reloads) = self.users.next_reader();
         let verifying_read = if reloads { session.own().map(|own| own.write.verifying_read()) } else { None };
         let render = self.planner.begin(session.viewer, verifying_read, self.shared_post(), unix_ms);

@@ -17,6 +17,8 @@ use mio::{Interest, Poll, Token};
 const RECONNECT_AFTER: Duration = Duration::from_millis(250);
 /// A server answers everything within five seconds, so a longer silence means that it has failed.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The least room for a read. It doubles whenever a read fills the buffer, so thousands of quiet connections take little.
+const FIRST_READ_SIZE: usize = 2 << 10;
 const READ_SIZE: usize = 32 << 10;
 /// The most that is read from one connection at a time. If the caller handled a whole backlog before sending
 /// anything, the server would be idle meanwhile, and then the caller would be idle while the server caught up.
@@ -43,6 +45,7 @@ pub struct Connection<T> {
     last_activity: Instant,
     output: Vec<u8>,
     input: Vec<u8>,
+    read_size: usize,
     unread: std::ops::Range<usize>,
     waiting: VecDeque<T>,
     pub tickets: BTreeMap<u64, T>,
@@ -64,6 +67,7 @@ impl<T> Connection<T> {
             last_activity: Instant::now(),
             output: Vec::new(),
             input: Vec::new(),
+            read_size: FIRST_READ_SIZE,
             unread: 0..0,
             waiting: VecDeque::new(),
             tickets: BTreeMap::new(),
@@ -230,8 +234,8 @@ impl<T> Connection<T> {
         self.unread = 0..self.unread.len();
         let enough = self.unread.end + MAX_READ_BYTES;
         while self.unread.end < enough {
-            if self.input.len() < self.unread.end + READ_SIZE {
-                self.input.resize(2 * (self.unread.end + READ_SIZE), 0);
+            if self.input.len() < self.unread.end + self.read_size {
+                self.input.resize(2 * (self.unread.end + self.read_size), 0);
             }
             let end = self.input.len().min(enough);
             match stream.read(&mut self.input[self.unread.end..end]) {
@@ -244,6 +248,7 @@ impl<T> Connection<T> {
             if self.unread.end < end && stream.is_plain() {
                 return Ok(());
             }
+            self.read_size = READ_SIZE.min(2 * self.read_size);
         }
         self.readable = true;
         Ok(())

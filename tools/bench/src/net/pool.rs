@@ -76,16 +76,46 @@ impl<T> ConnectionPool<T> {
     /// Waits until something arrives, at most for `timeout`, and reads it.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
         let timeout = if self.has_backlog() { Duration::ZERO } else { timeout };
+        self.take_events(timeout)?;
+        let now = Instant::now();
+        for (index, connection) in self.all.iter_mut().enumerate() {
+            connection.maintain(&self.poll, Token(index), now);
+        }
+        Ok(())
+    }
+
+    /// Like [`ConnectionPool::wait`], for a pool that is too large to scan. It serves the connections in `active`, to which it
+    /// first adds those that have news.
+    pub fn wait_for_some(&mut self, timeout: Duration, active: &mut Vec<usize>) -> io::Result<()> {
+        self.take_events(if active.is_empty() { timeout } else { Duration::ZERO })?;
+        active.extend(self.events.iter().map(|event| event.token().0));
+        let now = Instant::now();
+        for &index in active.iter() {
+            self.all[index].maintain(&self.poll, Token(index), now);
+            self.send_one(index);
+        }
+        Ok(())
+    }
+
+    /// Sends what has been requested on one connection.
+    pub fn send_one(&mut self, index: usize) {
+        if self.all[index].send().is_err() {
+            self.all[index].close();
+        }
+    }
+
+    /// Whether that connection has more input than the last wait took.
+    pub fn has_more_input(&self, index: usize) -> bool {
+        self.all[index].readable
+    }
+
+    fn take_events(&mut self, timeout: Duration) -> io::Result<()> {
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
-        let now = Instant::now();
         for event in &self.events {
             self.all[event.token().0].handle_event(event);
-        }
-        for (index, connection) in self.all.iter_mut().enumerate() {
-            connection.maintain(&self.poll, Token(index), now);
         }
         Ok(())
     }

@@ -154,7 +154,8 @@ impl Report {
     }
 
     fn worst_share_on_time(&self) -> f64 {
-        self.regions.values().map(|stats| stats.overall().share_on_time()).fold(1.0, f64::min)
+        let shares = self.regions.values().filter(|stats| !stats.has_only_writes());
+        shares.map(|stats| stats.overall().share_on_time()).fold(1.0, f64::min)
     }
 
     fn server_cores(&self) -> f64 {

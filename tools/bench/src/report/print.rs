@@ -30,7 +30,7 @@ impl Report {
     fn row(&self, out: &mut fmt::Formatter, region: Option<&str>, stats: &Stats) -> fmt::Result {
         let sum = |counter: fn(&ProcessMetrics) -> f64| self.servers_sum(region, counter);
         let worst_second = stats.seconds.iter().map(|second| second.share_on_time()).fold(1.0, f64::min);
-        let cells = [
+        let mut cells = [
             format!("{:.0}", stats.overall().renders as f64 / self.seconds),
             format!("{:.3}%", 100.0 * stats.overall().share_on_time()),
             format!("{:.1}%", 100.0 * worst_second),
@@ -43,6 +43,9 @@ impl Report {
             millis(stats.write_latency.quantile(0.99)),
             format!("{:.2}", sum(|server| server.cpu_seconds) / self.seconds),
         ];
+        if stats.has_only_writes() {
+            [1, 2, 3, 4, 5, 10].into_iter().for_each(|column| cells[column] = "-".into());
+        }
         line(out, region.unwrap_or("all"), &cells)
     }
 

@@ -125,6 +125,10 @@ impl Stats {
         self.seconds.iter().copied().fold(Second::default(), Second::plus)
     }
 
+    pub fn has_only_writes(&self) -> bool {
+        self.seconds.is_empty() && self.writes > 0
+    }
+
     pub fn failed_writes(&self) -> u64 {
         self.writes.saturating_sub(self.write_latency.count())
     }

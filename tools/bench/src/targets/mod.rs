@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use liana::{Liana, Requests, StockCluster};
+pub use liana::{Fleet, Liana, Requests, Shape, StockCluster};
 pub use lookaside::LookAside;
 pub use process::{ProcessMetrics, process_tree_usage};
 
@@ -27,8 +27,16 @@ pub trait Target: Sync {
     /// item, versions never go back on a connection, and caches converge.
     const CONSISTENT: bool;
 
+    /// How long before the load begins the threads start to connect.
+    const TIME_TO_CONNECT: Duration = Duration::from_millis(200);
+
     /// The regions to offer load in.
     fn regions(&self) -> Vec<String>;
+
+    /// Whether that region is offered renders. If not, it is offered only the writes that would come with them.
+    fn has_renders(&self, _region: &str) -> bool {
+        true
+    }
 
     /// Creates the link types or tables that loading needs.
     fn prepare(&self) -> anyhow::Result<()>;

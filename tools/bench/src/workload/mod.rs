@@ -96,6 +96,11 @@ impl Workload {
             WorkloadName::Crawler => Workload { crawler_share: 0.2, ..feed },
         }
     }
+
+    /// Only for a workload that has writes.
+    pub fn writes_per_render(&self) -> f64 {
+        f64::from(READS_PER_RENDER) / f64::from(self.reads_per_write)
+    }
 }
 
 /// The shares of range, object, link, count and time-range reads.

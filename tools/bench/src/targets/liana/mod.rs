@@ -1,7 +1,9 @@
 //! A Liana cluster, whose nodes are discovered through `TOPOLOGY` and measured through `/metrics`.
 
 mod client;
+mod fleet;
 mod hedger;
+mod independent;
 pub mod protocol;
 mod reply_parser;
 mod rounds;
@@ -24,6 +26,7 @@ use crate::graph::{LinkType, Payloads};
 use crate::net::call;
 use crate::net::resolve;
 use client::{ClientOptions, LianaClient};
+pub use fleet::{Fleet, Shape};
 pub use stock::{Requests, StockCluster};
 
 struct Node {
@@ -96,6 +99,28 @@ impl Liana {
         let here = self.nodes.iter().filter(|node| node.region == region);
         here.filter_map(|node| node.client.as_deref()).map(resolve).collect::<Result<_, _>>()
     }
+
+    /// The routes to the region's [followers](Liana::followers).
+    fn routes(&self, region: &str) -> Routes {
+        let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
+        let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
+        Routes::new(&names, &self.slots[region]).in_cells(&self.cells[region])
+    }
+
+    /// The metrics of those nodes.
+    fn sample_of(&self, is_wanted: impl Fn(&Node) -> bool) -> BTreeMap<String, Option<ProcessMetrics>> {
+        let nodes = self.nodes.iter().filter(|node| self.reads_metrics && is_wanted(node));
+        // Nodes that share an HTTP address are one process.
+        let processes: BTreeMap<_, _> = nodes.map(|node| (&node.http, node)).collect();
+        thread::scope(|scope| {
+            let scrapes: Vec<_> =
+                processes.values().map(|node| (node, scope.spawn(|| scrape(node)))).collect();
+            scrapes
+                .into_iter()
+                .map(|(node, scrape)| (node.name.clone(), scrape.join().ok().flatten()))
+                .collect()
+        })
+    }
 }
 
 impl Target for Liana {
@@ -120,10 +145,7 @@ impl Target for Liana {
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
-        let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
-        let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
-        let routes =
-            self.routed.then(|| Routes::new(&names, &self.slots[region]).in_cells(&self.cells[region]));
+        let routes = self.routed.then(|| self.routes(region));
         // Loading uses tickets, as `liana import` does. With replies in order, every write would take as long as the
         // slowest.
         let takes_tickets = (self.routed || self.is_loading) && !self.in_order;
@@ -137,19 +159,7 @@ impl Target for Liana {
     }
 
     fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>> {
-        if !self.reads_metrics {
-            return BTreeMap::new();
-        }
-        // Nodes that share an HTTP address are one process.
-        let processes: BTreeMap<_, _> = self.nodes.iter().map(|node| (&node.http, node)).collect();
-        thread::scope(|scope| {
-            let scrapes: Vec<_> =
-                processes.values().map(|node| (node, scope.spawn(|| scrape(node)))).collect();
-            scrapes
-                .into_iter()
-                .map(|(node, scrape)| (node.name.clone(), scrape.join().ok().flatten()))
-                .collect()
-        })
+        self.sample_of(|_| true)
     }
 }
 

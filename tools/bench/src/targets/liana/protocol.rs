@@ -11,16 +11,23 @@ pub const TAKE_TICKETS: &[u8] = b"*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n*2\r\n$6\r\nCL
 
 pub const PING: &[u8] = b"*1\r\n$4\r\nPING\r\n";
 
-pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: Option<u64>) {
-    encode_reads_maybe_fresh(out, reads.iter(), token, priority, false);
+#[derive(Clone, Copy, Default)]
+pub struct ReadOptions<'a> {
+    pub token: &'a [u8],
+    pub priority: Option<u64>,
+    pub is_fresh: bool,
+    /// The number of the last bulk load.
+    pub load: Option<u64>,
 }
 
-pub fn encode_reads_maybe_fresh<'r>(
+pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: Option<u64>) {
+    encode_reads_with(out, reads.iter(), ReadOptions { token, priority, ..ReadOptions::default() });
+}
+
+pub fn encode_reads_with<'r>(
     out: &mut Vec<u8>,
     reads: impl Iterator<Item = &'r Read> + Clone,
-    token: &[u8],
-    priority: Option<u64>,
-    is_fresh: bool,
+    ReadOptions { token, priority, is_fresh, load }: ReadOptions,
 ) {
     let words = |read: &Read| match read {
         Read::Object(_) => 2,
@@ -29,8 +36,9 @@ pub fn encode_reads_maybe_fresh<'r>(
         Read::List(_, Query::Range { .. }) => 5,
         Read::List(_, Query::Since { .. } | Query::Page { .. }) => 6,
     };
-    let options =
-        2 * (usize::from(!token.is_empty()) + usize::from(priority.is_some())) + usize::from(is_fresh);
+    let pairs =
+        usize::from(!token.is_empty()) + usize::from(priority.is_some()) + usize::from(load.is_some());
+    let options = 2 * pairs + usize::from(is_fresh);
     let command = &mut CommandWriter::new(out, 1 + reads.clone().map(words).sum::<usize>() + options);
     command.word("READ");
     for read in reads {
@@ -54,6 +62,9 @@ pub fn encode_reads_maybe_fresh<'r>(
     }
     if is_fresh {
         command.word("FRESH");
+    }
+    if let Some(load) = load {
+        command.word("LOAD").number(load);
     }
     if let Some(priority) = priority {
         command.word("PRIORITY").number(priority);

@@ -89,24 +89,17 @@ impl Target for StockCluster {
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<StockClient<'a>> {
-        let (slots, connections) = if self.requests == Requests::Rounds {
-            (vec![(self.proxy_of(region)?.to_string(), 0..=0)], CONNECTIONS_PER_PROXY)
+        let ((addresses, routes), connections) = if self.requests == Requests::Rounds {
+            ((vec![self.proxy_of(region)?], Routes::new(&["proxy"], &[])), CONNECTIONS_PER_PROXY)
         } else {
-            (
-                call(self.liana.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?,
-                CONNECTIONS_PER_FOLLOWER,
-            )
+            (cluster_ports(self.liana.followers(region)?[0])?, CONNECTIONS_PER_FOLLOWER)
         };
-        let mut followers: Vec<_> = slots.iter().map(|(address, _)| address.as_str()).collect();
-        followers.sort_unstable();
-        followers.dedup();
-        let addresses = followers.iter().copied().map(resolve).collect::<Result<Vec<SocketAddr>, _>>()?;
         Ok(StockClient {
             pool: ConnectionPool::open(
                 addresses.iter().flat_map(|&address| std::iter::repeat_n(address, connections)),
             )?,
-            routes: Routes::new(&followers, &slots),
-            waiting: followers.iter().map(|_| VecDeque::new()).collect(),
+            routes,
+            waiting: addresses.iter().map(|_| VecDeque::new()).collect(),
             requests: self.requests,
             rounds: Rounds::default(),
             answers: Answers::default(),
@@ -128,6 +121,16 @@ impl StockCluster {
         }
         bail!("--proxy names no proxy for {region}")
     }
+}
+
+/// The cluster ports of the region of the follower at `seed`, and the routes to them.
+pub(super) fn cluster_ports(seed: SocketAddr) -> anyhow::Result<(Vec<SocketAddr>, Routes)> {
+    let slots = call(seed, &["CLUSTER", "SLOTS"], parse_slots)?;
+    let mut followers: Vec<_> = slots.iter().map(|(address, _)| address.as_str()).collect();
+    followers.sort_unstable();
+    followers.dedup();
+    let addresses = followers.iter().copied().map(resolve).collect::<Result<_, _>>()?;
+    Ok((addresses, Routes::new(&followers, &slots)))
 }
 
 /// Parses `CLUSTER SLOTS` into each range with its owner's address.

@@ -14,7 +14,7 @@ use liana_client::routing::Routes;
 use liana_protocol::resp::{Parsed, Unreadable};
 
 use super::hedger::Hedger;
-use super::protocol;
+use super::protocol::{self, ReadOptions};
 use super::reply_parser::{self, ReplyParser};
 use super::rounds::{Part, ReadIndexes, Rounds, SHORT_REPLY};
 use crate::graph::{Id, Payloads};
@@ -153,7 +153,8 @@ impl<'a> LianaClient<'a> {
         let round = &*self.read_state.rounds.round(part);
         let reads = part.indexes.iter().map(|index| &round.reads[index]);
         let out = self.pool.all[connection].request(part);
-        protocol::encode_reads_maybe_fresh(out, reads, &round.token, priority, part.is_fresh);
+        let options = ReadOptions { token: &round.token, priority, is_fresh: part.is_fresh, load: None };
+        protocol::encode_reads_with(out, reads, options);
     }
 
     /// The connection on which a part should be repeated, chosen by the id of its first read.
@@ -283,7 +284,7 @@ impl ReadState {
     }
 }
 
-fn take_all(
+pub(super) fn take_all(
     connection: &mut Connection<Part>,
     mut take: impl FnMut(&mut Connection<Part>) -> Parsed<()>,
 ) -> anyhow::Result<()> {

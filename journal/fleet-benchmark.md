@@ -1,0 +1,32 @@
+# A benchmark in a real fleet's shape
+
+`make bench` has a few clients, which put hundreds of renders in a packet. A real fleet has thousands of processes with one render in flight each. A trial in that shape cost the servers
+six times as much for a render, with 17 packets instead of 0.3. So the main figure described clients that a large site does not have. `make bench-fleet` measures the other shape, and [the benchmarks](../docs/benchmarks.md#a-fleet-of-independent-clients) have its method and figures.
+
+## Making a proxy of 8 followers send what it would send to 28
+
+A proxy's cost to the servers is set by the reads in each packet, which are its rate, times its wait, over the number of followers. It chooses the wait from the number of followers, and whether to wait at all from its own load.
+One machine cannot keep 28 followers busy through proxies.
+
+| Option | Why not |
+|---|---|
+| Give each proxy 8/28 of a host's rate. | Each link then has the right rate, but the proxy waits as for 8 followers, and thinks itself idle. That hides what gathering gains. Setting the wait with a flag would flatter it, and an earlier build has no such flag. |
+| Leave the proxy with 8 links. | It sends a third of the packets for the same wait, or the same packets for a third of the latency. |
+| A stand-in that answers `TOPOLOGY` with 28 names for 8 addresses | A proxy asks a real follower again after five seconds. |
+| List 20 followers that never run, at the addresses of the 8 | The cluster file refuses an address twice, and a follower that is down loses its slots. |
+| A relay in front of the followers | It merges packets, and needs as many cores as the followers. |
+| **Run 28, and fold the proxy's `connect` calls onto 8** | Chosen. The directory, the slots, the spreading of hot ids and the wait are all the real ones, for any build. |
+
+The fold is uneven, since 28 is no multiple of 8, and the leader also sends watermarks to the 20 idle followers. Both are the same for every build. With 28 followers nothing is folded, so that run's packets check the other two.
+
+## Five regions, or one with five times the writes
+
+The trial had one region, with a write for 100 reads. That gives the followers the right changes, but its leader replicates nothing, and a write blocks its client for 5 ms instead of 250.
+So the benchmark runs all five regions, sends each its writes, and counts one. Homes are spread evenly, so that region does a fifth of the cluster's work for writes.
+
+## Wrong guesses
+
+- **We expected to keep eight followers half busy through proxies.** They cost 22 to 26 µs a render there, which calls for 150,000 renders a second. The proxies and clients cost 115 to 140 µs, and would have needed 20 cores beside the other regions.
+- **We expected one thread of d8c3579b's proxy to carry 10,000 renders a second.** It was 64% to 77% busy, and with 400 clients it never worked off the backlog of a cold start: renders took 4 s.
+  The caches are now warmed first, and a proxy gets 7,500 a second, which is about the half load that its manual advises.
+- **We first kept 28 followers in every region.** The 104 that nothing used took over a core between them, and are now stopped.

@@ -2,13 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../docs/known-issues.md) or a fix.
 
-## Losses and wrong answers
-
-Independent tests saw each of these, with no control.
-
-- A first `liana follow` recreates your own publication of the mapped tables without its row filter and column list.
-- `liana follow` gives a `box[]` as one string, and an array of a domain over `int[]` as an array of strings.
-
 ## Refusals and delays
 
 - An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.

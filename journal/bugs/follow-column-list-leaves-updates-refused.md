@@ -8,8 +8,8 @@
 
 **Cause.** The check for tables that refuse writes did not compare the list with the replica identity.
 
-**Fix.** It does, so the table is taken out of the publication, and the command stops.
+**Fix.** It does, so the command stops. At first it took the table out of the publication. It now prints that statement, since it [changes no publication with a column list](follow-replaces-your-publication.md).
 
-**Test.** `a_table_whose_column_list_lacks_part_of_its_replica_identity_is_unpublished`.
+**Test.** `a_column_list_that_lacks_part_of_the_replica_identity_stops_it_with_a_statement_that_ends_the_refusals`.
 
 **Cost.** None.

@@ -7,9 +7,9 @@ A row that was inserted meanwhile never arrived, and `--wait` succeeded.
 
 **Cause.** PostgreSQL sent the row as the ancestor's. No catalog row of the partition changed, and the ancestor's were gone again.
 
-**Fix.** Such a publication does not count as having a partition's changes. So the command replaces it by one of its own before a copy, as it does any other that does not fit, and otherwise stops.
+**Fix.** Such a publication does not count as having a partition's changes. So the command stops. At first it replaced that publication by one of its own, which it [no longer does](follow-replaces-your-publication.md).
 
-**Test.** `rows_that_were_written_while_a_partitions_parent_was_published_are_copied`, which failed without the fix.
+**Test.** `a_partition_is_not_followed_through_a_publication_that_may_send_its_changes_as_its_parents`.
 
 **Cost.** A migration that already follows a partition through such a publication needs `--copy-again` once.
 

@@ -47,7 +47,7 @@ struct Action {
     /// Compare every row with Liana. Exits with 1 if they differ
     #[arg(long)]
     compare: bool,
-    /// End the migration, and remove the replication slot and the publication. The objects and links stay
+    /// End the migration, and remove the replication slot and the publication that it made. The objects and links stay
     #[arg(long)]
     finish: bool,
 }

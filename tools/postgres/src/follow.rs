@@ -230,7 +230,7 @@ fn guard_writes(server: &Server, mapping: &Mapping, ended: &mpsc::Receiver<Infal
         let Some(mut postgres) = session.take().or_else(|| Postgres::connect(server).ok()) else { continue };
         let Ok(refuses_writes) = postgres.refuses_writes(mapping) else { continue };
         if refuses_writes
-            && let Err(error) = postgres.unpublish_refusing_tables(&mapping.name)
+            && let Err(error) = postgres.unpublish_refusing_tables(mapping)
             && !is_temporary(&error)
         {
             return Err(error);
@@ -238,7 +238,7 @@ fn guard_writes(server: &Server, mapping: &Mapping, ended: &mpsc::Receiver<Infal
         session = Some(postgres);
     }
     // Such a table may be what ended the last attempt.
-    Postgres::connect(server).map_or(Ok(()), |mut postgres| postgres.unpublish_refusing_tables(&mapping.name))
+    Postgres::connect(server).map_or(Ok(()), |mut postgres| postgres.unpublish_refusing_tables(mapping))
 }
 
 /// Checks that the slot can still send every change after the checkpoint.

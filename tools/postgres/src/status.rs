@@ -107,8 +107,8 @@ impl Migration {
             println!("Removed the replication slot and the publication '{name}'");
         } else {
             println!(
-                "Removed the replication slot '{name}'. The publication stays, since it has other tables. If no subscriber \
-                 needs it, run: DROP PUBLICATION \"{name}\""
+                "Removed the replication slot '{name}'. The publication stays, since somebody else has made or altered it. \
+                 If no subscriber needs it, run: DROP PUBLICATION \"{name}\""
             );
         }
         Ok(())

@@ -39,6 +39,40 @@ fn values_keep_their_types_whether_they_are_copied_or_streamed() {
 }
 
 #[test]
+fn every_array_arrives_as_an_array_and_a_flattened_one_differs() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.set_mapping("[[objects]]\ntable = 't'\ntype = 't'\nid_space = 0");
+    migration.sql(
+        "CREATE DOMAIN ints AS int[]; CREATE DOMAIN lists AS ints[]; CREATE DOMAIN frame AS box; CREATE DOMAIN frames AS frame[];
+         CREATE DOMAIN words AS text[]; CREATE TABLE t (id int PRIMARY KEY, boxes box[], grid box[], pairs ints[], deep lists[],
+             walls frames[], lines words[], vector int2vector, vectors oidvector[], point point)",
+    );
+    let insert = |id| {
+        format!(
+            r#"INSERT INTO t VALUES ({id}, '{{(1,1),(0,0);NULL;(3,3),(2,2)}}', '[0:1][1:1]={{{{(1,1),(0,0)}};{{(3,3),(2,2)}}}}',
+               '{{"{{1,2}}","{{}}",NULL,"{{{{3}},{{4}}}}"}}', ARRAY['{{"{{1}}","{{2,NULL}}"}}'::lists], ARRAY['{{(1,1),(0,0);(3,3),(2,2)}}'::frames],
+               ARRAY[ARRAY['a "b"', 'c\d', 'NULL', '{{;}}']::words], '1 2', '{{"3 4",""}}', '(1,2)')"#
+        )
+    };
+    migration.sql(&insert(1));
+    let _follow = migration.follow("");
+    migration.commit(&insert(2));
+
+    let mut db = Client::connect(&env.address());
+    let parse = |text: &str| serde_json::from_str::<serde_json::Value>(text).unwrap();
+    let expected = parse(&migration.sql("SELECT to_jsonb(t) - 'id' FROM t WHERE id = 1"));
+    assert_eq!(expected["deep"], serde_json::json!([[[1], [2, null]]]));
+    for id in [1, 2] {
+        assert_eq!(parse(&db.data(format!("{id} FRESH")).unwrap()), expected);
+    }
+    migration.run("--compare");
+    db.call::<redis::Value>(r#"OBJ.MERGE 2 {"boxes":"{(1,1),(0,0);NULL;(3,3),(2,2)}"}"#);
+    migration.assert_fails_with("--compare", "1 differ");
+}
+
+#[test]
 fn changed_keys_unchanged_large_values_and_truncate_are_followed() {
     let env = TestEnv::new();
     let _server = env.serve("");

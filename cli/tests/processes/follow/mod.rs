@@ -6,6 +6,7 @@ mod faults;
 mod keys;
 mod late_writes;
 mod production;
+mod publications;
 mod refusals;
 mod silent_changes;
 mod synchronous;

@@ -179,23 +179,6 @@ fn a_table_that_has_left_the_mapping_takes_updates_without_a_replica_identity() 
 }
 
 #[test]
-fn a_table_whose_column_list_lacks_part_of_its_replica_identity_is_unpublished() {
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let migration = Migration::new(&env);
-    // Column lists came with version 15.
-    if migration.postgres.version() < 15 {
-        return;
-    }
-    migration.set_mapping("[[objects]]\ntable = 'users'\ntype = 'user'\nid_space = 1\ncolumns = ['karma']");
-    migration.sql("CREATE PUBLICATION liana FOR TABLE users (id, karma)");
-    let follow = migration.follow("");
-    migration.sql("ALTER TABLE users REPLICA IDENTITY FULL");
-    assert_stops_with(follow, "users was taken out of the publication");
-    migration.sql("UPDATE users SET karma = 1");
-}
-
-#[test]
 fn columns_that_change_during_a_copy_that_nobody_has_asked_for_stop_it() {
     for change in ["ADD password_hash text", "DROP bio, ADD bio text"] {
         let env = TestEnv::new();

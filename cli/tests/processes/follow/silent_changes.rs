@@ -174,8 +174,7 @@ fn rows_that_were_written_while_a_table_was_a_partition_are_copied() {
 
 #[test]
 fn rows_that_were_written_while_a_partitions_parent_was_published_are_copied() {
-    let setup = "CREATE PUBLICATION liana FOR TABLE users, posts, likes WITH (publish_via_partition_root);
-        CREATE TABLE parent (LIKE users INCLUDING ALL) PARTITION BY RANGE (id);
+    let setup = "CREATE TABLE parent (LIKE users INCLUDING ALL) PARTITION BY RANGE (id);
         ALTER TABLE parent ATTACH PARTITION users DEFAULT";
     let changes = [
         "ALTER PUBLICATION liana ADD TABLE parent",

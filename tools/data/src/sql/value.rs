@@ -26,10 +26,27 @@ pub enum ColumnType {
     /// Becomes a string in ISO 8601.
     Timestamp,
     /// Becomes an array.
-    Array(Box<ColumnType>),
+    Array(ArrayType),
+    /// Becomes an array too, but is printed with only spaces between its elements.
+    Vector(Box<ColumnType>),
+}
+
+/// The elements of an array, which may be arrays themselves if their type is a domain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(transparent)]
+pub struct ArrayType {
+    element: Box<ColumnType>,
+    /// It does not show in the JSON, so it is no part of a copied table's fingerprint.
+    #[serde(skip)]
+    delimiter: char,
 }
 
 impl ColumnType {
+    /// An array that is printed with this delimiter. Of the built-in types, only `box` has another than the comma.
+    pub fn array(element: ColumnType, delimiter: char) -> ColumnType {
+        ColumnType::Array(ArrayType { element: Box::new(element), delimiter })
+    }
+
     /// Returns the JSON text of a value that is not null, or the reason why the value is not of this type.
     pub fn to_json(&self, text: &str) -> Result<String, String> {
         let invalid = |what: &str| format!("'{text:.40}' is not {what}");
@@ -52,8 +69,12 @@ impl ColumnType {
             ColumnType::Timestamp => {
                 to_iso_8601(text).map(|iso| quote(&iso)).ok_or_else(|| invalid("a timestamp") + advice(text))
             }
-            ColumnType::Array(element) => {
-                array_to_json(element, text).ok_or_else(|| invalid("an array of its column's type"))
+            ColumnType::Array(array) => {
+                array_to_json(array, text).ok_or_else(|| invalid("an array of its column's type"))
+            }
+            ColumnType::Vector(element) => {
+                let items = text.split_whitespace().map(|item| element.to_json(item));
+                Ok(format!("[{}]", items.collect::<Result<Vec<_>, _>>()?.join(",")))
             }
         }
     }
@@ -76,7 +97,7 @@ impl FromStr for ColumnType {
                 ));
             }
         };
-        if name.ends_with("[]") { Ok(ColumnType::Array(Box::new(element))) } else { Ok(element) }
+        if name.ends_with("[]") { Ok(ColumnType::array(element, ',')) } else { Ok(element) }
     }
 }
 
@@ -89,29 +110,30 @@ fn is_json(text: &str) -> bool {
 }
 
 /// Converts an array such as `{{a,"b c"},{NULL,d}}`.
-fn array_to_json(element: &ColumnType, text: &str) -> Option<String> {
+fn array_to_json(array: &ArrayType, text: &str) -> Option<String> {
     // An array whose indexes do not start at 1 begins with its bounds, as in `[0:1]={a,b}`.
     let mut rest = if text.starts_with('[') { text.split_once('=')?.1 } else { text };
-    let json = take_array(element, &mut rest, 1)?;
+    let json = take_array(array, &mut rest, 1)?;
     if rest.is_empty() { Some(json) } else { None }
 }
 
-fn take_array(element: &ColumnType, rest: &mut &str, dimension: usize) -> Option<String> {
+fn take_array(array: &ArrayType, rest: &mut &str, dimension: usize) -> Option<String> {
     if dimension > MAX_DIMENSIONS {
         return None;
     }
+    let ArrayType { element, delimiter } = array;
     *rest = rest.strip_prefix('{')?;
     let mut items = Vec::new();
     while !rest.starts_with('}') {
         if !items.is_empty() {
-            *rest = rest.strip_prefix(',')?;
+            *rest = rest.strip_prefix(*delimiter)?;
         }
         if rest.starts_with('{') {
-            items.push(take_array(element, rest, dimension + 1)?);
+            items.push(take_array(array, rest, dimension + 1)?);
         } else if rest.starts_with('"') {
             items.push(element.to_json(&take_quoted(rest)?).ok()?);
         } else {
-            let (text, after) = rest.split_at(rest.find([',', '}'])?);
+            let (text, after) = rest.split_at(rest.find([*delimiter, '}'])?);
             *rest = after;
             items.push(if text == "NULL" { "null".to_owned() } else { element.to_json(text).ok()? });
         }
@@ -162,6 +184,13 @@ mod tests {
         ] {
             assert_eq!(convert(type_name, text).as_deref(), Ok(json));
         }
+    }
+
+    /// Otherwise every running migration with an array would have to copy its tables again after an upgrade.
+    #[test]
+    fn an_arrays_fingerprint_is_that_of_its_elements() {
+        let array = ColumnType::array(ColumnType::Integer, ',');
+        assert_eq!(serde_json::to_string(&array).unwrap(), r#"{"Array":"Integer"}"#);
     }
 
     #[test]

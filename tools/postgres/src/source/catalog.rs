@@ -12,18 +12,11 @@ use crate::key_type::KeyType;
 use crate::mapping::{Mapping, Rule};
 use crate::projection::{Column, Oid, Projection, Schema};
 
-/// Finds the built-in type behind each domain, and behind the elements of each array. It leaves out the few arrays
-/// that are not printed with braces and commas.
+/// Every type, with its name if it is built in, its base type if it is a domain, and its elements' type and delimiter if it is an array.
 const TYPES: &str = "
-    WITH RECURSIVE resolved(oid, base, is_array) AS (
-        SELECT oid, oid, false FROM pg_type WHERE typtype <> 'c'
-        UNION ALL
-        SELECT r.oid, CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.typelem END, r.is_array OR t.typtype <> 'd'
-        FROM resolved r JOIN pg_type t ON t.oid = r.base
-        WHERE t.typtype = 'd' OR (t.typoutput = 'array_out'::regproc AND t.typdelim = ',' AND NOT r.is_array))
-    SELECT r.oid, CASE WHEN t.typnamespace = 'pg_catalog'::regnamespace THEN t.typname END, r.is_array
-    FROM resolved r JOIN pg_type t ON t.oid = r.base
-    WHERE t.typtype <> 'd' AND (r.is_array OR t.typoutput <> 'array_out'::regproc)";
+    SELECT t.oid, CASE WHEN t.typnamespace = 'pg_catalog'::regnamespace THEN t.typname END, nullif(t.typbasetype, 0), e.oid, e.typdelim
+    FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem AND t.typoutput = 'array_out'::regproc
+    WHERE t.typtype <> 'c'";
 
 struct Table {
     oid: Oid,
@@ -66,20 +59,9 @@ impl Postgres {
     }
 
     fn read_types(&mut self) -> Result<HashMap<Oid, ColumnType>> {
-        let mut types = HashMap::new();
-        for [oid, base, is_array] in self.query(TYPES)? {
-            let base = match base.as_str() {
-                "int2" | "int4" | "int8" => ColumnType::Integer,
-                "numeric" | "float4" | "float8" => ColumnType::Number,
-                "bool" => ColumnType::Boolean,
-                "json" | "jsonb" => ColumnType::Json,
-                "timestamp" | "timestamptz" | "date" => ColumnType::Timestamp,
-                _ => ColumnType::Text,
-            };
-            types
-                .insert(oid.parse()?, if is_array == "t" { ColumnType::Array(Box::new(base)) } else { base });
-        }
-        Ok(types)
+        let rows = self.query(TYPES)?;
+        let types = HashMap::from_iter(rows.iter().map(|row| (row[0].as_str(), row)));
+        types.keys().map(|oid| Ok((oid.parse()?, resolve(&types, oid)))).collect()
     }
 
     fn read_table(&mut self, name: &str) -> Result<Table> {
@@ -120,6 +102,27 @@ impl Postgres {
             });
         }
         Ok(Table { oid: oid.parse()?, sql_name, columns, constraints: self.read_constraints(&oid)? })
+    }
+}
+
+/// Takes the rows of [`TYPES`]. Domains and arrays may alternate to any depth.
+fn resolve(types: &HashMap<&str, &[String; 5]>, oid: &str) -> ColumnType {
+    let Some([_, name, base, element, delimiter]) = types.get(oid) else { return ColumnType::Text };
+    if !base.is_empty() {
+        return resolve(types, base);
+    }
+    if let Some(delimiter) = delimiter.chars().next() {
+        return ColumnType::array(resolve(types, element), delimiter);
+    }
+    match name.as_str() {
+        "int2" | "int4" | "int8" => ColumnType::Integer,
+        "numeric" | "float4" | "float8" => ColumnType::Number,
+        "bool" => ColumnType::Boolean,
+        "json" | "jsonb" => ColumnType::Json,
+        "timestamp" | "timestamptz" | "date" => ColumnType::Timestamp,
+        "int2vector" => ColumnType::Vector(Box::new(ColumnType::Integer)),
+        "oidvector" => ColumnType::Vector(Box::new(ColumnType::Text)),
+        _ => ColumnType::Text,
     }
 }
 

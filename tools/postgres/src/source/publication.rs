@@ -1,14 +1,21 @@
-//! The publication, which has the mapping's name. Other subscribers may use it too, for tables of their own.
+//! The publication, which has the mapping's name.
+//!
+//! Other subscribers may use it too, and its row filters and column lists may keep secrets. So the command changes only a
+//! publication that it has made. Any other must fit the mapping as it is, and so no copy reads what a publication hides.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use pg_walstream::quote_literal;
 
 use super::Postgres;
 use crate::mapping::Rule;
 use crate::origin::Origin;
-use crate::projection::Schema;
+use crate::projection::{Projection, Schema};
+
+/// The comment by which the command knows a publication that it has made. It stays in PostgreSQL, so it outlasts a checkpoint.
+const MARK: &str = "Made by liana follow";
+const HAS_EVERY_KIND_OF_CHANGE: &str = "pubinsert AND pubupdate AND pubdelete AND pubtruncate";
 
 /// What a publication names.
 #[derive(Default)]
@@ -21,90 +28,110 @@ struct Members {
 }
 
 impl Postgres {
-    /// Whether the publication has every change to every mapped table. It does not count a table that is published only
-    /// through its schema, since that table could leave the schema and return without a trace. Nor does it count a
-    /// partition under `publish_via_partition_root`, whose changes go to any ancestor that is published for a while.
-    pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
-        // Only PostgreSQL 15 and later have row filters and column lists, so the query cannot name those columns.
+    /// Whether the command may change the publication: it has made it, and nobody has narrowed it or changed its options since.
+    pub(super) fn is_own_publication(&mut self, name: &str) -> Result<bool> {
+        // Only PostgreSQL 15 and later have row filters and column lists, so the queries cannot name those columns.
         let sql = format!(
-            "SELECT published::oid, coalesce(to_jsonb(t) -> 'attnames', 'null')
-             FROM pg_publication_tables t JOIN pg_publication p USING (pubname),
-                 to_regclass(format('%I.%I', schemaname, tablename)) published
-             WHERE pubname = '{name}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
-             AND (puballtables OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = published))
-             AND NOT (pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = published))
-             AND to_jsonb(t) ->> 'rowfilter' IS NULL"
+            "SELECT FROM pg_publication p WHERE pubname = '{name}' AND obj_description(oid, 'pg_publication') = '{MARK}'
+             AND {HAS_EVERY_KIND_OF_CHANGE} AND NOT pubviaroot AND NOT puballtables
+             AND NOT EXISTS (SELECT FROM pg_publication_rel r
+                 WHERE prpubid = p.oid AND coalesce(to_jsonb(r) ->> 'prqual', to_jsonb(r) ->> 'prattrs') IS NOT NULL)"
         );
-        let published = self.query(&sql)?;
-        for projection in &schema.projections {
-            let table = projection.table_oid.to_string();
-            let Some([_, names]) = published.iter().find(|[oid, _]| *oid == table) else { return Ok(false) };
-            let names: Option<Vec<String>> = serde_json::from_str(names)?;
-            if names
-                .is_some_and(|names| projection.columns.iter().any(|column| !names.contains(&column.name)))
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(self.execute(&sql)?.ntuples() > 0)
     }
 
-    /// Makes the publication suitable, unless it is. Only the tables' owner can do so, so an administrator may have created it
-    /// beforehand. If others may use it, this only adds tables, since any other change would reach their subscribers unnoticed.
-    ///
-    /// It takes out the tables that were `copied` and are no longer mapped. Nothing watches them, and PostgreSQL would refuse their
-    /// updates if they lost their replica identities.
-    pub fn publish(&mut self, name: &str, schema: &Schema, copied: &[Origin]) -> Result<()> {
-        let members = self.read_members(name, schema.projections.iter().map(|it| &it.rule), copied)?;
+    /// Whether the publication has every change to every mapped table.
+    pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
+        Ok(self.find_omission(name, schema)?.is_none())
+    }
+
+    /// Names something that the mapping reads and the publication leaves out. It does not count a table that is published only
+    /// through its schema, since that table could leave the schema and return without a trace. Nor does it count a
+    /// partition under `publish_via_partition_root`, whose changes go to any ancestor that is published for a while.
+    fn find_omission(&mut self, name: &str, schema: &Schema) -> Result<Option<String>> {
         let sql = format!(
-            "SELECT pg_has_role(pubowner, 'USAGE'), puballtables FROM pg_publication WHERE pubname = '{name}'"
+            "SELECT c.oid, coalesce(to_jsonb(t) -> 'attnames', 'null'), CASE
+                 WHEN NOT ({HAS_EVERY_KIND_OF_CHANGE}) THEN 'its option publish leaves out some changes to'
+                 WHEN to_jsonb(t) ->> 'rowfilter' IS NOT NULL THEN 'its row filter hides rows of'
+                 WHEN pubviaroot AND relispartition THEN 'its option publish_via_partition_root can hide changes to' END
+             FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
+             JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
+             WHERE pubname = '{name}'
+             AND (puballtables OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = c.oid))"
         );
-        let [is_owner, has_all_tables] = self.query(&sql)?.pop().unwrap_or_default().map(|it| it == "t");
-        // A failure ends the session, and so this transaction.
-        self.execute("BEGIN")?;
-        let unmapped = if is_owner { &members.unmapped[..] } else { &[] };
-        for table in unmapped {
-            self.execute(&format!("ALTER PUBLICATION \"{name}\" DROP TABLE ONLY {table}"))?;
-        }
-        if !self.is_published(name, schema)? {
-            let tables = schema.projections.iter().map(|projection| &projection.sql_table);
-            let missing = tables.filter(|table| !(members.has_others && members.mapped.contains(table)));
-            let missing =
-                Vec::from_iter(BTreeSet::from_iter(missing.map(|table| format!("ONLY {table}")))).join(", ");
-            let sql = if members.has_others {
-                format!("ALTER PUBLICATION \"{name}\" ADD TABLE {missing}")
-            } else {
-                format!(
-                    "DROP PUBLICATION IF EXISTS \"{name}\"; CREATE PUBLICATION \"{name}\" FOR TABLE {missing}"
-                )
+        let published = self.query(&sql)?;
+        for Projection { table_oid, sql_table, columns, .. } in &schema.projections {
+            let Some([_, names, fault]) = published.iter().find(|[oid, _, _]| *oid == table_oid.to_string())
+            else {
+                return Ok(Some(format!("it does not name the table {sql_table}")));
             };
-            if !has_all_tables && !missing.is_empty() {
-                self.execute(&sql).with_context(|| format!("ask the tables' owner to run `{sql}`"))?;
+            if !fault.is_empty() {
+                return Ok(Some(format!("{fault} {sql_table}")));
             }
-            ensure!(
-                self.is_published(name, schema)?,
-                "the options, row filters or column lists of the publication '{name}' leave out changes to the mapped tables, \
-                 and it has tables that another subscriber may need. Alter or drop it, and run again"
-            );
+            let names: Option<Vec<String>> = serde_json::from_str(names)?;
+            if let Some(hidden) = names.and_then(|names| columns.iter().find(|it| !names.contains(&it.name)))
+            {
+                return Ok(Some(format!("its column list hides '{}' of {sql_table}", hidden.name)));
+            }
         }
-        self.execute("COMMIT")?;
-        for table in unmapped {
-            println!("Took {table} out of the publication, since it has left the mapping");
+        Ok(None)
+    }
+
+    /// Creates the publication if there is none, and gives its own the mapped tables. It fails if another's does not fit.
+    pub fn publish(&mut self, name: &str, schema: &Schema, copied: &[Origin]) -> Result<()> {
+        if !self.has_publication(name)? {
+            let tables = only(schema.projections.iter().map(|projection| &projection.sql_table));
+            self.execute_as_owner(&format!(
+                "CREATE PUBLICATION \"{name}\" FOR TABLE {tables}; COMMENT ON PUBLICATION \"{name}\" IS '{MARK}'"
+            ))?;
+        } else if self.is_own_publication(name)? {
+            self.update_members(name, schema, copied)?;
+        }
+        let Some(omission) = self.find_omission(name, schema)? else { return Ok(()) };
+        bail!(
+            "the publication '{name}' does not fit the mapping: {omission}. The command changes no publication that somebody \
+             else has made or altered, since another subscriber may need it as it is. Map only what it publishes, or ask the \
+             tables' owner to alter it, or give the mapping another name, and with it a publication of its own"
+        )
+    }
+
+    /// Adds the mapped tables, and takes out those that were `copied` and are no longer mapped. Nothing watches them, and
+    /// PostgreSQL would refuse their updates if they lost their replica identities.
+    fn update_members(&mut self, name: &str, schema: &Schema, copied: &[Origin]) -> Result<()> {
+        let members = self.read_members(name, schema.projections.iter().map(|it| &it.rule), copied)?;
+        let tables = schema.projections.iter().map(|projection| &projection.sql_table);
+        let missing = only(tables.filter(|table| !members.mapped.contains(table)));
+        if !missing.is_empty() {
+            self.execute_as_owner(&format!("ALTER PUBLICATION \"{name}\" ADD TABLE {missing}"))?;
+        }
+        let sql =
+            format!("SELECT pg_has_role(pubowner, 'USAGE') FROM pg_publication WHERE pubname = '{name}'");
+        if self.query_one(&sql)? == ["t"] {
+            for table in &members.unmapped {
+                self.execute(&format!("ALTER PUBLICATION \"{name}\" DROP TABLE ONLY {table}"))?;
+                println!("Took {table} out of the publication, since it has left the mapping");
+            }
         }
         Ok(())
     }
 
-    /// Returns false, and leaves the publication, if others may use it.
+    /// Drops the publication if it is the command's own, and has only the command's tables. Returns whether none is left.
     pub fn drop_publication(&mut self, name: &str, rules: &[Rule], copied: &[Origin]) -> Result<bool> {
-        // The command never makes one for all tables, which has no members to go by.
-        let sql =
-            format!("SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}' AND puballtables)");
-        if self.query_one(&sql)? == ["t"] || self.read_members(name, rules.iter(), copied)?.has_others {
-            return Ok(false);
+        if self.is_own_publication(name)? && !self.read_members(name, rules.iter(), copied)?.has_others {
+            let sql = format!("DROP PUBLICATION \"{name}\"");
+            let hint = || format!("only the publication is left; ask its owner to run `{sql}`");
+            self.execute(&sql).with_context(hint)?;
         }
-        let sql = format!("DROP PUBLICATION IF EXISTS \"{name}\"");
-        let hint = || format!("only the publication is left; ask its owner to run `{sql}`");
-        self.execute(&sql).map(|_| true).with_context(hint)
+        Ok(!self.has_publication(name)?)
+    }
+
+    fn has_publication(&mut self, name: &str) -> Result<bool> {
+        Ok(self.execute(&format!("SELECT FROM pg_publication WHERE pubname = '{name}'"))?.ntuples() > 0)
+    }
+
+    /// Several statements are one transaction.
+    fn execute_as_owner(&mut self, sql: &str) -> Result<()> {
+        self.execute(sql).map(drop).with_context(|| format!("ask the tables' owner to run `{sql}`"))
     }
 
     fn read_members<'r>(
@@ -132,6 +159,11 @@ impl Postgres {
         }
         Ok(members)
     }
+}
+
+/// A list of tables for a statement about a publication, without those that inherit from them.
+pub(super) fn only<'t>(tables: impl Iterator<Item = &'t String>) -> String {
+    Vec::from_iter(BTreeSet::from_iter(tables.map(|table| format!("ONLY {table}")))).join(", ")
 }
 
 /// A list in SQL of the rules' tables.

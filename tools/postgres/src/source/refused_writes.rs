@@ -5,10 +5,10 @@
 //! if the identity has a generated column that the publication leaves out.
 //! The refusals go on after `liana follow` has stopped, so stopping is not enough.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::Postgres;
-use super::publication::table_oids;
+use super::publication::{only, table_oids};
 use crate::mapping::Mapping;
 use crate::projection::Oid;
 
@@ -25,19 +25,30 @@ impl Postgres {
 
     /// Whether one of the mapped tables is published, and refuses writes.
     pub fn refuses_writes(&mut self, mapping: &Mapping) -> Result<bool> {
+        Ok(!self.refusing(mapping)?.is_empty())
+    }
+
+    fn refusing(&mut self, mapping: &Mapping) -> Result<Vec<[String; 3]>> {
         let is_mapped = format!("c.oid IN ({})", table_oids(mapping.rules.iter())?);
-        Ok(!self
-            .unpublishable(&mapping.name, &format!("{is_mapped} AND {}", is_published(&mapping.name)))?
-            .is_empty())
+        self.unpublishable(&mapping.name, &format!("{is_mapped} AND {}", is_published(&mapping.name)))
     }
 
     /// Takes each table that has come to refuse writes out of the publication, and then fails, since its changes are no
-    /// longer streamed.
-    pub fn unpublish_refusing_tables(&mut self, name: &str) -> Result<()> {
-        let refusing = self.unpublishable(name, &is_published(name))?;
+    /// longer streamed. For another's publication it only fails, since its other subscribers would miss those changes unnoticed.
+    pub fn unpublish_refusing_tables(&mut self, mapping: &Mapping) -> Result<()> {
+        let name = &mapping.name;
+        let is_own = self.is_own_publication(name)?;
+        let refusing =
+            if is_own { self.unpublishable(name, &is_published(name))? } else { self.refusing(mapping)? };
         let Some(found @ [table, ..]) = refusing.first() else { return Ok(()) };
-        let tables = Vec::from_iter(refusing.iter().map(|[table, ..]| format!("ONLY {table}")));
-        let sql = format!("ALTER PUBLICATION \"{name}\" DROP TABLE {}", tables.join(", "));
+        let tables = only(refusing.iter().map(|[table, ..]| table));
+        let sql = format!("ALTER PUBLICATION \"{name}\" DROP TABLE {tables}");
+        ensure!(
+            is_own,
+            "PostgreSQL is refusing your updates to {table}, {}. Or, if no other subscriber needs the table, run `{sql}`. The \
+             command changes no publication that somebody else has made or altered",
+            cause(found)
+        );
         self.execute(&sql).with_context(|| {
             format!("PostgreSQL is refusing your updates to {table}; ask the publication's owner to run `{sql}` at once")
         })?;
@@ -71,7 +82,8 @@ impl Postgres {
 
 fn is_published(name: &str) -> String {
     format!(
-        "c.oid IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '{name}')"
+        "c.oid IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+             WHERE pubname = '{name}' AND (pubupdate OR pubdelete))"
     )
 }
 

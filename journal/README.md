@@ -235,6 +235,7 @@ Each entry says whether its bug is fixed.
 - [`liana follow --finish` dropped a publication for all tables](bugs/finish-drops-shared-publication.md)
 - [`liana follow` stripped a publication's row filter and column list](bugs/follow-replaces-your-publication.md)
 - [`liana follow` turned some arrays into strings](bugs/follow-flattens-arrays.md)
+- [An export that passed through JavaScript wrote to the wrong ids, and cancelled TTLs](bugs/export-through-javascript.md)
 - [An intruder on a follower learned an admin's password from any `liana` command](bugs/follower-learns-admins-password.md)
 - [A leader that hung until its queue of connections was full counted as down](bugs/full-accept-queue-looks-like-dead-leader.md)
 - [The getter's test failed on a busy disk](bugs/getter-test-depends-on-scheduling.md)

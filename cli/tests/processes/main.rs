@@ -40,6 +40,7 @@ mod harness;
 mod http_memory;
 mod import;
 mod import_keys;
+mod import_round_trips;
 mod init;
 mod large_answers;
 mod large_entries;

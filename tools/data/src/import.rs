@@ -12,13 +12,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
-use liana_client::{Client, Error, item};
+use liana_client::{Client, Error, Id, Version, item};
 
 use crate::bulk::{self, BulkArgs, ConfirmArgs, KeySorter, Sorter};
-use crate::cluster::{Cluster, ConditionArgs, InFlightArgs, KeyRegistry, Loader, Overwrite};
+use crate::cluster::{Cluster, ConditionArgs, Effect, InFlightArgs, KeyRegistry, Loader, Overwrite};
 use crate::files::{Columns, Dialect, Lines, NumberedRow, Reader};
 use crate::progress::Progress;
-use crate::row::RowType;
+use crate::row::{Row, RowType};
 
 /// A bulk import lists no more invalid rows than this, and then stops reading.
 const MAX_INVALID_ROWS: u64 = 100;
@@ -44,6 +44,9 @@ pub struct Args {
     /// Overwrite nothing: skip each row whose object or link already exists
     #[arg(long, conflicts_with = "replace_other_types")]
     keep_existing: bool,
+    /// Skip and list each object that has been written or deleted since the export to JSON lines that the file was made from
+    #[arg(long, conflicts_with_all = ["links", "replace_other_types", "keep_existing", "bulk", "id_space"])]
+    if_unchanged: bool,
     /// Sort the rows, and have every replica ingest them as tables, which is many times faster. It adds all of them or none,
     /// and only new objects and new lists. The cluster refuses all clients while it ingests
     #[arg(long, conflicts_with_all = ["replace_other_types", "keep_existing"])]
@@ -68,8 +71,11 @@ pub struct Args {
 }
 
 impl Args {
-    fn overwrite(&self) -> Overwrite {
-        if self.keep_existing {
+    /// Takes the row's version, if it is to be checked.
+    fn overwrite(&self, version: Option<Version>) -> Overwrite {
+        if let Some(version) = version {
+            Overwrite::Version(version)
+        } else if self.keep_existing {
             Overwrite::Nothing(self.conditions)
         } else if self.replace_other_types {
             Overwrite::Anything
@@ -83,6 +89,7 @@ impl Args {
 struct RowCounts {
     new: u64,
     existing: u64,
+    changed: u64,
     invalid: u64,
 }
 
@@ -100,7 +107,10 @@ pub fn run(args: Args) -> Result<()> {
     let open = |path: &PathBuf| {
         Reader::new(Lines::open(path, &progress.bar)?, &args.dialect, args.row_type.is_links(), &args.columns)
     };
-    let readers = args.files.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let mut readers = args.files.iter().map(open).collect::<Result<Vec<_>>>()?;
+    if args.if_unchanged {
+        readers.iter_mut().try_for_each(Reader::require_versions)?;
+    }
     if args.bulk {
         return args.connect.run_on_every_shard(async |client| {
             load_in_bulk(&Cluster::for_load(client, &args.connect).await?, readers, &args, &progress).await
@@ -117,7 +127,7 @@ pub fn run(args: Args) -> Result<()> {
         let mut counts = RowCounts::default();
         for reader in readers {
             announce(&reader, &args, &progress);
-            let loader = Loader::new(&cluster.client, args.in_flight, args.overwrite());
+            let loader = Loader::new(&cluster.client, args.in_flight);
             let loaded = load(reader, registry.as_mut(), loader, &args, &mut counts, &progress).await;
             loaded.context("the import stopped; it is safe to run it again")?;
         }
@@ -126,6 +136,9 @@ pub fn run(args: Args) -> Result<()> {
         let new = HumanCount(counts.new);
         let others = if args.keep_existing { ", and the others were left as they were" } else { "" };
         println!("Imported {all} {} {time}; {new} of them are new{others}", args.row_type);
+        if counts.changed > 0 {
+            println!("Skipped {} that have been written or deleted since", HumanCount(counts.changed));
+        }
         ensure!(
             counts.invalid == 0,
             "invalid rows were skipped: {}, listed above",
@@ -169,16 +182,22 @@ async fn prepare_type(client: &Client, args: &Args) -> Result<()> {
 async fn load(
     mut reader: Reader<'_>,
     mut registry: Option<&mut KeyRegistry>,
-    mut loader: Loader<u64>,
+    mut loader: Loader<(u64, Id)>,
     args: &Args,
     counts: &mut RowCounts,
     progress: &Progress,
 ) -> Result<()> {
     let name = reader.name().to_owned();
-    let mut count = |(line, outcome)| {
+    let mut count = |((line, id), outcome)| {
         match outcome {
-            Ok(true) => counts.new += 1,
-            Ok(false) => counts.existing += 1,
+            Ok(Effect::Added) => counts.new += 1,
+            Ok(Effect::Skipped) if args.if_unchanged => {
+                counts.changed += 1;
+                progress.bar.suspend(|| {
+                    println!("Written or deleted since, and left alone: object {id} ({name}:{line})")
+                });
+            }
+            Ok(Effect::Replaced | Effect::Skipped) => counts.existing += 1,
             Err(Error::Invalid(reason)) => {
                 counts.invalid += 1;
                 progress.print(format!("{name}:{line}: {reason}"));
@@ -204,9 +223,10 @@ async fn load(
                 while let Some(outcome) = loader.wait_if_full().await {
                     count(outcome)?;
                 }
-                loader.push(args.row_type.kind().into(), row, line);
+                let (Row::Object { id, .. } | Row::Link { id1: id, .. }) = row;
+                loader.push(args.row_type.kind().into(), row, args.overwrite(reader.version()), (line, id));
             }
-            Ok(Some((line, Err(reason)))) => count((line, Err(Error::Invalid(reason))))?,
+            Ok(Some((line, Err(reason)))) => count(((line, 0), Err(Error::Invalid(reason))))?,
             end => break end,
         }
     };

@@ -3,7 +3,7 @@
 use liana_client::{Id, Link};
 
 /// An object or a link, without its type. A link with no time gets the time at which it is written.
-/// Only a backup has TTLs, which are in milliseconds.
+/// A TTL is in milliseconds.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Row {
     Object { id: Id, data: Vec<u8>, ttl: Option<u64> },
@@ -33,6 +33,10 @@ impl Row {
     pub fn data(&self) -> &[u8] {
         let (Row::Object { data, .. } | Row::Link { data, .. }) = self;
         data
+    }
+
+    pub fn ttl(&self) -> Option<u64> {
+        if let Row::Object { ttl, .. } = *self { ttl } else { None }
     }
 }
 

@@ -278,8 +278,8 @@ async fn read_shard(
         saved.count(&row);
         match output {
             Output::Nowhere => Ok(()),
-            Output::File(file) => json::write(file, Some(kind), &row),
-            Output::Upload(_, upload) => json::write(&mut upload.unsent, Some(kind), &row),
+            Output::File(file) => json::write_typed(file, kind, &row),
+            Output::Upload(_, upload) => json::write_typed(&mut upload.unsent, kind, &row),
         }
     };
     while let Some(page) = scan.next_page().await? {

@@ -122,7 +122,7 @@ fn bring_forward(history: &History, time: Time) -> Result<Manifest> {
                 if has_later_types && matches!(row, Row::Link { .. }) && !used_types.contains(kind) {
                     used_types.insert(kind.to_owned());
                 }
-                Ok(json::write(&mut output, Some(kind), &row)?)
+                Ok(json::write_typed(&mut output, kind, &row)?)
             })
         })?;
         OutputFile::finish(output)?;

@@ -2,9 +2,9 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use liana_client::{Client, Error, Id, Sequence, Window, item};
+use liana_client::{Client, Error, Id, Sequence, Version, Window, item};
 use liana_model::command::link_digest;
 use tokio::task::JoinSet;
 
@@ -32,17 +32,26 @@ pub enum Overwrite {
     Anything,
     /// A row that would replace an object of another type fails with a conflict.
     SameType,
-    /// As `SameType`, but a row whose object or link already exists is skipped, and counts as not new.
+    /// As `SameType`, but a row whose object or link already exists is skipped.
     Nothing(ConditionArgs),
+    /// As `SameType`, but only the object with this version. Any other is skipped.
+    Version(Version),
 }
 
 /// Identifies what a row writes. A link and its reverse have the same key, since one may be the other's inverse.
 type Key = (Id, Option<Id>);
 
-/// A row's type, the row, and a tag by which the caller recognizes it, such as a line number.
-type Write<T> = (String, Row, T);
-/// A row's tag, and whether the row was new to the cluster.
-pub type Outcome<T> = (T, liana_client::Result<bool>);
+/// A row's type, the row, what it may replace, and a tag by which the caller recognizes it, such as a line number.
+type Write<T> = (String, Row, Overwrite, T);
+/// A row's tag, and what has become of the row.
+pub type Outcome<T> = (T, liana_client::Result<Effect>);
+
+#[derive(Clone, Copy)]
+pub enum Effect {
+    Added,
+    Replaced,
+    Skipped,
+}
 
 /// The writes in flight, and the writes that wait for them.
 pub struct Loader<T> {
@@ -50,7 +59,6 @@ pub struct Loader<T> {
     /// Adapts the number of writes in flight to what the cluster can take.
     window: Window,
     max_rows: usize,
-    overwrite: Overwrite,
     /// Each task returns its row's key and size, its sequence number in the window, and its outcome.
     in_flight: JoinSet<(Key, usize, Sequence, Outcome<T>)>,
     /// For each key with a write in flight, the later writes to that key. Writes to other keys overtake them, which
@@ -62,12 +70,11 @@ pub struct Loader<T> {
 }
 
 impl<T: Send + 'static> Loader<T> {
-    pub fn new(client: &Client, in_flight: InFlightArgs, overwrite: Overwrite) -> Self {
+    pub fn new(client: &Client, in_flight: InFlightArgs) -> Self {
         Loader {
             client: client.clone(),
             window: Window::new(Instant::now()),
             max_rows: in_flight.limit(),
-            overwrite,
             in_flight: JoinSet::new(),
             queued: HashMap::new(),
             rows: 0,
@@ -83,14 +90,14 @@ impl<T: Send + 'static> Loader<T> {
         if is_full { self.next().await } else { None }
     }
 
-    pub fn push(&mut self, kind: String, row: Row, tag: T) {
+    pub fn push(&mut self, kind: String, row: Row, overwrite: Overwrite, tag: T) {
         self.rows += 1;
         self.bytes += row.data().len();
         match self.queued.entry(key(&row)) {
-            Entry::Occupied(waiting) => waiting.into_mut().push_back((kind, row, tag)),
+            Entry::Occupied(waiting) => waiting.into_mut().push_back((kind, row, overwrite, tag)),
             Entry::Vacant(vacant) => {
                 vacant.insert(VecDeque::new());
-                self.send((kind, row, tag));
+                self.send((kind, row, overwrite, tag));
             }
         }
     }
@@ -110,12 +117,11 @@ impl<T: Send + 'static> Loader<T> {
         Some(outcome)
     }
 
-    fn send(&mut self, (kind, row, tag): Write<T>) {
+    fn send(&mut self, (kind, row, overwrite, tag): Write<T>) {
         let client = self.client.clone();
         let key = key(&row);
         let bytes = row.data().len();
         let sequence = self.window.note_sent(Instant::now());
-        let overwrite = self.overwrite;
         self.in_flight
             .spawn(async move { (key, bytes, sequence, (tag, write(&client, &kind, row, overwrite).await)) });
     }
@@ -128,14 +134,27 @@ fn key(row: &Row) -> Key {
     }
 }
 
-async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> liana_client::Result<bool> {
+async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> liana_client::Result<Effect> {
     let written = match row {
-        // Only a backup has TTLs.
-        Row::Object { id, data, ttl: _ } => match overwrite {
-            Overwrite::Anything => client.put_object(id, kind, data).await,
-            Overwrite::SameType => client.put_object_keeping_type(id, kind, data).await,
-            Overwrite::Nothing(_) => return put_object_if_absent(client, id, kind, data).await,
-        },
+        Row::Object { id, data, ttl } => {
+            let mut put = match overwrite {
+                Overwrite::Anything => client.put_object(id, kind, data),
+                Overwrite::SameType => client.put_object_keeping_type(id, kind, data),
+                Overwrite::Nothing(_) => client.put_object(id, kind, data).if_version(0),
+                Overwrite::Version(version) => {
+                    client.put_object_keeping_type(id, kind, data).if_version(version)
+                }
+            };
+            if let Some(ttl) = ttl {
+                put = put.ttl(Duration::from_millis(ttl));
+            }
+            match put.await {
+                Err(Error::Conflict(_)) if !matches!(overwrite, Overwrite::SameType) => {
+                    return skip_unless_of_other_type(client, id, kind, overwrite).await;
+                }
+                outcome => outcome,
+            }
+        }
         Row::Link { id1, id2, time, data } => {
             let mut add = client.add_link(id1, kind, id2).data(data);
             if let Some(time) = time {
@@ -144,35 +163,33 @@ async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> l
             if let Overwrite::Nothing(conditions) = overwrite {
                 // The condition is checked on one side, which a recovery may have lost while the named side is there.
                 if client.read(item::link(id1, kind, id2)).fresh().await?.is_some() {
-                    return Ok(false);
+                    return Ok(Effect::Skipped);
                 }
                 if conditions.are_needed() {
                     add = add.if_link([link_digest(None); 2]);
                 }
             }
             match add.await {
-                Err(Error::Conflict(_)) => return Ok(false),
+                Err(Error::Conflict(_)) => return Ok(Effect::Skipped),
                 outcome => outcome,
             }
         }
     };
-    written.map(|written| written.result)
+    written.map(|written| if written.result { Effect::Added } else { Effect::Replaced })
 }
 
-async fn put_object_if_absent(
+/// Follows a put that has not found the version that it asked for, or has found another type.
+async fn skip_unless_of_other_type(
     client: &Client,
     id: Id,
     kind: &str,
-    data: Vec<u8>,
-) -> liana_client::Result<bool> {
-    match client.put_object(id, kind, data).if_version(0).await {
-        Ok(_) => Ok(true),
-        Err(Error::Conflict(_)) => match client.read(item::object(id)).fresh().await? {
-            Some(object) if object.kind != kind => {
-                Err(Error::Conflict(format!("the object's type is '{}'", object.kind)))
-            }
-            _ => Ok(false),
-        },
-        Err(error) => Err(error),
+    overwrite: Overwrite,
+) -> liana_client::Result<Effect> {
+    let is_written_since = |found| matches!(overwrite, Overwrite::Version(version) if version != found);
+    match client.read(item::object(id)).fresh().await? {
+        Some(object) if object.kind != kind && !is_written_since(object.version) => {
+            Err(Error::Conflict(format!("the object's type is '{}'", object.kind)))
+        }
+        _ => Ok(Effect::Skipped),
     }
 }

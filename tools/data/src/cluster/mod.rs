@@ -7,5 +7,5 @@ mod shards;
 
 pub use conditions::ConditionArgs;
 pub use key_registry::KeyRegistry;
-pub use loader::{InFlightArgs, Loader, Overwrite};
+pub use loader::{Effect, InFlightArgs, Loader, Overwrite};
 pub use shards::{Cluster, LateWrite, Page, ReadView, Scan, ScannedList, Shard};

@@ -8,6 +8,9 @@ use crate::sql::{ColumnType, IdSpace, parse_link_time};
 /// The error says why a row is invalid.
 pub type Parsed<T> = Result<T, String>;
 
+/// The column or field in which an export gives the milliseconds that an object has left.
+pub const TTL: &str = "ttl_ms";
+
 /// A column is a name from the header, or a number from 1. In JSON lines, it is a field's name.
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "Columns, by name or by number from 1")]
@@ -28,6 +31,10 @@ pub struct Columns {
     /// only one is `data`]
     #[arg(long, value_name = "COLUMN")]
     pub data: Option<String>,
+    /// The milliseconds that an object has left to live, or nothing if it does not expire [default: `ttl_ms`, if the data is
+    /// `data`]
+    #[arg(long, value_name = "COLUMN", conflicts_with = "links")]
+    pub ttl: Option<String>,
     /// The types of the CSV columns that become an object's JSON: integer, number, boolean, json, timestamp or text,
     /// with [] for an array. An empty value is then null, unless it is text [default: text]
     #[arg(long, value_name = "COLUMN=TYPE,...", value_delimiter = ',', value_parser = typed_column)]
@@ -91,6 +98,18 @@ fn typed_column(text: &str) -> Parsed<(String, ColumnType)> {
 pub fn link_time(text: &[u8]) -> Parsed<u64> {
     let parse = || parse_link_time(without_zero_fraction(String::from_utf8_lossy(text).trim()));
     plain_number(text).map_or_else(parse, Ok)
+}
+
+/// Parses a TTL. An empty value means that the object does not expire.
+pub fn time_left(text: &[u8]) -> Parsed<Option<u64>> {
+    if text.trim_ascii().is_empty() {
+        return Ok(None);
+    }
+    let millis = number("", text).ok().filter(|&millis| millis > 0);
+    let shown = text[..text.len().min(40)].escape_ascii();
+    millis
+        .map(Some)
+        .ok_or_else(|| format!("the TTL must be a whole number of ms from 1 to 2^63-1, not '{shown}'"))
 }
 
 /// The quick way for the usual text, which is only digits, and too few of them to overflow.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv_core::ReadFieldResult;
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, link_time, number, without_zero_fraction};
+use super::columns::{Columns, Parsed, TTL, link_time, number, time_left, without_zero_fraction};
 use super::dump::Escapes;
 use super::id_columns;
 use super::ids::IdParser;
@@ -148,6 +148,7 @@ pub struct ColumnMap {
     /// `None` if the rows are objects.
     id2: Option<usize>,
     time: Option<usize>,
+    ttl: Option<usize>,
     data: Option<usize>,
 }
 
@@ -173,10 +174,11 @@ impl ColumnMap {
         if is_header && has_hashed_keys {
             check_header_of_keys(&names, is_links, columns)?;
         }
-        let (id, id2, time, data);
+        let (id, id2, time, ttl, data);
         if is_links {
             ensure!(names.len() >= 2, "there is only one column, '{}'; is --delimiter right?", names[0]);
             time = find_or(&columns.time, "time")?;
+            ttl = None;
             data = find_or(&columns.data, "data")?;
             let flagged = [("id1", find(&columns.id1)?), ("id2", find(&columns.id2)?)];
             let ids = id_columns::choose(&names, flagged, &[time, data])?;
@@ -185,9 +187,15 @@ impl ColumnMap {
         } else {
             id2 = None;
             time = None;
-            let may_be_raw = names.len() == 2 && columns.types.is_empty();
+            let may_be_ttl = find_or(&columns.ttl, TTL)?;
+            let named = names.iter().filter(|name| !name.is_empty()).count();
+            let is_export = may_be_ttl.is_some() && named == 3;
+            let may_be_raw = (names.len() == 2 || is_export) && columns.types.is_empty();
             data = if may_be_raw { find_or(&columns.data, "data")? } else { find(&columns.data)? };
-            [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data])?;
+            // Beside other columns than `data`, a `ttl_ms` is an application's own.
+            let is_exported = data.is_some_and(|index| names[index].eq_ignore_ascii_case("data"));
+            ttl = may_be_ttl.filter(|_| is_exported || columns.ttl.is_some());
+            [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data, ttl])?;
             let repeated = names
                 .iter()
                 .enumerate()
@@ -215,7 +223,7 @@ impl ColumnMap {
         let keeps_key = has_hashed_keys && id2.or(data).is_none();
         let header = (is_header && has_hashed_keys).then(|| cells.clone());
         let has_exact_keys = columns.dump().is_some();
-        Ok(ColumnMap { names, header, has_exact_keys, types, id, keeps_key, id2, time, data })
+        Ok(ColumnMap { names, header, has_exact_keys, types, id, keeps_key, id2, time, ttl, data })
     }
 
     pub fn row(&self, mut record: Cells, ids: &mut IdParser) -> Parsed<Row> {
@@ -246,7 +254,8 @@ impl ColumnMap {
                 || self.rest_as_json(&record),
                 |index| Ok(record[index].clone().unwrap_or_default()),
             )?;
-            return Ok(Row::Object { id, data, ttl: None });
+            let ttl = self.ttl.and_then(|index| record[index].as_deref()).map_or(Ok(None), time_left)?;
+            return Ok(Row::Object { id, data, ttl });
         };
         Ok(Row::Link {
             id1: id(0, "id1", self.id)?,
@@ -259,11 +268,18 @@ impl ColumnMap {
     /// Describes which columns are used, and which are not.
     pub fn describe(&self) -> String {
         let first = if self.id2.is_some() { "id1" } else { "id" };
-        let parts = [(first, Some(self.id)), ("id2", self.id2), ("time", self.time), ("data", self.data)];
+        let parts = [
+            (first, Some(self.id)),
+            ("id2", self.id2),
+            ("time", self.time),
+            ("TTL", self.ttl),
+            ("data", self.data),
+        ];
         let used =
             parts.iter().filter_map(|&(part, index)| Some(format!("{part} is '{}'", self.names[index?])));
         let is_unused = |&(index, name): &(usize, &String)| {
-            !name.is_empty() && (self.keeps_key || parts.iter().all(|part| part.1 != Some(index)))
+            let is_kept_key = self.keeps_key && index == self.id;
+            !name.is_empty() && (is_kept_key || parts.iter().all(|part| part.1 != Some(index)))
         };
         let unused: Vec<_> =
             self.names.iter().enumerate().filter(is_unused).map(|(_, name)| format!("'{name}'")).collect();
@@ -278,9 +294,8 @@ impl ColumnMap {
     fn rest_as_json(&self, record: &Cells) -> Parsed<Vec<u8>> {
         // The fields are in order of their names, so that the order of the columns does not matter.
         let mut fields = BTreeMap::new();
-        for (index, (name, value)) in
-            self.names.iter().zip(record).enumerate().filter(|(index, _)| self.keeps_key || *index != self.id)
-        {
+        let is_data = |index| (self.keeps_key || index != self.id) && Some(index) != self.ttl;
+        for (index, (name, value)) in self.names.iter().zip(record).enumerate().filter(|it| is_data(it.0)) {
             let text = str::from_utf8(value.as_deref().unwrap_or_default())
                 .map_err(|_| format!("'{name}' is not UTF-8"))?;
             // A delimiter at the end of each line makes such a column.

@@ -10,7 +10,7 @@ pub enum Format {
     Jsonl,
 }
 
-#[derive(Default, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Dialect {
     /// The file's format [default: chosen by the file's extension]
     #[arg(long)]
@@ -24,6 +24,11 @@ pub struct Dialect {
 }
 
 impl Dialect {
+    /// Whether an export to this path is CSV.
+    pub fn writes_csv(&self, path: &Path) -> bool {
+        self.format(path) != Some(Format::Jsonl)
+    }
+
     pub(super) fn format(&self, path: &Path) -> Option<Format> {
         self.format.or(match extension(path).as_str() {
             "csv" | "tsv" => Some(Format::Csv),

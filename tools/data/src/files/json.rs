@@ -4,40 +4,84 @@ use std::io::Write;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use indexmap::IndexMap;
-use liana_client::Id;
+use liana_client::{Id, Version};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, link_time, number};
+use super::columns::{Columns, Parsed, TTL, link_time, number, time_left};
 use super::ids::IdParser;
 use crate::row::Row;
 
-const TTL: &str = "ttl_ms";
 const BASE64: &str = "data_base64";
+const VERSION: &str = "version";
+/// A float holds every whole number up to this one.
+const MAX_SAFE_INTEGER: u64 = (1 << f64::MANTISSA_DIGITS) - 1;
+/// Versions follow the clock in microseconds, so an application's own counter has fewer digits.
+const VERSION_DIGITS: usize = 16;
 
 /// The fields of one line. Their text is kept as it is, so numbers stay exact.
 pub struct Fields<'l>(IndexMap<String, &'l RawValue>);
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct Line<'r> {
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
     kind: Option<&'r str>,
     #[serde(flatten)]
-    numbers: IndexMap<&'static str, Id>,
+    numbers: IndexMap<&'static str, Number>,
     #[serde(skip_serializing_if = "Option::is_none")]
     data: Option<&'r str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     data_base64: Option<String>,
 }
 
-/// Writes one row. Pass `kind` if the file holds rows of more than one type.
-pub fn write(out: &mut impl Write, kind: Option<&str>, row: &Row) -> std::io::Result<()> {
-    let numbers = match *row {
-        Row::Object { id, ttl, .. } => [("id", id)].into_iter().chain(ttl.map(|ttl| (TTL, ttl))).collect(),
-        Row::Link { id1, id2, time, .. } => {
-            [("id1", id1), ("id2", id2)].into_iter().chain(time.map(|time| ("time", time))).collect()
-        }
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Number {
+    Bare(u64),
+    Quoted(String),
+}
+
+/// Writes one row of a backup. Its format is frozen, and only Liana reads it, so its ids are numbers.
+pub fn write_typed(out: &mut impl Write, kind: &str, row: &Row) -> std::io::Result<()> {
+    let numbers = ids(row).chain(amount(row)).map(|(name, number)| (name, Number::Bare(number)));
+    write(out, Some(kind), numbers.collect(), row)
+}
+
+/// Writes one row of an export, so that a program which reads numbers as floats changes none.
+pub fn write_exported(out: &mut impl Write, row: &Row, version: Option<Version>) -> std::io::Result<()> {
+    let quoted = |(name, number): (_, u64)| (name, Number::Quoted(number.to_string()));
+    let amount =
+        amount(row).map(
+            |field @ (name, number)| {
+                if number > MAX_SAFE_INTEGER { quoted(field) } else { (name, Number::Bare(number)) }
+            },
+        );
+    let numbers = ids(row).chain(version.map(|version| (VERSION, version))).map(quoted).chain(amount);
+    write(out, None, numbers.collect(), row)
+}
+
+fn ids(row: &Row) -> impl Iterator<Item = (&'static str, Id)> {
+    let (first, second) = match *row {
+        Row::Object { id, .. } => (("id", id), None),
+        Row::Link { id1, id2, .. } => (("id1", id1), Some(("id2", id2))),
     };
+    std::iter::once(first).chain(second)
+}
+
+/// An object's TTL, or a link's time.
+fn amount(row: &Row) -> Option<(&'static str, u64)> {
+    match *row {
+        Row::Object { ttl, .. } => Some((TTL, ttl?)),
+        Row::Link { time, .. } => Some(("time", time?)),
+    }
+}
+
+fn write(
+    out: &mut impl Write,
+    kind: Option<&str>,
+    numbers: IndexMap<&'static str, Number>,
+    row: &Row,
+) -> std::io::Result<()> {
     let data = str::from_utf8(row.data()).ok();
     let data_base64 = if data.is_none() { Some(BASE64_STANDARD.encode(row.data())) } else { None };
     serde_json::to_writer(&mut *out, &Line { kind, numbers, data, data_base64 })?;
@@ -54,12 +98,7 @@ pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
     let mut fields = Fields::parse(line)?;
     let kind = String::from_utf8_lossy(&fields.require("type")?).into_owned();
     let is_link = fields.0.contains_key("id1");
-    let time_left = fields.take(TTL).map(|text| number(TTL, &text?)).transpose()?;
-    let mut row = fields.row(is_link, &Columns::default(), &mut IdParser::default())?;
-    if let Row::Object { ttl, .. } = &mut row {
-        *ttl = time_left;
-    }
-    Ok((kind, row))
+    Ok((kind, fields.row(is_link, &Columns::default(), &mut IdParser::default())?))
 }
 
 impl<'l> Fields<'l> {
@@ -69,12 +108,40 @@ impl<'l> Fields<'l> {
         serde_json::from_slice(line.trim_ascii_end()).map(Fields).map_err(problem)
     }
 
-    /// If an object's line has the field `data`, whether only the id is beside it.
-    pub(super) fn has_data_alone(&self) -> Option<bool> {
-        self.0.contains_key("data").then_some(self.0.len() == 2)
+    /// If an object's line has the field `data`, whether that is its whole data.
+    pub(super) fn has_data_alone(&self, columns: &Columns) -> Option<bool> {
+        let is_named_ttl = |name: &str| columns.ttl.as_deref().is_some_and(|ttl| ttl != TTL && ttl == name);
+        self.0.contains_key("data").then(|| self.content().filter(|name| !is_named_ttl(name)).count() == 2)
+    }
+
+    /// The names of the fields, without those that an export writes about an object. Beside other fields than `data`, those
+    /// are an application's own.
+    fn content(&self) -> impl Iterator<Item = &str> {
+        let is_version = |json: &str| {
+            let digits = json.trim_matches('"');
+            number("", digits.as_bytes()).is_ok() && (digits != json || json.len() >= VERSION_DIGITS)
+        };
+        let is_about_object =
+            move |name: &str, value: &RawValue| name == TTL || (name == VERSION && is_version(value.get()));
+        self.0
+            .iter()
+            .filter(move |(name, value)| !is_about_object(name, value))
+            .map(|(name, _)| name.as_str())
+    }
+
+    /// The version that an export has given the object.
+    pub(super) fn version(&self) -> Parsed<Version> {
+        let json = self.0.get(VERSION).ok_or("it has no field 'version', which --if-unchanged needs")?;
+        number(VERSION, json.get().trim_matches('"').as_bytes())
+    }
+
+    /// The JSON of a field, if there is just one of that name.
+    pub(super) fn json(&self, name: &str) -> Option<&'l str> {
+        Some(self.0[self.find(name).ok()??].get())
     }
 
     pub fn row(mut self, is_link: bool, columns: &Columns, ids: &mut IdParser) -> Parsed<Row> {
+        let named_ttl = columns.ttl.as_ref().map(|name| self.take(name));
         // A hashed id does not show its key, so the object's JSON keeps that field.
         let with_key = (!is_link && ids.is_hashed(0)).then(|| self.0.clone());
         let mut id = |end, column: &Option<String>, default| {
@@ -88,15 +155,20 @@ impl<'l> Fields<'l> {
         };
         if !is_link {
             let id = id(0, &columns.id, "id")?;
-            let is_raw = columns.data.is_some() || self.0.keys().eq(["data"]) || self.0.keys().eq([BASE64]);
-            let data = if is_raw {
+            let is_exported = match &columns.data {
+                Some(name) => name == "data",
+                None => self.content().eq(["data"]) || self.content().eq([BASE64]),
+            };
+            let ttl = named_ttl.unwrap_or_else(|| if is_exported { self.take(TTL) } else { None });
+            let ttl = ttl.map_or(Ok(None), |text| time_left(&text?))?;
+            let data = if is_exported || columns.data.is_some() {
                 self.data(columns)?
             } else {
                 let mut fields = with_key.unwrap_or(self.0);
                 fields.sort_keys();
                 serde_json::to_vec(&fields).expect("it was JSON")
             };
-            return Ok(Row::Object { id, data, ttl: None });
+            return Ok(Row::Object { id, data, ttl });
         }
         let id1 = id(0, &columns.id1, "id1")?;
         let id2 = id(1, &columns.id2, "id2")?;

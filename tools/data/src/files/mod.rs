@@ -10,6 +10,7 @@ pub mod json;
 mod layout;
 mod lines;
 mod reader;
+mod rounding;
 mod writer;
 
 pub use columns::Columns;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use liana_client::Version;
 
 use super::columns::{Columns, Parsed};
 use super::csv::{ColumnMap, Quoting, Splitter};
@@ -12,6 +13,7 @@ use super::ids::IdParser;
 use super::json::Fields;
 use super::layout::{self, Layout, SAMPLE_LINES};
 use super::lines::Lines;
+use super::rounding::Rounding;
 use crate::row::Row;
 use crate::sql::HashedKey;
 
@@ -25,6 +27,9 @@ pub struct Reader<'c> {
     ids: IdParser,
     csv: Option<(Splitter, ColumnMap)>,
     doubts: Doubts,
+    rounding: Rounding<'c>,
+    /// `None` unless the caller wants the objects' versions.
+    version: Option<Version>,
     /// Whether the field `data` of JSON lines is an object's whole data, once a line has shown that.
     is_data_whole: Option<bool>,
     /// The first row of a CSV file without a header, which was read to count its columns.
@@ -46,6 +51,8 @@ impl<'c> Reader<'c> {
             ids,
             csv: None,
             doubts: Doubts::default(),
+            rounding: Rounding::new(columns, is_links),
+            version: None,
             is_data_whole: None,
             first: None,
             header_line: None,
@@ -139,9 +146,18 @@ impl<'c> Reader<'c> {
         self.lines.next()
     }
 
-    fn json_row(&mut self, text: &[u8]) -> Parsed<Row> {
-        let fields = Fields::parse(text)?;
-        let is_whole = fields.has_data_alone().filter(|_| !self.is_links && self.columns.data.is_none());
+    fn json_line(&mut self, text: &[u8]) -> Result<Parsed<Row>> {
+        Ok(match Fields::parse(text) {
+            Ok(fields) => self.rounding.check(&fields, &mut self.lines)?.and_then(|()| self.json_row(fields)),
+            Err(reason) => Err(reason),
+        })
+    }
+
+    fn json_row(&mut self, fields: Fields) -> Parsed<Row> {
+        self.version = self.version.map(|_| fields.version()).transpose()?;
+        let is_whole = (!self.is_links && self.columns.data.is_none())
+            .then(|| fields.has_data_alone(self.columns))
+            .flatten();
         let row = fields.row(self.is_links, self.columns, &mut self.ids)?;
         if is_whole.is_some_and(|is_whole| *self.is_data_whole.get_or_insert(is_whole) != is_whole) {
             return Err("only some lines have other fields beside 'data'; add --data data if that is an object's whole \
@@ -157,6 +173,22 @@ impl<'c> Reader<'c> {
     pub fn describe(&self) -> String {
         let titles = self.header_line.map(|line| format!("the header is line {line}; ")).unwrap_or_default();
         self.csv.as_ref().map_or("JSON lines".into(), |(_, column_map)| titles + &column_map.describe())
+    }
+
+    /// Makes each row without a version invalid. Only an export to JSON lines has them.
+    pub fn require_versions(&mut self) -> Result<()> {
+        ensure!(
+            self.csv.is_none(),
+            "{} is CSV, which has no versions; export JSON lines instead",
+            self.name()
+        );
+        self.version = Some(0);
+        Ok(())
+    }
+
+    /// The last valid row's version, if versions are required.
+    pub fn version(&self) -> Option<Version> {
+        self.version
     }
 
     /// The keys that the last row's ids were hashed from.
@@ -175,7 +207,7 @@ impl<'c> Reader<'c> {
             self.doubts.check(&text, &self.lines)?;
             let line = self.lines.number;
             let Some((splitter, column_map)) = &mut self.csv else {
-                break (line, self.json_row(&text));
+                break (line, self.json_line(&text)?);
             };
             match splitter.split(text, &mut self.lines)? {
                 // A spreadsheet saves an empty row as its delimiters.
@@ -406,6 +438,65 @@ mod tests {
             let rows = read("-", false, text.leak()).unwrap();
             assert!(rows[1].1.as_ref().is_err_and(|reason| reason.contains("--data data")), "{rows:?}");
         }
+    }
+
+    #[test]
+    fn a_version_and_a_ttl_are_about_the_object_only_beside_its_whole_data() {
+        let expiring = Ok(Row::Object { id: 7, data: "x".into(), ttl: Some(500) });
+        for (text, expected) in [
+            (r#"{"id":"7","version":"3","ttl_ms":500,"data":"x"}"#, &expiring),
+            (r#"{"id":7,"version":1798776000000001,"ttl_ms":500.0,"data_base64":"eA=="}"#, &expiring),
+            ("id,data,ttl_ms\n7,x,500", &expiring),
+            ("TTL_MS;Id;Data;\n500;7;x;", &expiring),
+            (r#"{"id":"7","version":"3","ttl_ms":null,"data":"x"}"#, &object(7, "x")),
+            ("id,data,ttl_ms\n7,x,", &object(7, "x")),
+            (r#"{"id":7,"version":3,"data":"x"}"#, &object(7, r#"{"data":"x","version":3}"#)),
+            (r#"{"id":7,"version":"3","ttl_ms":500}"#, &object(7, r#"{"ttl_ms":500,"version":"3"}"#)),
+            ("id,name,ttl_ms\n7,x,500", &object(7, r#"{"name":"x","ttl_ms":"500"}"#)),
+        ] {
+            assert_eq!(&read("-", false, text).unwrap()[0].1, expected, "{text}");
+        }
+        for text in [r#"{"id":7,"ttl_ms":0,"data":"x"}"#, "id,data,ttl_ms\n7,x,-1", "id,data,ttl_ms\n7,x,1h"]
+        {
+            assert!(
+                read("-", false, text).unwrap()[0].1.as_ref().is_err_and(|it| it.contains("TTL")),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_flag_takes_the_ttl_from_any_column() {
+        let mut columns = Columns::default();
+        columns.ttl = Some("left".into());
+        for (text, data) in [
+            ("id,left,a\n7,500,x", r#"{"a":"x"}"#),
+            (r#"{"id":7,"left":500,"a":"x"}"#, r#"{"a":"x"}"#),
+            ("id,left,data\n7,500,x", "x"),
+            (r#"{"id":7,"left":500,"data":"x"}"#, "x"),
+        ] {
+            let lines = Lines::new("-", text.as_bytes()).unwrap();
+            let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
+            let row = reader.next().unwrap().unwrap().1;
+            assert_eq!(row, Ok(Row::Object { id: 7, data: data.into(), ttl: Some(500) }), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_number_that_looks_rounded_is_refused_unless_the_file_has_an_exact_one() {
+        let refusals = |ids: &[&str]| {
+            let lines =
+                ids.iter().map(|id| format!(r#"{{"id1":1,"id2":{id}}}"#)).collect::<Vec<_>>().join("\n");
+            let rows = read("-", true, lines.leak()).unwrap();
+            assert_eq!(rows.len(), ids.len());
+            rows.iter().filter(|(_, row)| row.as_ref().is_err_and(|it| it.contains("rounded"))).count()
+        };
+        let (rounded, exact) = ("8831546838943883000", "8831546838943883096");
+        assert_eq!(refusals(&["7", rounded, "4611686018427387904", "4611686018427388000"]), 2);
+        assert_eq!(refusals(&[rounded, "7", exact, rounded]), 0);
+        assert_eq!(refusals(&["\"8831546838943883000\"", "1000000000000000000", "9007199254740993"]), 0);
+        let time = read("-", true, r#"{"id1":"1","id2":"2","time":1798776000123456800}"#).unwrap();
+        assert!(time[0].1.as_ref().is_err_and(|reason| reason.starts_with("time is")));
     }
 
     #[test]

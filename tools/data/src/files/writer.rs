@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use liana_client::Version;
 
-use super::format::{Dialect, Format};
+use super::columns::TTL;
+use super::format::Dialect;
 use super::json;
 use crate::row::Row;
 
@@ -40,6 +42,11 @@ impl OutputFile {
         let is_zipped = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gz"));
         let gzip = if is_zipped { Some(GzEncoder::new(Vec::new(), Compression::fast())) } else { None };
         Ok(BufWriter::with_capacity(128 << 10, OutputFile { destination, gzip, partial }))
+    }
+
+    /// Whether nobody sees what has been written until it is finished.
+    pub fn can_start_over(&self) -> bool {
+        self.partial.is_some()
     }
 
     pub fn finish(buffered: BufWriter<OutputFile>) -> Result<()> {
@@ -109,15 +116,24 @@ impl Drop for OutputFile {
 
 pub enum Writer {
     /// CSV holds the data's bytes unchanged, even if they are not UTF-8.
-    Csv(Box<csv::Writer<BufWriter<OutputFile>>>),
+    Csv {
+        csv: Box<csv::Writer<BufWriter<OutputFile>>>,
+        has_ttls: bool,
+    },
     Json(Box<BufWriter<OutputFile>>),
 }
 
 impl Writer {
-    pub fn create(path: &Path, dialect: &Dialect, is_links: bool) -> Result<Writer> {
-        let output = OutputFile::create(path)?;
+    /// `has_ttls` says whether a CSV file of objects gets a column for them.
+    pub fn new(
+        output: BufWriter<OutputFile>,
+        path: &Path,
+        dialect: &Dialect,
+        is_links: bool,
+        has_ttls: bool,
+    ) -> Result<Writer> {
         let delimiter = dialect.delimiter(path);
-        if dialect.format(path) == Some(Format::Jsonl) {
+        if !dialect.writes_csv(path) {
             return Ok(Writer::Json(Box::new(output)));
         }
         let csv = |output, quotes_all| {
@@ -127,29 +143,31 @@ impl Writer {
         // A file with tabs is read as quoted only if it begins with a quote.
         let mut first = csv(output, delimiter == b'\t');
         if dialect.no_header {
-            return Ok(Writer::Csv(Box::new(first)));
+            return Ok(Writer::Csv { csv: Box::new(first), has_ttls });
         }
-        first.write_record(if is_links { &["id1", "id2", "time", "data"][..] } else { &["id", "data"] })?;
+        let names = if is_links { &["id1", "id2", "time", "data"][..] } else { &["id", "data"] };
+        first.write_record(names.iter().chain(has_ttls.then_some(&TTL)))?;
         let output = first.into_inner().map_err(|error| error.into_error())?;
-        Ok(Writer::Csv(Box::new(csv(output, false))))
+        Ok(Writer::Csv { csv: Box::new(csv(output, false)), has_ttls })
     }
 
-    pub fn write(&mut self, row: &Row) -> Result<()> {
-        let csv = match self {
-            Writer::Json(output) => return json::write(output, None, row),
-            Writer::Csv(csv) => csv,
+    pub fn write(&mut self, row: &Row, version: Option<Version>) -> Result<()> {
+        let (csv, has_ttls) = match self {
+            Writer::Json(output) => return json::write_exported(output, row, version),
+            Writer::Csv { csv, has_ttls } => (csv, *has_ttls),
         };
         let numbers = match *row {
             Row::Object { id, .. } => [Some(id), None, None],
             Row::Link { id1, id2, time, .. } => [Some(id1), Some(id2), time],
         };
         numbers.iter().flatten().try_for_each(|number| csv.write_field(number.to_string()))?;
-        Ok(csv.write_record([row.data()])?)
+        csv.write_field(row.data())?;
+        Ok(csv.write_record(has_ttls.then(|| row.ttl().map(|ttl| ttl.to_string()).unwrap_or_default()))?)
     }
 
     pub fn finish(self) -> Result<()> {
         OutputFile::finish(match self {
-            Writer::Csv(csv) => csv.into_inner().map_err(|error| error.into_error())?,
+            Writer::Csv { csv, .. } => csv.into_inner().map_err(|error| error.into_error())?,
             Writer::Json(output) => *output,
         })
     }

@@ -273,6 +273,40 @@ fn check_ttls_beside_later_links(flags: &str) {
 }
 
 #[test]
+fn no_ttl_is_put_back_whose_purge_would_delete_a_link_that_a_later_nx_has_found() {
+    for flags in ["", " --type story"] {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        db.call::<()>("LINK.DEFINE fans INVERSE likes");
+        db.call::<()>("LINK.DEFINE inbox");
+        let ids @ [saved, early, within, deleted, one_way, missed, purged] = [1, 2, 3, 4, 5, 6, 7];
+        let like = |id| format!("LINK.ADD {} likes {id}", 100 + id);
+        db.write_all(ids.map(|id| format!("OBJ.PUT {id} story draft TTL 3600000")));
+        db.write_all([saved, deleted, purged].map(like));
+        let _backup = start_backup(&env, "");
+        db.write_all([like(early), format!("LINK.ADD 100 inbox {one_way}")]);
+        let from = now();
+        db.write_all([saved, early, within, one_way, missed].map(|id| format!("OBJ.PUT {id} story kept")));
+        db.write_all([like(within), format!("OBJ.DEL {deleted}"), format!("OBJ.PURGE {purged}")]);
+        let to = now();
+        eventually("the purge ends", || count(&mut db, purged, "fans") == 0);
+        let adds = [saved, early, within, deleted].map(like).into_iter();
+        for add in adds.chain([format!("LINK.ADD 100 inbox {one_way}")]) {
+            assert_eq!(db.write(&format!("{add} NX")).0, 0);
+        }
+        db.write_all([missed, purged].map(|id| format!("LINK.DEL {} likes {id}", 100 + id)));
+        await_covered(&env, "place", to);
+
+        let report = env.run(&(undo(from, to, &env.address()) + flags));
+        let listed = ids.into_iter().filter(|id| report.contains(&format!("left alone: object {id}\n")));
+        assert_eq!(Vec::from_iter(listed), [saved, early, within, deleted], "{report}");
+        let found = ids.map(|id| db.data(format!("{id} FRESH")).unwrap_or_default());
+        assert_eq!(found, ["kept", "kept", "kept", "", "draft", "draft", "draft"]);
+    }
+}
+
+#[test]
 fn the_clock_of_the_undo_s_machine_changes_no_ttl() {
     let env = TestEnv::with_fault_injection();
     let _server = env.serve("");

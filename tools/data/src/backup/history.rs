@@ -159,6 +159,17 @@ impl History {
         })
     }
 
+    /// The shard's rows in the full backup, each with its type.
+    pub fn rows(&self, shard: Shard, mut visit: impl FnMut(String, Row) -> Result<()>) -> Result<()> {
+        let mut lines = Lines::open(&self.folder.rows_path(shard), &ProgressBar::hidden())?;
+        while let Some(line) = lines.next()? {
+            let (kind, row) =
+                json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
+            visit(kind, row)?;
+        }
+        Ok(())
+    }
+
     /// A recovered shard uses its lost log indexes again. Its own rows never reach across a recovery, but those of other shards
     /// can, at either end. So their origins beyond it are put before, or after, every entry.
     fn index_of_origin(&self, shard: Shard, event: &Event) -> u64 {
@@ -225,12 +236,6 @@ impl Slice<'_> {
         if let Some((_, rows, number)) = self.share {
             return rows.read(number, |(kind, row)| visit(kind, row));
         }
-        let mut lines = Lines::open(&self.history.folder.rows_path(self.shard), &ProgressBar::hidden())?;
-        while let Some(line) = lines.next()? {
-            let (kind, row) =
-                json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
-            visit(kind, row)?;
-        }
-        Ok(())
+        self.history.rows(self.shard, visit)
     }
 }

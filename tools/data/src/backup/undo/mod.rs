@@ -10,6 +10,7 @@
 //! A purge ends no watch of a link that it does not find, and may run on another shard. So the command then reads the feeds
 //! once more, and deletes again each link that it has brought back to such a list.
 
+mod expiring_links;
 mod plan;
 mod window;
 

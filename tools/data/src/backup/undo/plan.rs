@@ -11,6 +11,7 @@ use liana_model::feed_row::Mark;
 use liana_model::{Key, MAX_NUMBER, Millis, TypeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use super::expiring_links::ExpiringLinks;
 use super::window::Window;
 use crate::backup::ages::{Age, Ages};
 use crate::backup::history::{History, Slice};
@@ -45,6 +46,8 @@ pub struct Plan {
     used_since: HashSet<Id>,
     /// Those of them in whose lists a client has set a link. Their objects must not get an earlier deadline either.
     linked_since: HashSet<Id>,
+    /// The same goes for an object with a link that a later write has found.
+    expiring_links: ExpiringLinks,
     /// The links of objects that expire whose next change is an undo's, whatever its type.
     watched_links: HashSet<Item>,
 }
@@ -139,7 +142,9 @@ impl Plan {
             })?;
             Ok(items)
         };
-        let items = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
+        let items: BTreeMap<_, _> = history.for_each_shard(of_shard)?.into_iter().flatten().collect();
+        let expiring = items.iter().filter(|(_, planned)| planned.earlier_value.expires.is_some());
+        let expiring_links = ExpiringLinks::read(history, &moment, expiring.map(|((key, _), _)| key.id))?;
         let (ages, purged_since, used_since) = (moment.ages, HashMap::new(), HashSet::new());
         let present_ages = ages.iter().map(|ages| ages.moment).collect();
         let mut plan = Plan {
@@ -151,6 +156,7 @@ impl Plan {
             purged_since,
             used_since,
             linked_since: HashSet::new(),
+            expiring_links,
             watched_links: HashSet::new(),
         };
         for shard in 0..history.manifest.shards {
@@ -166,6 +172,7 @@ impl Plan {
     pub fn note(&mut self, shard: Shard, event: &Event) {
         let (shard, is_later) = (usize::from(shard), !self.window.to.has_decided(event));
         self.present_ages[shard] = event.age.map_or(self.present_ages[shard], Age::from);
+        self.expiring_links.note(event, is_later);
         match event.what {
             What::Change { ref change, ttl, version, .. } => {
                 let is_undo = self.watched_links.remove(&item_of(change));
@@ -258,7 +265,7 @@ impl Plan {
             Planned { is_named_since: true, .. } => Verdict::WrittenSince,
             _ if would_go && self.used_since.contains(&key.id) => Verdict::WrittenSince,
             _ if planned.earlier_value.expires_before(planned.present_value)
-                && self.linked_since.contains(&key.id) =>
+                && (self.linked_since.contains(&key.id) || self.expiring_links.has_been_found(key.id)) =>
             {
                 Verdict::WrittenSince
             }

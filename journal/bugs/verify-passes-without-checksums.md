@@ -1,14 +1,24 @@
 # `--verify` passes although a full backup has lost its checksums
 
-**It is open.** The command now names the folder, but still exits with 0.
+**It is fixed.**
 
 **Found by** an independent test of backups.
 
-**How it shows.** One of several full backups loses its `SHA256SUMS`. The times that only it covered are no longer listed, and a restore refuses them.
+**How it showed.** One of several full backups loses its `SHA256SUMS`. The times that only it covered are no longer listed, and a restore refuses them.
 
 **Cause.** That file alone marks a backup as complete. A writer creates it last, and retention deletes it first. So a healthy place has the very same files during either step, and after a kill there until retention removes them.
 
-**What was considered.** To fail for a folder that has a manifest would call those healthy places damaged, after a kill for up to `--keep`. To write the checksums first would do the same for the readers of both releases.
-A fix needs a second mark in the place, such as a file that says that a backup is being written or deleted. That is a change of the frozen format.
+**Fix.** The writer adds an empty file, `COMPLETE`, after the checksums, and retention deletes it before them. The mark without the checksums is damage for every reader. So a restore also no longer takes an older backup for the latest.
+Retention adds the mark that a killed writer has left out. Earlier releases ignore both the file and the manifest's new field.
 
-**Test.** `a_full_backup_that_has_lost_its_checksums_fails_the_verification` is an expected failure. `a_full_backup_that_has_lost_its_checksums_is_named` passes.
+A backup of an earlier release has no mark, which its manifest shows. `--verify` fails if such a folder still has a manifest and no checksums after three seconds. That is a false alarm if that release was killed between those files, and the message says so.
+
+| Also considered | Why not |
+|---|---|
+| A mark while the folder is written, which is then deleted or replaced | A bucket that forbids deletes or overwrites would no longer take single backups. A copy by `rsync` would keep the mark, and hide a later loss. |
+| A mark while the folder is deleted | Retention could not write it on a full disk. |
+| No mark: a manifest without checksums is damage | Every kill between those two files would need an operator. |
+
+**What is left.** A folder that loses both files, or all of them, looks unfinished or deleted. If an earlier release is killed while it deletes a marked backup, that folder counts as damaged until retention removes it.
+
+**Tests.** `a_full_backup_that_has_lost_its_checksums_fails_the_verification`, and the four after it.

@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
+use liana_model::format::Format;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::process::{Signal, kill_process};
 
@@ -443,9 +444,57 @@ fn a_full_backup_that_has_lost_its_checksums_is_named() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_full_backup_that_has_lost_its_checksums_fails_the_verification() {
-    assert!(!verify_without_first_checksums().0, "the defect");
+    assert!(!verify_without_first_checksums().0);
+}
+
+#[test]
+fn a_restore_takes_no_older_backup_for_the_latest_if_the_newest_has_lost_its_checksums() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    stop(start_backup(&env, ""));
+    Client::connect(&env.address()).write("OBJ.PUT 1 user ann");
+    env.run(&format!("backup place --connect {}", env.address()));
+    let newest = fulls(&env).pop().unwrap();
+    ["SHA256SUMS", "manifest.json"].iter().for_each(|name| fs::remove_file(newest.join(name)).unwrap());
+    env.run_failing("backup place --verify");
+    let (_server, _, connect) = empty_server(&env);
+    assert!(env.run_failing(&format!("restore place {connect}")).contains("has lost its SHA256SUMS"));
+}
+
+/// A writer's last steps are the deleter's first, in reverse.
+#[test]
+fn no_step_at_which_a_full_backup_is_finished_or_deleted_looks_like_damage() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let oldest = &take_several_fulls(&env)[0];
+    for name in ["COMPLETE", "SHA256SUMS", "manifest.json", "shard-0.jsonl.gz"] {
+        fs::remove_file(oldest.join(name)).unwrap();
+        env.run("backup place --verify");
+    }
+}
+
+#[test]
+fn a_full_backup_whose_writer_was_killed_before_its_mark_gets_one() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    stop(start_backup(&env, ""));
+    let mark = fulls(&env)[0].join("COMPLETE");
+    fs::remove_file(&mark).unwrap();
+    let _backup = start_backup(&env, "--keep 4s");
+    eventually("the mark is back", || mark.exists());
+}
+
+#[test]
+fn a_full_backup_of_a_release_without_marks_fails_the_verification_if_it_has_only_lost_its_checksums() {
+    let env = TestEnv::new();
+    crate::fixtures::tar(&env, "-xzf", &crate::fixtures::archive("continuous", Format::STRICT), &[]);
+    let older = env.path("place/full/20190101T000000.000000Z-00000000");
+    assert!(Command::new("cp").arg("-r").args([&fulls(&env)[0], &older]).status().unwrap().success());
+    fs::remove_file(older.join("SHA256SUMS")).unwrap();
+    assert!(env.run_failing("backup place --verify").contains("has lost its SHA256SUMS"));
+    fs::remove_file(older.join("manifest.json")).unwrap();
+    assert!(env.run("backup place --verify").contains("Not counted"));
 }
 
 #[test]

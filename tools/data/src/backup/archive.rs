@@ -3,6 +3,7 @@
 //! ```text
 //!   cluster-ID                          an empty file, which keeps other clusters' backups out
 //!   full/TIME-RANDOM/shard-N.jsonl.gz   a full backup, which is complete once it has SHA256SUMS
+//!   full/TIME-RANDOM/COMPLETE           an empty file, which exists only while SHA256SUMS should
 //!   changes/1-of-4/000000000123         a segment of the chain of the first of four processes
 //!   changes/1-of-4.end                  the number of that chain's newest segment
 //! ```
@@ -14,7 +15,8 @@ use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use chrono::NaiveDateTime;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use liana_model::volume::is_system_entry;
@@ -27,6 +29,8 @@ use super::time::Time;
 use crate::cluster::Shard;
 
 pub const FULL: &str = "full";
+/// It is written after the checksums, and deleted before them. So it tells their loss from a backup that is being taken or deleted.
+const COMPLETE: &str = "COMPLETE";
 pub const CONCURRENT_READS: usize = 8;
 
 /// A complete full backup.
@@ -128,7 +132,10 @@ impl Full {
     pub async fn read(store: &Store, folder: &str) -> Result<Option<Result<Full>>> {
         let Some(checksums) = store.read_unless_damaged(&format!("{folder}{CHECKSUMS}")).await?.transpose()
         else {
-            return Ok(None);
+            // A writer may have finished since, so the checksums are looked for again after the mark.
+            let is_lost = store.exists(&format!("{folder}{COMPLETE}")).await?
+                && !store.exists(&format!("{folder}{CHECKSUMS}")).await?;
+            return Ok(is_lost.then(|| Err(anyhow!("{folder} has lost its {CHECKSUMS}"))));
         };
         let manifest = store.read_unless_damaged(&format!("{folder}{MANIFEST}")).await?;
         let (checksums, manifest) = match (checksums, manifest) {
@@ -153,6 +160,15 @@ impl Full {
         };
         let missing_file = missing_file(store, folder, &manifest).await?;
         Ok(Some(Ok(Full { store: store.clone(), folder: folder.into(), manifest, checksums, missing_file })))
+    }
+
+    /// Adds the mark that a killed writer has left out. Only the process that deletes backups may do so.
+    pub async fn mark_complete(&self) -> Result<()> {
+        let mark = format!("{}{COMPLETE}", self.folder);
+        if !self.store.exists(&mark).await? && !self.is_withdrawn().await? {
+            self.store.write(&mark, Vec::new()).await?;
+        }
+        Ok(())
     }
 
     /// Whether it has been [withdrawn](withdraw_full) since it was read.
@@ -238,7 +254,8 @@ impl<'s> NewFull<'s> {
         if let Some(name) = missing_file(self.store, &self.folder, manifest).await? {
             bail!("{name} has been deleted meanwhile");
         }
-        self.store.write(&format!("{}{CHECKSUMS}", self.folder), lines.into()).await
+        self.store.write(&format!("{}{CHECKSUMS}", self.folder), lines.into()).await?;
+        self.store.write(&format!("{}{COMPLETE}", self.folder), Vec::new()).await
     }
 
     /// Deletes what a failed backup has written, as far as the store allows. [Retention](super::retention) does the rest.
@@ -249,8 +266,22 @@ impl<'s> NewFull<'s> {
 
 /// Makes a full backup incomplete, so that no reader chooses it while the files that it needs are deleted.
 pub async fn withdraw_full(store: &Store, folder: &str) -> Result<()> {
-    store.delete(vec![format!("{folder}{CHECKSUMS}").into()]).await?;
-    store.sync_deletes(folder)
+    for name in [COMPLETE, CHECKSUMS, MANIFEST] {
+        store.delete(vec![format!("{folder}{name}").into()]).await?;
+        store.sync_deletes(folder)?;
+    }
+    Ok(())
+}
+
+/// Whether the folder has no checksums, and a manifest from a release that marked no backup as complete. That release left the
+/// same files if it was killed while it finished or deleted the backup.
+pub async fn may_have_lost_checksums(store: &Store, folder: &str) -> Result<bool> {
+    if store.exists(&format!("{folder}{CHECKSUMS}")).await? {
+        return Ok(false);
+    }
+    let manifest = store.read_unless_damaged(&format!("{folder}{MANIFEST}")).await?.transpose();
+    let is_marked = |text: Bytes| Manifest::parse(&text).is_ok_and(|manifest| manifest.is_marked_complete);
+    Ok(manifest.is_some_and(|text| !text.is_ok_and(is_marked)))
 }
 
 pub async fn delete_full(store: &Store, folder: &str) -> Result<()> {

@@ -188,6 +188,7 @@ async fn back_up(
         objects: 0,
         links: 0,
         has_ttls: None,
+        is_marked_complete: matches!(target, Target::Archive(_)),
         base,
     }
     .with_rows(&rows);

@@ -55,6 +55,9 @@ pub struct Manifest {
     /// Whether any object expires. Older backups do not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_ttls: Option<bool>,
+    /// Its writer follows the checksums with a mark, as every one that writes to an [archive](super::archive) now does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_marked_complete: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<Base>,
 }

@@ -38,7 +38,9 @@ pub fn spawn(
     std::thread::spawn(move || {
         loop {
             std::thread::sleep(LONGEST_PAUSE.min(keep / 4));
-            if let Err(error) = runtime.block_on(delete_old(&mut inventory, keep, parts)) {
+            // A full disk may refuse the marks until the old backups have gone.
+            let deleted = runtime.block_on(delete_old(&mut inventory, keep, parts));
+            if let Err(error) = deleted.and(runtime.block_on(mark_complete(&mut inventory))) {
                 metrics.errors.fetch_add(1, Relaxed);
                 eprintln!("warning: cannot delete the old backups: {error:#}");
             }
@@ -90,6 +92,14 @@ async fn delete_old(inventory: &mut Inventory, keep: Duration, parts: usize) -> 
     for folder in &doomed {
         archive::delete_full(store, folder).await?;
         eprintln!("Deleted {folder}, and the changes that only it needed");
+    }
+    Ok(())
+}
+
+/// A backup whose writer was killed before its mark may become the only one, so the loss of its checksums must show too.
+async fn mark_complete(inventory: &mut Inventory) -> Result<()> {
+    for full in inventory.readable_fulls().await?.iter().filter(|full| full.manifest.is_marked_complete) {
+        full.mark_complete().await?;
     }
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! `liana backup --verify`: reads a place back, and says which times it covers.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use indexmap::IndexSet;
 use indicatif::HumanCount;
@@ -8,7 +10,10 @@ use super::archive;
 use super::coverage::Coverage;
 use super::folder::CHECKSUMS;
 use super::inventory::{Findings, Inventory};
-use super::place::Place;
+use super::place::{Place, Store};
+
+/// A backup that is still running writes its checksums, or deletes its manifest, within this time.
+const FINISHING_TIME: Duration = Duration::from_secs(3);
 
 pub async fn run(place: &Place) -> Result<()> {
     let mut inventory = Inventory::new(&place.open()?, Findings::default());
@@ -21,13 +26,23 @@ pub async fn run(place: &Place) -> Result<()> {
         let began = full.manifest.start();
         println!("The full backup of {began} is intact, with {objects} objects and {links} links");
     }
-    // A backup that is being taken or deleted, or was killed then, has the same files as one that has lost its checksums.
-    for folder in archive::full_folders(&inventory.store).await? {
-        if !inventory.store.exists(&format!("{folder}{CHECKSUMS}")).await? {
-            println!("Not counted: {folder} is unfinished, is being deleted, or has lost its {CHECKSUMS}");
+    let coverage = Coverage::until_now(&mut inventory).await?;
+    let store = &inventory.store;
+    for folder in archive::full_folders(store).await? {
+        if coverage.backups.iter().any(|it| it.full.folder == folder)
+            || coverage.unreadable.iter().any(|(other, _)| *other == folder)
+        {
+            continue;
+        }
+        if stays_without_checksums(store, &folder).await? {
+            problems.insert(format!(
+                "{folder} has lost its {CHECKSUMS}, unless an earlier release was stopped while it finished or deleted that \
+                 backup. Put the file back, or delete the folder"
+            ));
+        } else {
+            println!("Not counted: {folder} is unfinished, or is being deleted");
         }
     }
-    let coverage = Coverage::until_now(&mut inventory).await?;
     problems.extend(coverage.unreadable.iter().map(|(_, why)| why.clone()));
     problems.extend(coverage.backups.iter().filter_map(|backup| backup.any_damage().cloned()));
     problems.iter().for_each(|why| println!("Damaged: {why}"));
@@ -35,4 +50,12 @@ pub async fn run(place: &Place) -> Result<()> {
     ensure!(problems.is_empty(), "{place} is damaged or partial, in {} places", problems.len());
     ensure!(coverage.newest().is_some(), "{place} has no complete backup: it is missing, damaged or partial");
     Ok(())
+}
+
+async fn stays_without_checksums(store: &Store, folder: &str) -> Result<bool> {
+    if !archive::may_have_lost_checksums(store, folder).await? {
+        return Ok(false);
+    }
+    tokio::time::sleep(FINISHING_TIME).await;
+    archive::may_have_lost_checksums(store, folder).await
 }

@@ -1,6 +1,6 @@
 # A restored TTL of format 11 grew by the backup's pause
 
-**It is fixed,** but for the case under "What is left".
+**It is fixed.** A restore refuses the moments that cannot be told.
 
 **Found by** an independent test of [the fix for clocks that jump](restore-expires-by-wall-clock.md), which had caused it.
 
@@ -13,7 +13,7 @@ A change is placed within its step by its own time, so the slack is gone. A step
 
 **Tests.** `a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11`, `a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl`.
 
-**What is left.** A pause is not counted if the program of 0404238f saved it, if the backup went on from another machine or boot, or if a primary changed during it. No restore can count it, since each case has a twin that leaves the same files:
+**What cannot be told.** A pause is not counted if the program of 0404238f saved it, if the backup went on from another machine or boot, or if a primary changed during it. No restore can count it, since each case has a twin that leaves the same files:
 
 | What happened | Its twin, in which the age has not risen |
 |---|---|
@@ -24,5 +24,9 @@ A row of format 11 has a wall time, a version that follows that time, and a log 
 To count the pause would purge the twin's live objects, and nothing may expire early, while a fault may delay an expiry. Format 12 has the ages.
 
 We also counted a pause as far as changes had been made all along it, and took that back: an independent test showed that one shard's changes then vouched for another's outage.
+
+**The refusal.** Such a step is now a *pause*. An object with a TTL from before it is a guess at any moment after its start, unless it has expired even without the pause. A restore then refuses, and an undo that would write the object does too. `--inexact` gives the old result.
+The nearest exact moments are found by trying: backwards from the pause's start, and forwards from the next full backup or the objects' expiry. Each is downloaded and replayed again, since an earlier moment can have other such objects, and a moment that is named must not be refused.
+To refuse every backup with a pause would have been simpler, but most have no TTLs at all. `a_moment_of_format_11_is_refused_if_a_ttl_spans_a_pause_that_cannot_be_counted` tests it.
 
 **Cost.** About 15 bytes in a segment.

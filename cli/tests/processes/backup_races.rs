@@ -1,18 +1,85 @@
 //! Restores moments at which writes were on their way between shards, or clocks were wrong.
+//!
+//! No cluster serves in format 11 any more, so what a [`Race`] has left in that format is a fixture.
 
+use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
 use liana_model::cluster::Topology;
+use liana_model::format::Format;
 use redis::Value;
 use rustix::process::Signal;
 
 use crate::backup::count;
-use crate::backup_continuous::{await_covered, now, restored_at, rfc3339, start_backup};
+use crate::backup_continuous::{await_covered, empty_server, now, restored_at, rfc3339, start_backup};
+use crate::fixtures::{archive, fixture_program, tar};
 use crate::harness::{Client, DevCluster, List, TestEnv, eventually, shift_clock, skew_clock};
 
 const HOUR: u64 = 3_600_000;
+
+/// Its name, and what leaves a backup in `place` in some format. That returns a moment, and other numbers that its check needs.
+struct Race<const N: usize>(&'static str, fn(&TestEnv, u8) -> (u64, [u64; N]));
+
+const CLEAR: Race<4> = Race("clear", |env, format| adds_race_a_clear(env, format, false));
+const CLEAR_AND_ADD: Race<4> = Race("clear-and-add", |env, format| adds_race_a_clear(env, format, true));
+const WHOLE_CLEAR_AND_ADD: Race<2> =
+    Race("whole-clear-and-add", |env, format| add_races_a_whole_clear(env, format, "LINK.ADD"));
+const WHOLE_CLEAR_AND_DELETE: Race<2> =
+    Race("whole-clear-and-delete", |env, format| add_races_a_whole_clear(env, format, "LINK.DEL"));
+const PARTITION: Race<1> = Race("partition", partition_during_a_stop_of_the_backup);
+const STOP: Race<0> = Race("stop", stop_of_the_backup);
+const STOP_OF_BOTH: Race<1> = Race("stop-of-both", stop_of_both);
+const JUMP: Race<1> = Race("jump", jump_of_all_clocks);
+
+impl<const N: usize> Race<N> {
+    fn in_format(&self, format: u8) -> (TestEnv, u64, [u64; N]) {
+        let env = TestEnv::with_fault_injection();
+        if format > Format::FLEET.0 {
+            let (moment, numbers) = self.1(&env, format);
+            return (env, moment, numbers);
+        }
+        tar(&env, "-xzf", &self.archive(), &[]);
+        let (moment, numbers): (u64, Vec<u64>) =
+            serde_json::from_slice(&fs::read(env.path("numbers.json")).unwrap()).unwrap();
+        // A restore refuses the times that lie in its own future.
+        shift_clock(&env.path("place"), moment.saturating_sub(now()) as i64 / 1_000_000 + 60);
+        (env, moment, numbers.try_into().unwrap())
+    }
+
+    fn write_fixture(&self) {
+        let mut env = TestEnv::with_fault_injection();
+        env.program = Some(fixture_program());
+        let (moment, numbers) = self.1(&env, Format::FLEET.0);
+        fs::write(env.path("numbers.json"), serde_json::to_vec(&(moment, &numbers[..])).unwrap()).unwrap();
+        tar(&env, "-czf", &self.archive(), &["place", "numbers.json"]);
+    }
+
+    fn archive(&self) -> std::path::PathBuf {
+        archive(&format!("race-{}", self.0), Format::FLEET)
+    }
+}
+
+#[test]
+#[ignore = "it has been run once, with the program of commit d8c3579b as LIANA_FIXTURE_PROGRAM"]
+fn save_the_races_of_format_11() {
+    [CLEAR, CLEAR_AND_ADD].iter().for_each(Race::write_fixture);
+    [WHOLE_CLEAR_AND_ADD, WHOLE_CLEAR_AND_DELETE].iter().for_each(Race::write_fixture);
+    [PARTITION, STOP_OF_BOTH, JUMP].iter().for_each(Race::write_fixture);
+    STOP.write_fixture();
+}
+
+/// Returns the exact moments that the refusal has named, the nearest first.
+fn refuse_inexact(env: &TestEnv, moment: u64, doubt: &str) -> Vec<u64> {
+    let (_server, mut db, connect) = empty_server(env);
+    let refusal = env.run_failing(&format!("restore place {connect} --until {}", rfc3339(moment)));
+    assert!(refusal.contains(doubt) && refusal.contains("--inexact"), "{refusal}");
+    assert_eq!((db.data(1), db.call::<Vec<Value>>("LINK.TYPES")), (None, Vec::new()));
+    let words = refusal.split_once("The nearest exact moment is").expect(&refusal).1.split_whitespace();
+    let times = words.filter_map(|word| humantime::parse_rfc3339(word.trim_end_matches(['.', ','])).ok());
+    times.map(|time| time.duration_since(std::time::UNIX_EPOCH).unwrap().as_micros() as u64).collect()
+}
 
 /// Two regions, each of which commits without the other.
 fn two_regions(env: &TestEnv, format: u8) -> (DevCluster<'_>, [Client; 2]) {
@@ -67,13 +134,12 @@ pub fn time_left(db: &mut Client, id: u64) -> u64 {
     }
 }
 
-fn check_adds_that_race_a_clear(format: u8, is_written_twice: bool) {
-    let env = TestEnv::new();
-    let (dev, [mut a, mut b]) = two_regions(&env, format);
+fn adds_race_a_clear(env: &TestEnv, format: u8, is_written_twice: bool) -> (u64, [u64; 4]) {
+    let (dev, [mut a, mut b]) = two_regions(env, format);
     let group = ids_in(&mut a, "a")[0];
     let [old, again, new, twice, later] = ordering(&ids_in(&mut a, "b"), group);
     let join = |user, data| format!("LINK.ADD {user} joined {group} DATA {data}");
-    let _backup = start_backup(&env, "");
+    let _backup = start_backup(env, "");
     b.write_all([join(old, "old"), join(again, "old")]);
 
     dev.fault("cut b-leader-1 a");
@@ -85,39 +151,42 @@ fn check_adds_that_race_a_clear(format: u8, is_written_twice: bool) {
     dev.fault("heal");
     let ids = |db: &mut Client| Vec::from_iter(links(db, group, "members").into_iter().map(|link| link.0));
     eventually("the purge spares the later links", || ids(&mut a) == [again, new, twice]);
-    await_covered(&env, "place", moment);
+    await_covered(env, "place", moment);
+    (moment, [group, new, twice, later])
+}
 
+fn check_adds_that_race_a_clear(race: Race<4>, format: u8) {
+    let (env, moment, [group, new, twice, later]) = race.in_format(format);
     let (_server, mut restored) = restored_at(&env, "place", Some(moment));
     assert_eq!((restored.data(new), restored.data(later)), (Some("new".into()), None));
     assert_eq!(
         links(&mut restored, group, "members"),
         [(new, "racing".into()), (twice, "racing".into())],
-        "the defect: the block is torn"
+        "the block is torn"
     );
 }
 
 #[test]
 fn a_link_whose_inverse_was_on_its_way_outlives_a_clear() {
-    check_adds_that_race_a_clear(12, true);
+    check_adds_that_race_a_clear(CLEAR_AND_ADD, 12);
 }
 
 #[test]
 fn a_link_whose_inverse_was_on_its_way_outlives_a_clear_in_format_11() {
-    check_adds_that_race_a_clear(11, false);
+    check_adds_that_race_a_clear(CLEAR, 11);
 }
 
 #[test]
 fn a_link_that_raced_a_clear_and_was_written_again_outlives_it_in_format_11() {
-    check_adds_that_race_a_clear(11, true);
+    check_adds_that_race_a_clear(CLEAR_AND_ADD, 11);
 }
 
 /// The purge ends before the link's inverse arrives, so it leaves no mark.
-fn check_add_that_races_a_whole_clear(format: u8, later_write: &str) {
-    let env = TestEnv::new();
-    let (dev, [mut a, _]) = two_regions(&env, format);
+fn add_races_a_whole_clear(env: &TestEnv, format: u8, later_write: &str) -> (u64, [u64; 2]) {
+    let (dev, [mut a, _]) = two_regions(env, format);
     let local = ids_in(&mut a, "a");
     let (group, [user, note]) = (local[0], ordering(&ids_in(&mut a, "b"), local[0]));
-    let _backup = start_backup(&env, "");
+    let _backup = start_backup(env, "");
     a.write(&format!("LINK.ADD {} joined {group}", local[1]));
 
     dev.fault("cut b-leader-1 a");
@@ -129,31 +198,42 @@ fn check_add_that_races_a_whole_clear(format: u8, later_write: &str) {
     std::thread::sleep(Duration::from_secs(1));
     let _second = begin_block(&dev, "b", note, &[format!("{later_write} {user} joined {group}")]);
     dev.fault("heal");
-    await_covered(&env, "place", moment);
+    await_covered(env, "place", moment);
+    (moment, [user, group])
+}
 
+fn check_add_that_races_a_whole_clear(race: Race<2>, format: u8) {
+    let (env, moment, [user, group]) = race.in_format(format);
     let (_server, mut restored) = restored_at(&env, "place", Some(moment));
     assert_eq!(restored.data(user), Some("new".into()));
-    assert_eq!(count(&mut restored, group, "members"), 1, "the defect: the block is torn");
+    assert_eq!(count(&mut restored, group, "members"), 1, "the block is torn");
 }
 
 #[test]
 fn a_link_that_raced_a_whole_clear_outlives_it_whatever_is_written_later() {
-    check_add_that_races_a_whole_clear(12, "LINK.DEL");
-    check_add_that_races_a_whole_clear(11, "LINK.ADD");
+    check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_DELETE, 12);
+    check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_ADD, 11);
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn a_link_that_raced_a_whole_clear_and_was_deleted_later_outlives_it_in_format_11() {
-    check_add_that_races_a_whole_clear(11, "LINK.DEL");
+fn a_moment_of_format_11_is_refused_if_a_link_raced_a_whole_clear_and_was_deleted_later() {
+    let (env, moment, [user, group]) = WHOLE_CLEAR_AND_DELETE.in_format(11);
+    let exact = refuse_inexact(&env, moment, "may or may not have outlived a purge");
+    assert!(exact[0].abs_diff(moment) < 1_000_000, "{exact:?}");
+    for time in exact {
+        let (_server, mut restored) = restored_at(&env, "place", Some(time));
+        let members = links(&mut restored, group, "members");
+        let is_whole = restored.data(user).is_some() == members.iter().any(|link| link.0 == user);
+        assert!(is_whole, "the block is torn at {time}");
+    }
+    let (_server, mut restored) = restored_at(&env, "place --inexact", Some(moment));
+    assert_eq!(restored.data(user), Some("new".into()));
 }
 
-#[test]
-fn a_partition_during_a_stop_of_the_backup_shortens_no_restored_ttl_in_format_11() {
-    let env = TestEnv::new();
-    let dev =
-        DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 1 --survive node --shards 1 --format 11");
-    let (mut db, mut backup) = (dev.client("a"), start_backup(&env, ""));
+fn partition_during_a_stop_of_the_backup(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
+    let flags = format!("--followers 1 --threads 1 --survive node --shards 1 --format {format}");
+    let dev = DevCluster::start(env, &["a"], 0, &flags);
+    let (mut db, mut backup) = (dev.client("a"), start_backup(env, ""));
     db.write(&format!("OBJ.PUT 1 story text TTL {HOUR}"));
     assert!(backup.stop(Signal::TERM).success());
     (1..=3).for_each(|leader| dev.fault(&format!("isolate a-leader-{leader}")));
@@ -161,10 +241,17 @@ fn a_partition_during_a_stop_of_the_backup_shortens_no_restored_ttl_in_format_11
     std::thread::sleep(Duration::from_secs(40));
     dev.fault("heal");
     db.write_with_retries("SHARD.READVIEW 0");
-    let (_backup, moment) = (start_backup(&env, ""), now());
+    let (_backup, moment) = (start_backup(env, ""), now());
     let live = time_left(&mut db, 1);
-    await_covered(&env, "place", moment);
-    let (began, (_server, mut restored)) = (now(), restored_at(&env, "place", Some(moment)));
+    await_covered(env, "place", moment);
+    (moment, [live])
+}
+
+#[test]
+fn a_partition_during_a_stop_of_the_backup_shortens_no_restored_ttl_in_format_11() {
+    let (env, moment, [live]) = PARTITION.in_format(11);
+    refuse_inexact(&env, moment, "such as object 1, may have had less time left");
+    let (began, (_server, mut restored)) = (now(), restored_at(&env, "place --inexact", Some(moment)));
     assert!(time_left(&mut restored, 1) + (now() - began) / 1000 > live - 3000);
 }
 
@@ -185,34 +272,54 @@ fn a_stop_of_the_cluster_after_the_moment_lengthens_no_restored_ttl() {
     assert!(time_left(&mut restored, 1) < live + 1000, "the object has gained time");
 }
 
-#[test]
-fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
-    let env = TestEnv::new();
-    let (_dev, [mut db, _]) = two_regions(&env, 11);
-    let mut backup = start_backup(&env, "");
+fn stop_of_the_backup(env: &TestEnv, format: u8) -> (u64, [u64; 0]) {
+    let (_dev, [mut db, _]) = two_regions(env, format);
+    let mut backup = start_backup(env, "");
     db.write(&format!("OBJ.PUT 1 story text TTL {HOUR}"));
     assert!(backup.stop(Signal::TERM).success());
     std::thread::sleep(Duration::from_secs(15));
-    let (_backup, moment) = (start_backup(&env, ""), now());
-    await_covered(&env, "place", moment);
+    let (_backup, moment) = (start_backup(env, ""), now());
+    await_covered(env, "place", moment);
+    (moment, [])
+}
+
+#[test]
+fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
+    let (env, moment, []) = STOP.in_format(11);
     let (_server, mut restored) = restored_at(&env, "place", Some(moment));
     assert!(time_left(&mut restored, 1) < HOUR - 14_000, "the object has gained time");
 }
 
 #[test]
 fn a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl() {
-    [11, 12].into_iter().for_each(check_ttl_after_a_stop_of_both);
+    for (format, place) in [(11, "place --inexact"), (12, "place")] {
+        let (env, moment, [live]) = STOP_OF_BOTH.in_format(format);
+        let (_server, mut restored) = restored_at(&env, place, Some(moment));
+        assert!(time_left(&mut restored, 1) > live - 7000);
+    }
 }
 
-fn check_ttl_after_a_stop_of_both(format: u8) {
-    let env = TestEnv::new();
+#[test]
+fn a_moment_of_format_11_is_refused_if_a_ttl_spans_a_pause_that_cannot_be_counted() {
+    let (env, moment, _) = STOP_OF_BOTH.in_format(11);
+    let (server, _, connect) = empty_server(&env);
+    assert!(env.run_failing(&format!("restore place {connect}")).contains("--inexact"));
+    drop(server);
+    let exact = refuse_inexact(&env, moment, "such as object 1, may have had less time left");
+    // That is when the backup stopped.
+    assert!((15_000_000..25_000_000).contains(&(moment - exact[0])), "{exact:?}");
+    let (_server, mut restored) = restored_at(&env, "place", Some(exact[0]));
+    assert!(time_left(&mut restored, 1) > HOUR / 2);
+}
+
+fn stop_of_both(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
     let dev = DevCluster::start(
-        &env,
+        env,
         &["a"],
         0,
         &format!("--followers 1 --survive nothing --shards 2 --format {format}"),
     );
-    let (mut db, mut backup) = (dev.client("a"), start_backup(&env, ""));
+    let (mut db, mut backup) = (dev.client("a"), start_backup(env, ""));
     db.write(&format!("OBJ.PUT 1 story text TTL {HOUR}"));
     assert!(backup.stop(Signal::TERM).success());
     dev.fault("kill a-leader-1");
@@ -222,10 +329,9 @@ fn check_ttl_after_a_stop_of_both(format: u8) {
     let (moment, live) = (now(), time_left(&mut db, 1));
     // No row of the feed shows the age for a while after the moment either.
     std::thread::sleep(Duration::from_secs(10));
-    let _backup = start_backup(&env, "");
-    await_covered(&env, "place", moment);
-    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
-    assert!(time_left(&mut restored, 1) > live - 7000);
+    let _backup = start_backup(env, "");
+    await_covered(env, "place", moment);
+    (moment, [live])
 }
 
 /// The cluster never has that link with that data. But nothing else has the whole block, and no write from after the moment.
@@ -415,30 +521,35 @@ fn a_cleared_link_does_not_stay_for_an_add_that_a_fast_clock_dates_later() {
     assert_ne!(links(&mut restored, group, "members"), [(user, "old".into())]);
 }
 
+/// The number is how long all this has taken, in milliseconds.
+fn jump_of_all_clocks(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
+    let slack = if format == 11 { 6000 } else { 0 };
+    let flags = format!("--followers 1 --threads 1 --survive nothing --shards 2 --format {format}");
+    let dev = DevCluster::start(env, &["a"], 0, &flags);
+    let (mut db, began) = (dev.client("a"), now());
+    db.write(&format!("OBJ.PUT 1 story full TTL {HOUR}"));
+    // The clock of a process can be shifted only if its folder exists when it starts.
+    fs::create_dir(env.path("place")).unwrap();
+    let mut backup = start_backup(env, "");
+    db.write(&format!("OBJ.PUT 2 story change TTL {HOUR}"));
+    std::thread::sleep(Duration::from_millis(3000 + slack));
+    let folders = dev.cluster.nodes.iter().map(|node| dev.data_folder(&node.name));
+    folders.chain([env.path("place")]).for_each(|folder| shift_clock(&folder, 7200));
+    let moment = now() + 2 * HOUR * 1000;
+    await_covered(env, "place", moment);
+    backup.stop(Signal::KILL);
+    (moment, [(now() - began) / 1000])
+}
+
 #[test]
 fn a_clock_that_jumps_ahead_shortens_no_restored_ttl() {
-    for (format, slack) in [(11, 6000), (12, 0)] {
-        let env = TestEnv::with_fault_injection();
-        let flags = format!("--followers 1 --threads 1 --survive nothing --shards 2 --format {format}");
-        let dev = DevCluster::start(&env, &["a"], 0, &flags);
-        let (mut db, began) = (dev.client("a"), now());
-        db.write(&format!("OBJ.PUT 1 story full TTL {HOUR}"));
-        // The clock of a process can be shifted only if its folder exists when it starts.
-        std::fs::create_dir(env.path("place")).unwrap();
-        let mut backup = start_backup(&env, "");
-        db.write(&format!("OBJ.PUT 2 story change TTL {HOUR}"));
-        std::thread::sleep(Duration::from_millis(3000 + slack));
-        let folders = dev.cluster.nodes.iter().map(|node| dev.data_folder(&node.name));
-        folders.chain([env.path("place")]).for_each(|folder| shift_clock(&folder, 7200));
-        let moment = now() + 2 * HOUR * 1000;
-        await_covered(&env, "place", moment);
-        backup.stop(Signal::KILL);
-
-        let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    for format in [11, 12] {
+        let (env, moment, [passed]) = JUMP.in_format(format);
+        let (began, (_server, mut restored)) = (now(), restored_at(&env, "place", Some(moment)));
         for id in [1, 2] {
             let spent = HOUR - time_left(&mut restored, id);
             assert!(
-                (1000..=(now() - began) / 1000).contains(&spent),
+                (1000..=passed + (now() - began) / 1000).contains(&spent),
                 "format {format}: {id} has spent {spent} ms"
             );
         }

@@ -18,6 +18,8 @@ const PORTS_PER_TEST: u16 = 50;
 pub struct TestEnv {
     /// The first of a block of free ports.
     pub port: u16,
+    /// Another build of `liana` to run, which writes a fixture.
+    pub program: Option<PathBuf>,
     folder: TempDir,
     /// Holding the port before the block reserves the block against other tests, even those of another checkout.
     _reservation: TcpListener,
@@ -36,7 +38,7 @@ impl TestEnv {
         };
         let (port, _reservation) =
             wait_for("a block of ports is free", || PORTS.step_by(PORTS_PER_TEST.into()).find_map(reserve));
-        TestEnv { port, folder: TempDir::new().unwrap(), _reservation }
+        TestEnv { port, program: None, folder: TempDir::new().unwrap(), _reservation }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -49,7 +51,11 @@ impl TestEnv {
     }
 
     pub fn spawn_with(&self, arguments: &str, environment: &[(&str, &str)]) -> Process {
-        Process::spawn(self.folder.path(), arguments, environment)
+        let Some(program) = &self.program else {
+            return Process::spawn(self.folder.path(), arguments, environment);
+        };
+        assert!(environment.is_empty());
+        Process::spawn_program(program, self.folder.path(), arguments)
     }
 
     /// Runs a command that must succeed, and returns what it printed.

@@ -2,6 +2,7 @@
 //! wall clock can shorten it.
 //!
 //! The rows of format 11 have no ages. There the backup's own [pace](Pace) stands in, which counts too little time if anything.
+//! A step that it cannot count is a *pause*. The time left to an object that has lived through one is a [guess](super::guesses).
 
 use std::collections::HashMap;
 
@@ -28,6 +29,8 @@ pub type Age = i128;
 #[derive(Default)]
 pub struct Pace {
     rounds: Vec<Reading>,
+    /// The time at which each pause began. The first is all the time before the first round.
+    pauses: Vec<Time>,
     stamps: HashMap<Shard, Option<u32>>,
     /// Since the last round.
     has_new_primary: bool,
@@ -38,6 +41,8 @@ struct Reading {
     settled: Time,
     uptime: Option<Uptime>,
     pace: Millis,
+    /// How many pauses have ended by this round.
+    pauses: usize,
 }
 
 /// When an object expires. It is never before the deadline that the shard has.
@@ -46,6 +51,8 @@ pub struct Deadline {
     pub age: Age,
     /// What the object had left when it was saved.
     ttl: Millis,
+    /// The number of the first pause since then, if the age leaves one out.
+    pub pause: Option<usize>,
 }
 
 /// One shard's ages.
@@ -57,6 +64,11 @@ pub struct Ages {
     view: Age,
     /// The age at a boundary.
     pub moment: Age,
+    /// How many pauses had ended before the view, unless its age is known.
+    pauses_before_view: Option<usize>,
+    /// How many had begun by the boundary. None counts once the rows have ages.
+    pauses: usize,
+    pauses_without_ages: usize,
 }
 
 impl Pace {
@@ -72,14 +84,15 @@ impl Pace {
         let before = self.rounds.last().copied().unwrap_or_default();
         let step = millis_between(before.settled, settled);
         let counted = match uptime.zip(before.uptime).and_then(|(now, then)| now.millis_since(then)) {
-            Some(measured) if step <= measured + JITTER => step,
-            Some(measured) => measured,
-            None if step <= LONGEST_STEP => step,
-            None => 0,
+            Some(measured) if step <= measured + JITTER => Some(step),
+            Some(measured) => Some(measured),
+            None => (step <= LONGEST_STEP).then_some(step),
         };
         if settled != before.settled {
             self.has_new_primary = false;
-            self.rounds.push(Reading { settled, uptime, pace: before.pace + counted });
+            self.pauses.extend(counted.is_none().then_some(before.settled));
+            let pace = before.pace + counted.unwrap_or(0);
+            self.rounds.push(Reading { settled, uptime, pace, pauses: self.pauses.len() });
         }
     }
 
@@ -102,12 +115,34 @@ impl Pace {
     /// The highest pace of a change that was made at this time, and saved after so many rounds. It was made before the second
     /// of the later rounds.
     pub fn of_change(&self, time: Time, rounds: usize) -> Millis {
-        let around = &self.rounds[rounds.saturating_sub(1)..self.rounds.len().min(rounds + 2)];
+        let around = self.around(rounds);
         let Some(before) = around.iter().take(2).rposition(|it| it.settled <= time) else {
             return around.last().map_or(0, |it| it.pace);
         };
         let by_clock = around[before].pace + millis_between(around[before].settled, time);
         around.get(before + 1).map_or(by_clock, |next| next.pace.min(by_clock))
+    }
+
+    /// How many pauses had ended before such a change. One that is no further from a pause's end than from an ordinary round's
+    /// has lost no more time than any other.
+    pub fn pauses_before(&self, time: Time, rounds: usize) -> usize {
+        let around = self.around(rounds);
+        let ended = around.iter().take(2).rfind(|it| millis_between(time, it.settled) <= LONGEST_STEP);
+        ended.or(around.first().filter(|_| rounds > 0)).map_or(0, |it| it.pauses)
+    }
+
+    /// How many pauses had begun before this time.
+    fn pauses_by(&self, time: Time) -> usize {
+        let next = self.rounds.iter().rposition(|it| it.settled < time).map_or(0, |round| round + 1);
+        self.rounds.get(next).map_or(self.pauses.len(), |it| it.pauses)
+    }
+
+    pub fn start_of_pause(&self, number: usize) -> Time {
+        self.pauses[number]
+    }
+
+    fn around(&self, rounds: usize) -> &[Reading] {
+        &self.rounds[rounds.saturating_sub(1)..self.rounds.len().min(rounds + 2)]
     }
 }
 
@@ -125,7 +160,11 @@ impl Deadline {
 impl Ages {
     pub fn read(history: &History, shard: Shard, boundary: &Boundary) -> Result<Ages> {
         let (pace, mut offset, mut view) = (history.pace(shard), None, None);
+        let mut first_with_age = Time::END;
         history.events(shard, |event| {
+            if offset.is_none() && event.age.is_some() {
+                first_with_age = event.made;
+            }
             offset = offset
                 .or_else(|| Some(Age::from(event.age?) - Age::from(pace.at(event.made).min(event.pace))));
             // The full backup has settled each shard just after it opened the views.
@@ -146,20 +185,33 @@ impl Ages {
         };
         let rounds =
             pace.rounds.iter().rposition(|it| it.settled <= history.base.from).map_or(0, |last| last + 1);
+        let pauses_before_view = view.is_none().then(|| pace.pauses_before(history.base.from, rounds));
         let view =
             view.map_or_else(|| offset + Age::from(pace.of_change(history.base.from, rounds)), Age::from);
-        Ok(Ages { offset, view, moment })
+        let pauses_without_ages = pace.pauses_by(first_with_age);
+        let pauses = pauses_without_ages.min(pace.pauses_by(boundary.time));
+        Ok(Ages { offset, view, moment, pauses_before_view, pauses, pauses_without_ages })
+    }
+
+    /// Makes the pauses after the boundary count too, for a deadline that is to be compared with the present age.
+    pub fn count_later_pauses(&mut self) {
+        self.pauses = self.pauses_without_ages;
     }
 
     /// For an object that has this TTL in the full backup.
     pub fn deadline_in_view(&self, ttl: Millis) -> Deadline {
-        Deadline { age: self.view + Age::from(ttl), ttl }
+        Deadline {
+            age: self.view + Age::from(ttl),
+            ttl,
+            pause: self.pauses_before_view.filter(|&it| it < self.pauses),
+        }
     }
 
     /// For an object that the event has left with this TTL.
     pub fn deadline_after(&self, event: &Event, ttl: Millis) -> Deadline {
         let written = event.age.map_or(self.offset + Age::from(event.pace), Age::from);
-        Deadline { age: written + Age::from(ttl), ttl }
+        let pause = (event.age.is_none() && event.pauses < self.pauses).then_some(event.pauses);
+        Deadline { age: written + Age::from(ttl), ttl, pause }
     }
 }
 
@@ -184,8 +236,11 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "a known issue"]
-    fn a_pause_counts_without_uptimes() {
-        assert_eq!(pace_of(&[100, 102, 123]).at(Time::END), 23_000, "the defect");
+    fn a_long_step_without_uptimes_is_a_pause_from_its_start_until_just_before_its_end() {
+        let pace = pace_of(&[100, 102, 123, 125]);
+        assert_eq!([101, 102, 103, 123, 130].map(|time| pace.pauses_by(at(time))), [1, 1, 2, 2, 2]);
+        let changes = [(90, 0), (99, 0), (101, 1), (103, 2), (122, 2), (124, 3)];
+        assert_eq!(changes.map(|(time, rounds)| pace.pauses_before(at(time), rounds)), [0, 1, 1, 1, 2, 2]);
+        assert_eq!(pace.start_of_pause(1), at(102));
     }
 }

@@ -154,7 +154,10 @@ impl History {
         self.runs.read(shard.into(), |(rounds, run): (_, Bytes)| {
             records::decode(shard, &run, |event| {
                 let origin = Origin { index: self.index_of_origin(shard, &event), ..event.origin };
-                visit(Event { pace: self.pace(shard).of_change(event.made, rounds), origin, ..event })
+                let pace = self.pace(shard);
+                let (pace, pauses) =
+                    (pace.of_change(event.made, rounds), pace.pauses_before(event.made, rounds));
+                visit(Event { pace, pauses, origin, ..event })
             })
         })
     }

@@ -10,7 +10,7 @@
 //! | A full backup | [`create`] reads a [`cut`], and writes it to a [`folder`], or to the [`archive`] in any [`place`]. |
 //! | Saving every change | [`continuous`] runs the [`saver`], which reads the feed's [`tail`], and saves its [`records`] in a chain of [`segment`]s. Beside it run the [`monitor`], the [`schedule`] of full backups, the [`scrub`] and [`retention`]. |
 //! | What a place can restore | [`coverage`] says so, from an [`inventory`] of its files. [`verify`] prints it. |
-//! | Going back | [`history`] fetches what is needed, and [`moment`] replays it up to a [`boundary`]. [`source`] hands that to [`restore`], and [`undo`] writes it to a live cluster. |
+//! | Going back | [`history`] fetches what is needed, and [`moment`] replays it up to a [`boundary`]. [`source`] hands that to [`restore`], and [`undo`] writes it to a live cluster. Both refuse [`guesses`]. |
 
 #![allow(rustdoc::private_intra_doc_links, reason = "the documentation is built with the private items")]
 
@@ -22,6 +22,7 @@ mod coverage;
 pub mod create;
 mod cut;
 mod folder;
+mod guesses;
 pub(crate) mod histories;
 mod history;
 mod inventory;

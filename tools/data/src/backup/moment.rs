@@ -13,16 +13,21 @@ use liana_model::block::BlockWrite;
 use liana_model::command::{LinkEdit, ObjectEdit};
 use liana_model::feed::FeedChange;
 use liana_model::feed_row::Mark;
-use liana_model::{Key, Map, TypeId};
+use liana_model::{Key, Map, Millis, TypeId};
 
 use super::ages::{Ages, Deadline};
 use super::boundary::Boundary;
+use super::guesses::Guess;
 use super::history::{History, Slice};
 use super::late_writes::Redo;
-use super::open_purges::{LinkWrites, OpenPurges};
+use super::open_purges::{Doom, LinkWrites, OpenPurges};
 use super::records::{Item, What, item_of};
+use super::time::Time;
 use crate::cluster::{LateWrite, Shard};
 use crate::row::Row;
+
+/// An expiry is at most this late.
+const EXPIRY_DELAY: Millis = 5_000;
 
 pub struct Moment<'h> {
     history: &'h History,
@@ -64,14 +69,23 @@ impl<'h> Moment<'h> {
             && !self.history.base.rows[usize::from(shard)].has_ttls
     }
 
-    /// Visits the slice's rows, each with its type. A TTL is what was left at the moment.
-    pub fn rows(&self, slice: &Slice, mut visit: impl FnMut(&str, Row) -> Result<()>) -> Result<()> {
+    /// Visits the slice's rows, each with its type. A TTL is what was left at the moment. Returns what it has had to guess.
+    pub fn rows(&self, slice: &Slice, mut visit: impl FnMut(&str, Row) -> Result<()>) -> Result<Vec<Guess>> {
+        let mut guesses = Vec::new();
         let (written, late) = self.replay(slice)?;
         let mut redo = Redo::new(&late, &self.link_types)?;
         let ages = self.ages[usize::from(slice.shard)];
         let mut offer = |kind: &str, row: Row, deadline: Option<Deadline>, writes: LinkWrites| match row {
             Row::Object { id, data, .. } => {
                 let ttl = deadline.map(|deadline| deadline.left_at(ages.moment));
+                // One that has expired without the pause has expired with it too.
+                if let Some(pause) = deadline.and_then(|deadline| deadline.pause)
+                    && let Some(left) = ttl.filter(|&left| left != Row::EXPIRED)
+                {
+                    let after = self.history.pace(slice.shard).start_of_pause(pause);
+                    let until = self.boundary.time.plus_millis(left.saturating_add(EXPIRY_DELAY));
+                    guesses.push(Guess { item: (Key::object(id), 0), after, until });
+                }
                 let object = Object { version: 0, kind: kind.into(), data };
                 if redo.takes_object(id, &object, ttl) {
                     Ok(())
@@ -81,9 +95,18 @@ impl<'h> Moment<'h> {
             }
             Row::Link { id1, id2, time, data } => {
                 let link = Link { id2, time: time.unwrap_or(0), data };
-                let is_doomed = !self.purges.is_empty()
-                    && (self.history.catalog.find(kind.as_bytes()))
-                        .is_some_and(|kind| self.purges.is_doomed(slice.shard, (id1, kind, id2), writes));
+                let mut is_doomed = false;
+                if !self.purges.is_empty()
+                    && let Some(kind) = self.history.catalog.find(kind.as_bytes())
+                {
+                    let doubt;
+                    Doom { is_doomed, doubt } = self.purges.doom(slice.shard, (id1, kind, id2), writes);
+                    guesses.extend(doubt.map(|(began, ended)| Guess {
+                        item: (Key::list(id1, kind.id), id2),
+                        after: Time(began.0 - 1),
+                        until: ended.unwrap_or(self.history.complete_until()),
+                    }));
+                }
                 if redo.takes_link_in_any_order(id1, kind, &link, is_doomed) || is_doomed {
                     Ok(())
                 } else {
@@ -112,7 +135,8 @@ impl<'h> Moment<'h> {
                 offer(&kind, row, deadline, writes)?;
             }
         }
-        redo.finish()?.into_iter().try_for_each(|(kind, row)| visit(&kind, row))
+        redo.finish()?.into_iter().try_for_each(|(kind, row)| visit(&kind, row))?;
+        Ok(guesses)
     }
 
     /// Returns the items that had been written by the moment, and the writes that had only been decided.
@@ -137,7 +161,10 @@ impl<'h> Moment<'h> {
                 What::Change { change, ttl, is_redone, .. } => {
                     written.entry(item_of(&change)).and_modify(|it| match change {
                         FeedChange::Link { .. } => it.writes.later_adds += 1,
-                        _ => it.writes.has_later_delete = true,
+                        _ => {
+                            it.writes.is_deleted_anyway |= is_decided && it.writes.later_adds == 0;
+                            it.writes.has_later_delete = true;
+                        }
                     });
                     if is_decided {
                         late.extend(if is_redone { if_found.take() } else { self.late_change(change, ttl) });

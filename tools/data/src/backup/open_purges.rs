@@ -34,9 +34,19 @@ struct OpenPurge {
     /// Whether the shard marks the inverses that arrive. Format 11 does not, and only that needs the other fields.
     has_versions: bool,
     began: Time,
-    /// How often each link has been spared after the moment.
+    /// The links that have been spared after the moment, and how often that is known to follow an add that the history has.
     spared_later: HashMap<(TypeId, Id), u64>,
     has_ended_later: bool,
+    /// It may have ended although the history lacks the deletes before that.
+    ended: Option<Time>,
+}
+
+/// Whether a purge will delete a link.
+#[derive(Clone, Copy, Default)]
+pub struct Doom {
+    pub is_doomed: bool,
+    /// If that is a guess: when the doubt arose, and when the purge ended, if it is known to have.
+    pub doubt: Option<(Time, Option<Time>)>,
 }
 
 /// What the shard that orders a link has done to it.
@@ -46,6 +56,8 @@ pub struct LinkWrites {
     pub last: Option<(Time, Option<Version>)>,
     pub later_adds: u64,
     pub has_later_delete: bool,
+    /// Its next change is a delete that had been decided by the moment, as a purge's is.
+    pub is_deleted_anyway: bool,
 }
 
 impl OpenPurges {
@@ -64,13 +76,13 @@ impl OpenPurges {
         let complete_until = history.complete_until();
         history.events(shard, |event| {
             let is_later = !boundary.has_made(shard, &event);
+            // The history may lack what other shards did before a later event than this.
+            let has_causes = event.made <= complete_until;
             match event.what {
                 _ if history.is_in_base(shard, &event) || (is_later && open.is_empty()) => {}
                 What::Mark(Mark::Inverse(from, version)) if is_later => {
                     purges.on_their_way.entry((from, shard)).or_insert(version);
                 }
-                // The history may lack what other shards did before this.
-                _ if is_later && event.made > complete_until => {}
                 What::Mark(Mark::PurgeBegun(version, PurgeTarget { id, kind })) if !is_later => {
                     let (has_versions, began) = (event.age.is_some(), event.made);
                     ids.insert(version, id);
@@ -81,7 +93,10 @@ impl OpenPurges {
                 }
                 What::Mark(Mark::PurgeEnded(version)) => match ids.remove(&version) {
                     Some(id) if is_later => {
-                        _ = open.entry((id, version)).and_modify(|it| it.has_ended_later = true)
+                        let end = |it: &mut OpenPurge| {
+                            (it.has_ended_later, it.ended) = (has_causes, Some(event.made))
+                        };
+                        open.entry((id, version)).and_modify(end);
                     }
                     Some(id) => _ = open.remove(&(id, version)),
                     None => {}
@@ -89,7 +104,7 @@ impl OpenPurges {
                 What::Spared(list, id2) => {
                     for (_, purge) in open.range_mut((list.id, 0)..=(list.id, Version::MAX)) {
                         if is_later {
-                            *purge.spared_later.entry((list.kind, id2)).or_default() += 1;
+                            *purge.spared_later.entry((list.kind, id2)).or_default() += u64::from(has_causes);
                         } else {
                             purge.spared.insert((list.kind, id2));
                         }
@@ -108,32 +123,42 @@ impl OpenPurges {
     }
 
     /// Whether a purge of either of the link's lists will delete it. `shard` orders the link.
-    pub fn is_doomed(&self, shard: Shard, (id1, kind, id2): (Id, LinkType, Id), writes: LinkWrites) -> bool {
-        let dooms = |id, kind, other| {
-            self.by_id.get(&id).into_iter().flatten().any(|purge| {
-                purge.kind.is_none_or(|it| it == kind)
-                    && !purge.spared.contains(&(kind, other))
-                    && (purge.shard == shard || !self.is_on_its_way(shard, purge, (kind, other), writes))
-            })
-        };
-        dooms(id1, kind.id, id2) || kind.inverse.is_some_and(|inverse| dooms(id2, inverse, id1))
+    pub fn doom(&self, shard: Shard, (id1, kind, id2): (Id, LinkType, Id), writes: LinkWrites) -> Doom {
+        let sides = [(id1, kind.id, id2)].into_iter().chain(kind.inverse.map(|inverse| (id2, inverse, id1)));
+        let mut all = Doom::default();
+        for (id, kind, other) in sides {
+            for purge in self.by_id.get(&id).into_iter().flatten() {
+                if purge.kind.is_none_or(|it| it == kind) && !purge.spared.contains(&(kind, other)) {
+                    let doom = self.doom_by(purge, shard, (kind, other), writes);
+                    if doom.is_doomed && doom.doubt.is_none() {
+                        return doom;
+                    }
+                    all =
+                        Doom { is_doomed: all.is_doomed || doom.is_doomed, doubt: all.doubt.or(doom.doubt) };
+                }
+            }
+        }
+        all
     }
 
-    /// Whether the inverse of the link's last write had yet to reach the purge's shard.
-    fn is_on_its_way(&self, from: Shard, purge: &OpenPurge, side: (TypeId, Id), writes: LinkWrites) -> bool {
-        match writes.last {
-            // The full backup has waited for the inverses of its own links.
-            None => false,
-            Some((_, Some(version))) if purge.has_versions => {
-                self.on_their_way.get(&(from, purge.shard)).is_some_and(|&first| first <= version)
-            }
-            // In format 11, only what became of the link can show it. Inverses arrive in order, and a purge cannot end while it
-            // has an old link.
-            Some((time, _)) => {
-                let spared = purge.spared_later.get(&side).copied().unwrap_or(0);
-                let was_not_found = purge.has_ended_later && spared == 0 && !writes.has_later_delete;
-                spared > writes.later_adds || was_not_found || time > purge.began
-            }
+    /// The purge deletes the link, unless the inverse of the link's last write had yet to reach the purge's shard.
+    fn doom_by(&self, purge: &OpenPurge, from: Shard, side: (TypeId, Id), writes: LinkWrites) -> Doom {
+        let certain = |is_doomed| Doom { is_doomed, doubt: None };
+        // The full backup has waited for the inverses of its own links.
+        let Some((time, version)) = writes.last.filter(|_| purge.shard != from) else { return certain(true) };
+        if let Some(version) = version.filter(|_| purge.has_versions) {
+            return certain(self.on_their_way.get(&(from, purge.shard)).is_none_or(|&first| first > version));
+        }
+        // In format 11, only what became of the link can show it. Inverses arrive in order, and all from before the moment have
+        // arrived by the history's end. A purge cannot end while it has an old link.
+        let spared = purge.spared_later.get(&side).copied();
+        let was_not_found = purge.has_ended_later && spared.unwrap_or(0) == 0 && !writes.has_later_delete;
+        if spared.unwrap_or(0) > writes.later_adds || was_not_found {
+            certain(false)
+        } else if writes.is_deleted_anyway || (spared.is_none() && purge.ended.is_none()) {
+            certain(true)
+        } else {
+            Doom { is_doomed: time <= purge.began, doubt: Some((time.max(purge.began), purge.ended)) }
         }
     }
 }

@@ -41,6 +41,8 @@ pub struct Event {
     pub age: Option<Millis>,
     /// The highest [pace](super::ages::Pace) at which it can have been made. Only a [history](super::history) knows it.
     pub pace: Millis,
+    /// How many of that pace's pauses had surely ended before it.
+    pub pauses: usize,
     pub origin: Origin,
     pub what: What,
 }
@@ -82,6 +84,11 @@ pub fn item_of(change: &FeedChange) -> Item {
         FeedChange::Put { id, .. } | FeedChange::Delete { id, .. } => (Key::object(id), 0),
         FeedChange::Link { list, id2, .. } | FeedChange::Unlink { list, id2 } => (list, id2),
     }
+}
+
+/// Names an item, as in `object 7` or `link 7 follows 9`.
+pub fn describe((Key { id, kind }, id2): Item, catalog: &Catalog) -> impl std::fmt::Display {
+    catalog.name(kind).map_or_else(|| format!("object {id}"), |name| format!("link {id} {name} {id2}"))
 }
 
 /// Encodes consecutive rows of one shard as a run, and counts its changes. The catalog must be newer than the rows.
@@ -176,6 +183,7 @@ pub fn decode(shard: Shard, mut run: &[u8], mut visit: impl FnMut(Event) -> Resu
             made: Time(own.time_us),
             age,
             pace: 0,
+            pauses: 0,
             origin: cause.origin.unwrap_or(own),
             what,
         })?;

@@ -12,6 +12,7 @@ use liana_model::command::AdminCommand;
 use liana_model::new_ids::IdClock;
 
 use super::folder::{BackupFolder, Manifest, SavedRows};
+use super::guesses::InexactArgs;
 use super::place::Place;
 use super::source::Source;
 use super::time::Time;
@@ -31,6 +32,8 @@ pub struct Args {
     #[arg(long, value_name = "TIME")]
     until: Option<Time>,
     #[command(flatten)]
+    inexact: InexactArgs,
+    #[command(flatten)]
     in_flight: InFlightArgs,
     #[command(flatten)]
     sorting: BulkArgs,
@@ -41,8 +44,8 @@ pub struct Args {
 }
 
 /// Verifies the backup, checks that the cluster is empty or holds part of the same backup, and loads it.
-pub fn run(Args { place, until, in_flight, sorting, confirm, connect }: Args) -> Result<()> {
-    let Source { folder, manifest, temporary: _kept } = Source::open(&place, until, &sorting)?;
+pub fn run(Args { place, until, inexact, in_flight, sorting, confirm, connect }: Args) -> Result<()> {
+    let Source { folder, manifest, temporary: _kept } = Source::open(&place, until, inexact, &sorting)?;
     let contents =
         |objects, links| format!("{} objects and {} links", HumanCount(objects), HumanCount(links));
     connect.run_on_every_shard(async |client| {

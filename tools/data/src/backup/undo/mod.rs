@@ -28,13 +28,14 @@ use liana_model::catalog::Catalog;
 use liana_model::feed_row::Mark;
 use redis::{Cmd, Value, cmd};
 
-use self::plan::{Plan, Verdict, describe};
+use self::plan::{Plan, Verdict};
 use self::window::Window;
 use super::archive::{Full, damaged};
 use super::coverage::{Coverage, Reach};
+use super::guesses::InexactArgs;
 use super::history::History;
 use super::place::Place;
-use super::records::{self, Event, Item, What};
+use super::records::{self, Event, Item, What, describe};
 use super::source::temporary_folder;
 use super::tail::{Bookmark, Tail};
 use super::time::Time;
@@ -72,6 +73,8 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
+    inexact: InexactArgs,
+    #[command(flatten)]
     connect: ConnectArgs,
 }
 
@@ -83,7 +86,7 @@ struct Undo<'c> {
 }
 
 /// Undoes the window, or fails and can be run again.
-pub fn run(Args { place, from, to, kind, keep_erased, dry_run, connect }: Args) -> Result<()> {
+pub fn run(Args { place, from, to, kind, keep_erased, dry_run, inexact, connect }: Args) -> Result<()> {
     ensure!(from < to, "--from must be before --to");
     let erased = keep_erased.as_deref().map(read_ids).transpose()?.unwrap_or_default();
     connect.run_on_every_shard(async |client| {
@@ -92,6 +95,9 @@ pub fn run(Args { place, from, to, kind, keep_erased, dry_run, connect }: Args) 
         let read = read_history(cluster, &place, (from, to), temporary.path()).await;
         let (history, tail, window) = read.context("nothing was changed")?;
         let plan = Plan::new(&history, window, kind.as_deref(), erased)?;
+        inexact
+            .check(&plan.guesses(&history.catalog), from, "Choose another --from or --type")
+            .context("nothing was changed")?;
         let mut undo = Undo { cluster, tail, catalog: history.catalog.clone(), plan };
         drop((history, temporary));
         if !dry_run {

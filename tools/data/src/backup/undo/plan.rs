@@ -1,7 +1,6 @@
 //! Decides what an undo does with each object and link that has changed in its window.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fmt;
 
 use anyhow::Result;
 use liana_client::Id;
@@ -14,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 use super::expiring_links::ExpiringLinks;
 use super::window::Window;
 use crate::backup::ages::{Age, Ages};
+use crate::backup::guesses::{Guess, Guesses};
 use crate::backup::history::{History, Slice};
 use crate::backup::moment::Moment;
 use crate::backup::records::{Event, Item, What, item_of};
@@ -58,6 +58,8 @@ pub struct Planned {
     /// The row at the window's start, with its type.
     pub earlier: Option<(String, Row)>,
     earlier_value: Value,
+    /// The earlier state is not certain.
+    guess: Option<Box<Guess>>,
     present_value: Value,
     pub is_of_type: bool,
     /// How often it has changed after the window, also by an undo.
@@ -133,7 +135,8 @@ impl Value {
 
 impl Plan {
     pub fn new(history: &History, window: Window, kind: Option<&str>, erased: HashSet<Id>) -> Result<Plan> {
-        let moment = Moment::new(history, &window.from)?;
+        let mut moment = Moment::new(history, &window.from)?;
+        moment.ages.iter_mut().for_each(Ages::count_later_pauses);
         let of_shard = |shard| {
             let mut items = Vec::new();
             history.for_each_slice(shard, |slice| {
@@ -214,6 +217,17 @@ impl Plan {
             }
             _ => {}
         }
+    }
+
+    /// The guesses on which the undo would act.
+    pub fn guesses(&self, catalog: &Catalog) -> Guesses {
+        let mut guesses = Guesses::default();
+        let concerned =
+            self.items.values().filter(|planned| planned.is_of_type && planned.changes_since == 0);
+        concerned
+            .filter_map(|planned| planned.guess.as_deref())
+            .for_each(|&guess| guesses.add(guess, catalog));
+        guesses
     }
 
     /// Must follow the write that the item's verdict has asked for, before any further event.
@@ -377,7 +391,7 @@ fn changed_items(
     if items.is_empty() {
         return Ok(items);
     }
-    moment.rows(slice, |kind, row| {
+    let guesses = moment.rows(slice, |kind, row| {
         if let Some(planned) = moment.item_of_row(kind, &row).and_then(|item| items.get_mut(&item)) {
             planned.earlier_value = Value::of_row(kind, &row, moment.ages[usize::from(slice.shard)].moment);
             planned.is_of_type |= matches!(row, Row::Object { .. }) && is_wanted(kind.as_bytes());
@@ -385,6 +399,9 @@ fn changed_items(
         }
         Ok(())
     })?;
+    for guess in guesses {
+        items.entry(guess.item).and_modify(|planned| planned.guess = Some(guess.into()));
+    }
     items.retain(|(key, _), planned| {
         // A key's guard is never deleted, because a tool that has seen it may write to the id at any later time.
         let is_guard = key.id < FIRST_HASHED_ID && catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE);
@@ -397,9 +414,4 @@ fn changed_items(
 /// An object's id, or a link's two.
 fn ids_of((key, id2): Item) -> impl Iterator<Item = Id> {
     std::iter::once(key.id).chain((!key.is_object()).then_some(id2))
-}
-
-/// Names an item, as in `object 7` or `link 7 follows 9`.
-pub fn describe((Key { id, kind }, id2): Item, catalog: &Catalog) -> impl fmt::Display {
-    catalog.name(kind).map_or_else(|| format!("object {id}"), |name| format!("link {id} {name} {id2}"))
 }

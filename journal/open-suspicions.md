@@ -29,7 +29,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. Nor did it in twelve runs at a11d24e7 and later, of which seven kept filling the disk and four kept pausing leaders. Nor did it in twelve more, or under [random errors of the file system's calls](storage-assumptions.md#two-experiments). The script now prints the logs if it does.
 - With `--raft-log-size 1KiB` and a slow `--snapshot-rate`, one replica was once sent nine snapshots in a row. Beyond that limit, the log is kept only up to the bytes of the snapshot that have been sent, so writes that outrun a transfer may void it.
-- [Three syncs may be missing](storage-assumptions.md#what-is-left), none of them of the log on Linux.
 - In [the fleet's trial](fleet-trial.md#the-whole-trial) on an idle machine, 4% of the changes took over a second to reach `liana verify`, and up to 6 s. The delays came during the leaders' upgrade, and their cause is untraced.
 
 ## Scripts that fail on contended cores

@@ -22,10 +22,13 @@ So it was in 8 rounds with [a copy of the log's end](bugs/serial-syncs.md#one-sy
 
 A preloaded library also failed syncs, writes, truncations, renames, links, deletions and `mkdir` at random, with `EIO` or `ENOSPC`. In 24 rounds the process never ended, and no restart found a write missing.
 
-## What is left
+## Three syncs that were missing
 
-These were only read.
+These were found by reading, and are fixed.
 
-- The build of RocksDB does not define `HAVE_FULLFSYNC`, so on macOS its syncs do not flush the disk's cache.
-- If the data folder's parent is new too, only the data folder's own name is synced.
-- `ConfigRecord::update` and `Identity::save_as` skip a file that already has the right contents, even if the sync of an earlier attempt failed.
+| Missing | Fix | Test |
+|---|---|---|
+| If the data folder's parent was new too, only the data folder's own name was synced. | A folder without an identity syncs every folder above it on its file system. It cannot know which are new, since an earlier start may have made them and failed. | `a_start_syncs_every_new_folder_above_its_data_and_the_identity_that_it_finds` |
+| `Identity::save_as` skipped a file that had the right contents, even if an earlier sync had failed. So did a raise of the format. | It writes the bytes again: after a failed sync Linux marks the pages clean, so a second sync alone would do nothing. That adds four syncs to a start. | The same, and `a_raise_of_the_format_that_has_failed_is_made_again_although_a_file_shows_it` |
+| `ConfigRecord::update` did the same. Only its folder's sync can have failed, since the file is synced before its rename. | It syncs the folder before it relies on the record. | `a_record_does_not_count_while_its_folder_cannot_be_synced` |
+| The build of RocksDB did not define `HAVE_FULLFSYNC`, so on macOS its syncs did not flush the disk's cache. | `.cargo/config.toml` defines it for those targets. | None. It has not been built or run on macOS. |

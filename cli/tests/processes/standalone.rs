@@ -128,3 +128,23 @@ fn where_io_uring_and_direct_io_are_forbidden_a_server_logs_that_and_still_reads
         "{log}"
     );
 }
+
+#[test]
+fn a_start_syncs_every_new_folder_above_its_data_and_the_identity_that_it_finds() {
+    let env = TestEnv::with_sync_log();
+    let root = env.path(".").canonicalize().unwrap();
+    let assert_start_syncs = |names: &[&str]| {
+        drop(env.spawn(&format!("serve --data a/b/data --port {}", env.port)).await_ready());
+        let synced = std::fs::read_to_string(env.path("syncs")).unwrap();
+        for name in names {
+            assert!(
+                synced.lines().any(|line| root.join(name) == std::path::Path::new(line)),
+                "{name}: {synced}"
+            );
+        }
+        std::fs::remove_file(env.path("syncs")).unwrap();
+    };
+    assert_start_syncs(&["", "a", "a/b", "a/b/data"]);
+    // The last start's sync may have failed.
+    assert_start_syncs(&["a/b/data/identity.toml", "a/b/data/identity-copy.toml"]);
+}

@@ -33,6 +33,11 @@ impl TestEnv {
         TestEnv::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/read_errors.c"))
     }
 
+    /// Creates an environment whose processes list all that they sync in the file `syncs`.
+    pub fn with_sync_log() -> TestEnv {
+        TestEnv::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/sync_log.c"))
+    }
+
     /// Makes the reads of every file whose path contains `part` fail, from before `start` runs until a second after
     /// the first has failed.
     pub fn fail_reads<T>(&self, part: &str, start: impl FnOnce() -> T) -> T {

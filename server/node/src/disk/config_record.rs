@@ -84,8 +84,13 @@ impl ConfigRecord {
     /// that `config` knows of.
     pub fn update(&self, config: &Topology) -> Result<()> {
         let files = [read_cluster_file(&self.cluster_file).ok(), self.saved()];
-        let of_this_cluster = files.into_iter().flatten().filter(|file| file.salt() == config.salt());
-        let recorded = of_this_cluster.max_by_key(Topology::epoch);
+        let [given, saved] = files.map(|file| file.filter(|file| file.salt() == config.salt()));
+        // An earlier attempt may have failed after its rename.
+        if saved.is_some() && !given.as_ref().is_some_and(|given| given.knows_moves_of(config)) {
+            let synced = self.folder().and_then(|folder| folder.sync_all());
+            synced.with_context(|| format!("cannot sync the folder of {}", self.latest.display()))?;
+        }
+        let recorded = [given, saved].into_iter().flatten().max_by_key(Topology::epoch);
         if recorded.as_ref().is_some_and(|recorded| recorded.epoch() >= config.epoch()) {
             return Ok(());
         }
@@ -94,7 +99,7 @@ impl ConfigRecord {
     }
 
     fn save(&self, config: &Topology) -> Result<()> {
-        let folder = File::open(self.latest.parent().expect("the path is absolute"))?;
+        let folder = self.folder()?;
         // If only the file is mounted into a container, its folder does not outlast the container.
         let is_one_volume = folder.metadata()?.dev() == fs::metadata(&self.cluster_file)?.dev();
         ensure!(self.is_chosen || is_one_volume, "the cluster file is on another volume than its folder");
@@ -104,6 +109,10 @@ impl ConfigRecord {
         file.sync_all()?;
         fs::rename(new, &self.latest)?;
         Ok(folder.sync_all()?)
+    }
+
+    fn folder(&self) -> std::io::Result<File> {
+        File::open(self.latest.parent().expect("the path is absolute"))
     }
 }
 
@@ -156,6 +165,25 @@ mod tests {
         assert!(marked.contains(MARK));
         fs::write(&record.latest, with_checksum(&marked)).unwrap();
         assert_eq!(record.saved().unwrap().spec(), config.spec());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_record_does_not_count_while_its_folder_cannot_be_synced() {
+        use std::os::fd::AsRawFd;
+
+        let (folder, spec) = (tempfile::tempdir().unwrap(), first_spec(Formats::KNOWN.newest));
+        let record = record_in(folder.path(), &spec);
+        let config = Topology::new(spec).unwrap().edited(&[Edit::Away(1, 1000)]).unwrap().unwrap();
+        record.update(&config).unwrap();
+        fs::remove_file(&record.cluster_file).unwrap();
+        record.update(&config).unwrap();
+
+        // The same file, in a folder that refuses syncs.
+        let file = File::open(&record.latest).unwrap();
+        let unsynced =
+            ConfigRecord { latest: format!("/proc/self/fd/{}", file.as_raw_fd()).into(), ..record };
+        assert!(unsynced.saved().is_some() && unsynced.update(&config).is_err());
     }
 
     #[test]

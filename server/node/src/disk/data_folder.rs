@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -108,6 +108,10 @@ impl DataFolder {
             other => other.with_context(cannot_use)?,
         }
         let folder = DataFolder { path: path.into(), directory };
+        // This comes before the identity, so a start that has failed here is followed by one that tries again.
+        if DataFolder::format(path)?.is_none() {
+            folder.sync_ancestors().with_context(cannot_use)?;
+        }
         if bootstraps_itself && folder.is_empty().with_context(cannot_use)? {
             folder.write_durably(BOOTSTRAP_PENDING, &[]).with_context(cannot_use)?;
         }
@@ -222,16 +226,26 @@ impl DataFolder {
         let mut file = File::create(self.path.join(name))?;
         file.write_all(bytes)?;
         file.sync_all()?;
-        self.directory.sync_all()?;
-        // The folder itself may be new.
-        match File::open(self.path.join("..")) {
-            // A parent that may be entered but not listed can be synced only with its whole file system.
-            #[cfg(target_os = "linux")]
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                Ok(rustix::fs::syncfs(&self.directory)?)
+        self.directory.sync_all()
+    }
+
+    /// Makes the folder's name durable, and those of the folders above it on its file system, any of which may be new.
+    fn sync_ancestors(&self) -> std::io::Result<()> {
+        let device = self.directory.metadata()?.dev();
+        for ancestor in self.path.canonicalize()?.ancestors().skip(1) {
+            if fs::metadata(ancestor)?.dev() != device {
+                break;
             }
-            parent => parent?.sync_all(),
+            match File::open(ancestor) {
+                // A folder that may be entered but not listed can be synced only with its whole file system.
+                #[cfg(target_os = "linux")]
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    return Ok(rustix::fs::syncfs(&self.directory)?);
+                }
+                ancestor => ancestor?.sync_all()?,
+            }
         }
+        Ok(())
     }
 }
 

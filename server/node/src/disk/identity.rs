@@ -1,8 +1,9 @@
 //! The files that record which node owns a data folder, and the folder's format.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Result, anyhow, ensure};
@@ -20,8 +21,9 @@ use super::bad_sectors;
 /// There are two copies, so that a damaged one can be restored from the other.
 pub const FILES: [&str; 2] = ["identity.toml", "identity-copy.toml"];
 
-/// Each of a leader's workers, and the main thread, may raise the format at the same moment.
-static RAISING_FORMAT: Mutex<()> = Mutex::new(());
+/// Each of a leader's workers, and the main thread, may raise the format at the same moment. It holds the folders in which
+/// that has failed. Their files may show the new format without being durable.
+static RAISING_FORMAT: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
 /// The contents of an identity file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,35 +74,27 @@ impl Identity {
     /// Durably records the format in both files, unless they record a newer one. If both are damaged, the next start
     /// writes them again, and takes the format from the store.
     pub fn raise_format(folder: &Path, format: Format) -> io::Result<()> {
-        let _guard = lock(&RAISING_FORMAT);
-        let Some(older) = Identity::read(folder)?.filter(|found| found.format < format) else {
-            return Ok(());
-        };
-        let raised = older.with_format(format);
+        let mut unfinished = lock(&RAISING_FORMAT);
+        let is_due = |found: &Identity| found.format < format || unfinished.contains(folder);
+        let Some(found) = Identity::read(folder)?.filter(is_due) else { return Ok(()) };
+        let format = format.max(found.format);
+        let raised = found.with_format(format);
+        unfinished.insert(folder.into());
         FILES.into_iter().try_for_each(|name| raised.save_as(folder, name))?;
+        unfinished.remove(folder);
         tracing::info!(%format, "the data folder has a new format, so older releases will refuse it");
         Ok(())
     }
 
-    /// Writes one of the files durably, unless it already has this identity. An existing file is overwritten in place,
-    /// which takes one sync and no free space.
+    /// Writes one of the files durably. An existing file is overwritten in place, which takes no free space. That is so even if it
+    /// has this identity, since after a failed sync the kernel shows the new bytes, and never writes them.
     pub fn save_as(&self, folder: &Path, name: &str) -> io::Result<()> {
-        let path = folder.join(name);
-        let present = Identity::read_file(&path).unwrap_or(None);
-        if present.as_ref() == Some(self) {
-            return Ok(());
-        }
         let text = toml::to_string(self).map_err(io::Error::other)?;
-        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let mut file = File::options().write(true).create(true).truncate(false).open(folder.join(name))?;
         file.write_all(text.as_bytes())?;
         file.set_len(text.len() as u64)?;
         file.sync_all()?;
-        if present.is_none() {
-            // The file may be new, and so may the folder itself.
-            File::open(folder)?.sync_all()?;
-            File::open(folder.join(".."))?.sync_all()?;
-        }
-        Ok(())
+        File::open(folder)?.sync_all()
     }
 
     /// Fails unless this identity, which was found in the folder, is the node's own.
@@ -160,5 +154,26 @@ impl Identity {
         };
         let identity = str::from_utf8(&bytes).ok().and_then(|text| toml::from_str::<Identity>(text).ok());
         Ok(identity.filter(|identity| identity.checksum == identity.compute_checksum()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_raise_of_the_format_that_has_failed_is_made_again_although_a_file_shows_it() {
+        let (folder, spec) = (tempfile::tempdir().unwrap(), ClusterSpec::uniform(1, 1, 1, Survive::Nothing));
+        let (folder, newest) = (folder.path(), Formats::KNOWN.newest);
+        let identity = Identity::new(&Topology::new(spec).unwrap(), 0).with_format(Formats::KNOWN.oldest);
+        identity.save_as(folder, FILES[0]).unwrap();
+        std::fs::create_dir(folder.join(FILES[1])).unwrap();
+        (0..2).for_each(|_| assert!(Identity::raise_format(folder, newest).is_err()));
+
+        std::fs::remove_dir(folder.join(FILES[1])).unwrap();
+        Identity::raise_format(folder, newest).unwrap();
+        assert_eq!(FILES.map(|name| Identity::format_in(&folder.join(name))), [Some(newest); 2]);
     }
 }

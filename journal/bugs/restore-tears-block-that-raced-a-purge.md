@@ -13,8 +13,8 @@
 **A link that is written again.** Format 11 has not recorded which of two writes saved a link. But inverses arrive in order. So the earlier write was on its way if the link was spared more often than it was added after the moment,
 or if the purge ended with the link neither spared nor deleted. The tests are `a_link_that_raced_a_clear_and_was_written_again_outlives_it_in_format_11` and the one after it.
 
-**What is certain the other way.** The link goes if its next change is a delete that was decided by the moment, as the purge's own is. So it does if it was never spared and the purge has not ended, since a covered moment's inverses have all arrived.
-Without those two rules, every moment within a large purge of recent links would be refused.
+**What is certain the other way.** The link goes if the backup had finished a round since its write, or if its next change is a delete that was decided by the moment, as the purge's own is. So it does if it was never spared and the purge has not ended, since a covered moment's inverses have all arrived.
+Without those rules, every moment within a large purge of recent links would be refused.
 
 **What cannot be told.** Otherwise a restore refuses the moment, and names [the nearest exact ones](restored-ttl-grows-by-pause.md). With `--inexact`, the link is judged by its time.
 `a_moment_of_format_11_is_refused_if_a_link_raced_a_whole_clear_and_was_deleted_later` tests that. These two histories leave the same records on both shards, since a backup saves only the ordering side of a link:

@@ -157,7 +157,13 @@ fn adds_race_a_clear(env: &TestEnv, format: u8, is_written_twice: bool) -> (u64,
 
 fn check_adds_that_race_a_clear(race: Race<4>, format: u8) {
     let (env, moment, [group, new, twice, later]) = race.in_format(format);
-    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    let mut place = "place";
+    if format == 11 {
+        // Of the old link that was written again, nothing shows which write was spared. The racing ones are certain.
+        refuse_inexact(&env, moment, ": 1 of the links,");
+        place = "place --inexact";
+    }
+    let (_server, mut restored) = restored_at(&env, place, Some(moment));
     assert_eq!((restored.data(new), restored.data(later)), (Some("new".into()), None));
     assert_eq!(
         links(&mut restored, group, "members"),

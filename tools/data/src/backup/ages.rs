@@ -137,6 +137,12 @@ impl Pace {
         self.rounds.get(next).map_or(self.pauses.len(), |it| it.pauses)
     }
 
+    /// The inverses of the writes before the returned time had arrived by `time`, since a round waits for them before the next begins.
+    pub fn delivered_by(&self, time: Time) -> Time {
+        let mut earlier = self.rounds.iter().rev().skip_while(|it| it.settled > time);
+        earlier.nth(1).map(|it| it.settled).unwrap_or_default()
+    }
+
     pub fn start_of_pause(&self, number: usize) -> Time {
         self.pauses[number]
     }
@@ -242,5 +248,11 @@ mod tests {
         let changes = [(90, 0), (99, 0), (101, 1), (103, 2), (122, 2), (124, 3)];
         assert_eq!(changes.map(|(time, rounds)| pace.pauses_before(at(time), rounds)), [0, 1, 1, 1, 2, 2]);
         assert_eq!(pace.start_of_pause(1), at(102));
+    }
+
+    #[test]
+    fn a_round_vouches_for_the_inverses_before_it_once_the_next_has_begun() {
+        let pace = pace_of(&[100, 102, 123]);
+        assert_eq!([101, 102, 122, 130].map(|time| pace.delivered_by(at(time))), [0, 100, 100, 102].map(at));
     }
 }

@@ -74,7 +74,7 @@ impl fmt::Display for Guesses {
         ];
         let phrases = self.kinds.iter().zip(doubts).filter(|((count, _), _)| *count > 0).map(
             |((count, example), (kind, doubt))| {
-                format!("{} {kind}, such as {example}, {doubt}", HumanCount(*count))
+                format!("{} of the {kind}, such as {example}, {doubt}", HumanCount(*count))
             },
         );
         formatter.write_str(&Vec::from_iter(phrases).join("; and "))

@@ -23,6 +23,8 @@ pub struct OpenPurges {
     by_id: HashMap<Id, Vec<OpenPurge>>,
     /// By sender and destination, the first version whose inverse arrived after the moment.
     on_their_way: HashMap<(Shard, Shard), Version>,
+    /// By sender, a time before which every write's inverse had arrived by the moment.
+    delivered: Vec<Time>,
 }
 
 #[derive(Default)]
@@ -62,7 +64,9 @@ pub struct LinkWrites {
 
 impl OpenPurges {
     pub fn read(history: &History, boundary: &Boundary) -> Result<OpenPurges> {
-        let mut all = OpenPurges::default();
+        let delivered =
+            (0..history.manifest.shards).map(|shard| history.pace(shard).delivered_by(boundary.time));
+        let mut all = OpenPurges { delivered: delivered.collect(), ..OpenPurges::default() };
         for part in history.for_each_shard(|shard| OpenPurges::of_shard(history, shard, boundary))? {
             all.by_id.extend(part.by_id);
             all.on_their_way.extend(part.on_their_way);
@@ -155,7 +159,10 @@ impl OpenPurges {
         let was_not_found = purge.has_ended_later && spared.unwrap_or(0) == 0 && !writes.has_later_delete;
         if spared.unwrap_or(0) > writes.later_adds || was_not_found {
             certain(false)
-        } else if writes.is_deleted_anyway || (spared.is_none() && purge.ended.is_none()) {
+        } else if time < self.delivered[usize::from(from)]
+            || writes.is_deleted_anyway
+            || (spared.is_none() && purge.ended.is_none())
+        {
             certain(true)
         } else {
             Doom { is_doomed: time <= purge.began, doubt: Some((time.max(purge.began), purge.ended)) }

@@ -292,6 +292,36 @@ fn a_backup_counts_and_caps_as_if_a_late_block_had_come_before_the_writes_that_i
 }
 
 #[test]
+fn a_late_increment_starts_a_counter_again_that_the_view_has_yet_to_clear() {
+    let mut scene = Scene::new(0);
+    let shard = scene.shard;
+    let is_elsewhere =
+        |id: &u64| scene.db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {id}")).0 != shard;
+    let coordinator = (0..).find(is_elsewhere).unwrap();
+    scene.db.call::<()>("LINK.DEFINE inbox");
+    scene.db.write_all((1..=3).map(|n| format!("LINK.ADD {PERSON} inbox {n} TIME 100 DATA old")));
+    scene.db.write_all([
+        format!("LINK.CLEAR {PERSON} inbox"),
+        format!("SHARD.PAUSE {shard} 30000"),
+        format!("LINK.INCR {PERSON} inbox 2 5"),
+    ]);
+    let (_server, mut restored) = scene.back_up_without_pause(move |db, number| {
+        db.write(&format!("SHARD.OPENCUT {shard} {number}"));
+        let block = [
+            format!("OBJ.PUT {coordinator} user name ONCE late"),
+            format!("LINK.INCR {PERSON} inbox 1 1"),
+            format!("LINK.INCR {PERSON} inbox 2 1"),
+        ];
+        eventually("the block is made", || db.block::<redis::Value>(&block).is_ok());
+    });
+    for db in [&mut restored, &mut scene.db] {
+        let links = db.call::<crate::harness::List>(&format!("LINK.RANGE {PERSON} inbox 0 10 FRESH")).2;
+        assert!(links.ends_with(&[(2, 6, String::new()), (1, 1, String::new())]), "{links:?}");
+    }
+    assert_eq!(count(&mut restored, PERSON, "inbox"), 2);
+}
+
+#[test]
 fn a_restored_object_has_the_time_that_it_had_left_also_after_a_late_block() {
     const HOUR: u64 = 3_600_000;
     let mut scene = Scene::new(0);

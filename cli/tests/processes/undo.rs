@@ -345,6 +345,30 @@ fn a_later_write_that_a_clock_dates_before_the_window_s_end_is_left_alone() {
 }
 
 #[test]
+fn a_counter_that_was_started_again_is_restored_and_undone_as_any_other_write() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE badge");
+    let _backup = start_backup(&env, "");
+    db.write_all((1..=3).map(|id2| format!("LINK.ADD 1 badge {id2} TIME 100 DATA old")));
+    let shard = db.call::<(u16, redis::Value, redis::Value)>("LOCATE 1").0;
+    let counters = |db: &mut Client| db.call::<List>("LINK.RANGE 1 badge 0 10 FRESH").2;
+    let from = now();
+    db.write_all(["LINK.CLEAR 1 badge".into(), format!("SHARD.PAUSE {shard} 30000")]);
+    assert_eq!(db.write("LINK.INCR 1 badge 1 1").0, 1);
+    let to = now();
+    assert_eq!(db.write("LINK.INCR 1 badge 2 7").0, 7);
+    db.write(&format!("SHARD.PAUSE {shard} 0"));
+    await_covered(&env, "place", to);
+
+    let (_second, mut restored) = crate::backup_continuous::restored_at(&env, "place", Some(to));
+    assert_eq!(counters(&mut restored), [(1, 1, String::new())]);
+    env.run(&undo(from, to, &env.address()));
+    assert_eq!(counters(&mut db), [(3, 100, "old".into()), (1, 100, "old".into()), (2, 7, String::new())]);
+}
+
+#[test]
 fn a_window_of_format_11_is_refused_and_one_after_the_migration_is_undone() {
     let env = TestEnv::new();
     let [old_from, old_to] = crate::fixtures::unpack_expiring_objects(&env);

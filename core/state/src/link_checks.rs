@@ -71,7 +71,10 @@ impl ScratchLists<'_> {
             LinkEdit::Add { time, .. } | LinkEdit::AddIf { time, .. } | LinkEdit::AddWith { time, .. } => {
                 self.set(link, time.or(Some(now)))?
             }
-            LinkEdit::Increment(delta) => self.set(link, Some(incremented(old_time.unwrap_or(0), delta)))?,
+            LinkEdit::Increment(delta) => {
+                let count = if self.is_reset(Key::list(id1, kind.id), id2)? { None } else { old_time };
+                self.set(link, Some(incremented(count.unwrap_or(0), delta)))?
+            }
             LinkEdit::Delete => self.set(link, None)?,
             LinkEdit::Retype(new_kind) => {
                 self.set(link, None)?;
@@ -87,6 +90,12 @@ impl ScratchLists<'_> {
         let mut sides = both_directions(link, None);
         sides.retain(|side| self.stored.is_local(side.list.id));
         sides.into_iter().map(|side| (side.list, side.id2))
+    }
+
+    /// A link that the block has written is newer than any purge.
+    fn is_reset(&self, list: Key, id2: Id) -> Result<bool> {
+        let is_written = self.lists.get(&list).is_some_and(|list| list.written.contains_key(&id2));
+        Ok(!is_written && self.stored.is_reset(list, id2)?)
     }
 
     fn time_of(&self, list: Key, id2: Id) -> Result<Option<u64>> {

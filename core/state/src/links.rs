@@ -179,7 +179,7 @@ impl Applier<'_> {
     }
 
     fn find_counter(&self, list: Key, id2: Id) -> Result<Option<(u64, Bytes)>> {
-        let found = self.find_link(list, id2)?;
+        let found = if self.is_reset(list, id2)? { None } else { self.find_link(list, id2)? };
         fail::fail_point!("increment-drops-data", |_| Ok(found
             .as_ref()
             .map(|(time, _)| (*time, Bytes::new()))));

@@ -3,6 +3,7 @@
 use liana_engine::Result;
 use liana_model::command::{InverseWrite, ObjectEdit, OutboxPayload, Outcome, Refusal};
 use liana_model::feed_row::Mark;
+use liana_model::format::Format;
 use liana_model::purge::{Purge, PurgeCursor, PurgeDelete, PurgeStep, PurgeTarget};
 use liana_model::{Id, Key, ShardId, Version};
 
@@ -77,6 +78,16 @@ impl Applier<'_> {
         if self.purges.is_purging(id) {
             self.mark_next_change(Mark::Spared);
         }
+    }
+
+    /// Whether an increment must take the link for absent, because a purge has yet to delete it. The increment saves the link from
+    /// that purge, so it would otherwise keep the old count.
+    pub fn is_reset(&self, list: Key, id2: Id) -> Result<bool> {
+        fail::fail_point!("cleared-counter-counts-on", |_| Ok(false));
+        let Some(purge) = self.purges.newest_of(list).filter(|_| self.applied.format >= Format::EXACT) else {
+            return Ok(false);
+        };
+        Ok(self.link_version(list, id2)?.is_some_and(|version| !is_newer_than_purge(version, purge)))
     }
 
     pub fn apply_purge_steps(&mut self, steps: Vec<PurgeStep>) -> Result<()> {

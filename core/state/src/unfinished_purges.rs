@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use liana_engine::{CopyPrefix, Read, Result, Space, decode, keys};
 use liana_model::origin::Origin;
 use liana_model::purge::Purge;
-use liana_model::{Id, Version};
+use liana_model::{Id, Key, Version};
 
 /// Objects wait to expire while a shard has this many of their purges. The limit is apart from that of the clients' purges.
 const MAX_EXPIRY_PURGES: usize = 65_536;
@@ -61,6 +61,12 @@ impl Purges {
     pub(crate) fn note_ended(&mut self, version: Version, id: Id) {
         self.by_id.remove(&(id, version));
         self.origins.remove(&version);
+    }
+
+    /// The version of the newest purge of this list, if it has any.
+    pub(crate) fn newest_of(&self, list: Key) -> Option<Version> {
+        let mut of_id = self.by_id.range((list.id, 0)..=(list.id, Version::MAX)).map(|&(_, version)| version);
+        of_id.rfind(|version| self.unfinished[version].target.kind.is_none_or(|kind| kind == list.kind))
     }
 
     /// Whether some list of this id is being purged.

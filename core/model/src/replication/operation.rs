@@ -250,7 +250,8 @@ pub enum LinkEdit {
         /// After the add, the list loses the links that [exceed](crate::list::excess) this cap. The type has no inverse.
         keep: Option<u64>,
     },
-    /// [Adds](crate::list::incremented) to the link's time, which is 0 if the link is absent. The type has no inverse.
+    /// [Adds](crate::list::incremented) to the link's time, which is 0 if the link is absent, or a purge has yet to
+    /// delete it. The type has no inverse.
     Increment(i64),
     /// Changes nothing, and refuses its block unless the link is as expected. It cannot be outside a block.
     Check {

@@ -1,6 +1,6 @@
 //! What a write to a link means, given the lists that it finds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, Operation};
@@ -12,7 +12,7 @@ use super::model::Model;
 use super::outbox::ListEdit;
 
 impl Model {
-    /// Returns the write's result, its edits on the near shard, and those on the far one.
+    /// Returns the write's result, its edits on the near shard, and those on the far one. See [`Model::is_reset`].
     pub(super) fn plan_link_write<'a>(
         &self,
         write: WriteId,
@@ -20,6 +20,7 @@ impl Model {
         link @ (id1, kind, id2): (Id, LinkType, Id),
         edit: &LinkEdit,
         links_of: impl Fn(Key) -> &'a [Link],
+        is_reset: bool,
     ) -> (u64, Vec<ListEdit>, Vec<ListEdit>) {
         // The near shard decides by its own lists, but a delete may still find the link on the far one. A list and its
         // inverse disagree only after data was lost.
@@ -47,8 +48,9 @@ impl Model {
                 ((!found).into(), list_edits(link, added(time)).chain(deletes).collect())
             }
             LinkEdit::Increment(delta) => {
-                let old =
-                    old.unwrap_or_else(|| self.registry.link(0, id2, b"").expect("this write has that data"));
+                let old = old
+                    .filter(|_| !is_reset)
+                    .unwrap_or_else(|| self.registry.link(0, id2, b"").expect("this write has that data"));
                 let time = (i128::from(old.time) + i128::from(delta)).clamp(0, i64::MAX.into()) as u64;
                 (time, set(Some(Link { time, ..old })))
             }
@@ -66,6 +68,7 @@ impl Model {
     /// Runs the writes that the coordinator orders on copies of its lists.
     pub(super) fn link_checks_hold(&self, shard: ShardId, writes: &[WriteId]) -> bool {
         let mut lists = BTreeMap::<Key, Vec<Link>>::new();
+        let mut written = BTreeSet::new();
         for &write in writes {
             let Operation::Link { id1, kind, id2, ref edit } = self.registry.writes[write].operation else {
                 continue;
@@ -75,13 +78,17 @@ impl Model {
             }
             let stored = |list| self.items.latest(list).links();
             let links_of = |list| lists.get(&list).map_or(stored(list), Vec::as_slice);
-            let (result, edits, _) = self.plan_link_write(write, shard, (id1, kind, id2), edit, links_of);
+            let named = (Key::list(id1, kind.id), id2);
+            let is_reset = !written.contains(&named) && self.is_reset(shard, named);
+            let (result, edits, _) =
+                self.plan_link_write(write, shard, (id1, kind, id2), edit, links_of, is_reset);
             if *edit == (LinkEdit::Check { exists: result == 0 }) {
                 return false;
             }
             for ListEdit { list, id2, link, .. } in edits.into_iter().filter(|edit| edit.applies) {
                 let links = lists.entry(list).or_insert_with(|| stored(list).to_vec());
                 *links = with_link(links, id2, link);
+                written.insert((list, id2));
             }
         }
         true

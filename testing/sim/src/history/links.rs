@@ -59,11 +59,11 @@ impl Model {
         edit: LinkEdit,
     ) -> Effect {
         let is_check = matches!(edit, LinkEdit::Check { .. });
-        let (result, near_edits, far_edits) =
-            self.plan_link_write(write, shard, (id1, kind, id2), &edit, |list| {
-                self.items.latest(list).links()
-            });
         let named = Key::list(id1, kind.id);
+        let (links_of, is_reset) =
+            (|list| self.items.latest(list).links(), self.is_reset(shard, (named, id2)));
+        let (result, near_edits, far_edits) =
+            self.plan_link_write(write, shard, (id1, kind, id2), &edit, links_of, is_reset);
         let version = self.next_version(shard);
         let mut effect = Effect { result, is_check, pending: far.is_some(), ..Effect::default() };
         self.apply_edits(&near_edits, named, version, &mut effect);

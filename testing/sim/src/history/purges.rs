@@ -32,6 +32,12 @@ impl Model {
         self.purges.unfinished.values().map(|purge| purge.doomed.len()).sum()
     }
 
+    /// Whether an increment counts this link from 0, since it is doomed.
+    pub(super) fn is_reset(&self, shard: ShardId, link: ListedLink) -> bool {
+        self.shards[usize::from(shard)].format >= Some(Format::EXACT)
+            && self.purges.unfinished.values().any(|purge| purge.doomed.contains(&link))
+    }
+
     /// How many objects have yet to expire, on the shards whose logs the model follows.
     pub fn expiring_objects(&self) -> usize {
         self.deadlines

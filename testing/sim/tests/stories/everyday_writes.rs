@@ -2,6 +2,8 @@
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
+use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 use liana_sim::clients::{FRIEND, LIKES, Read, Reply, TAG};
 use liana_sim::world::Latencies;
@@ -62,6 +64,72 @@ fn an_increment_moves_a_link_with_its_data_between_the_ends_of_a_long_list() -> 
         let reply = cluster.write(FAR.follower, link(id, TAG, 100, LinkEdit::Increment(delta)))?;
         assert_eq!(reply.parts()[0], Reply::Integer(time));
         cluster.read(FAR.follower, Read::whole(Key::list(id, TAG.id)))?;
+    }
+    Ok(())
+}
+
+/// A list of counters that a purge takes a minute to reach the end of.
+fn start_with_counters(format: Format) -> Checked<(Cluster, Id)> {
+    let mut setup = in_format(format, three_regions());
+    setup.leader.purge_links_per_tick = 1;
+    let (mut cluster, id) = start_cluster(setup)?;
+    pipeline(&mut cluster, (1..=1000).map(|n| link(id, TAG, n, add(100 + n))));
+    cluster.run_for(SECOND)?;
+    Ok((cluster, id))
+}
+
+fn count_up(cluster: &mut Cluster, id: Id, delta: i64) -> Checked<Reply> {
+    Ok(cluster.write(FAR.follower, link(id, TAG, 1000, LinkEdit::Increment(delta)))?.parts()[0].clone())
+}
+
+#[test]
+fn a_counter_that_a_clear_a_purge_or_an_expiry_has_yet_to_delete_starts_again() -> Checked {
+    let purge = |id, kind| Operation::Purge(PurgeTarget { id, kind });
+    for (format, counts) in [(Format::STRICT, [1101, 1103]), (Format::EXACT, [1, 3])] {
+        for reset in 0..3 {
+            let (mut cluster, id) = start_with_counters(format)?;
+            save(
+                &mut cluster,
+                HOME.follower,
+                [purge(id, Some(TAG.id)), purge(id, None), story(id, 1)][reset].clone(),
+            )?;
+            cluster.run_for(2 * SECOND)?;
+            for (delta, count) in (1..).zip(counts) {
+                assert_eq!(count_up(&mut cluster, id, delta)?, Reply::Integer(count), "{format} {reset}");
+            }
+            assert!(cluster.run_until(300 * SECOND, |cluster| cluster.model.doomed_links() == 0)?);
+            assert_eq!(count_up(&mut cluster, id, 3)?, Reply::Integer(counts[1] + 3));
+            cluster.audit()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_clear_of_another_list_resets_no_counter_and_a_second_purge_resets_it_again() -> Checked {
+    let (mut cluster, id) = start_with_counters(NEW_FORMAT)?;
+    pipeline(&mut cluster, (2001..=2100).map(|n| link(id, LIKES, n, add(n))));
+    cluster.run_for(2 * SECOND)?;
+    for (kind, delta, count) in [(Some(LIKES.id), 1, 1101), (Some(TAG.id), 2, 2), (None, 3, 3)] {
+        save(&mut cluster, HOME.follower, Operation::Purge(PurgeTarget { id, kind }))?;
+        assert_eq!(count_up(&mut cluster, id, delta)?, Reply::Integer(count));
+    }
+    Ok(())
+}
+
+/// The counter falls to the end of its list, so the cap deletes it. One that the block has written first counts on.
+#[test]
+fn a_check_sees_that_an_increment_of_its_block_has_started_a_counter_again() -> Checked {
+    for is_written_first in [false, true] {
+        let (mut cluster, id) = start_with_counters(NEW_FORMAT)?;
+        save(&mut cluster, HOME.follower, Operation::Purge(PurgeTarget { id, kind: Some(TAG.id) }))?;
+        let writes = [
+            link(id, TAG, if is_written_first { 1000 } else { 999 }, add(5000)),
+            link(id, TAG, 1000, LinkEdit::Increment(1)),
+            link(id, TAG, 2000, add_with(2000, false, Some(500))),
+            link(id, TAG, 1000, LinkEdit::Check { exists: is_written_first }),
+        ];
+        assert_eq!(cluster.write(HOME.follower, block(writes))?.code(), None);
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ pub struct Redo<'c> {
     link_types: &'c [LinkType],
     /// Each object's type and row.
     objects: BTreeMap<Id, Option<(String, Row)>>,
-    /// The saved sides, each with whether it is doomed. A retype can still move a doomed link.
+    /// The saved sides, each with whether it is doomed. A retype can still move a doomed link, but an increment starts it again.
     links: BTreeMap<LinkKey<'c>, Option<(Link, bool)>>,
     /// The lists that an add with `KEEP` names, by their id1 and type.
     capped: BTreeMap<(Id, &'c str), CappedList>,
@@ -141,16 +141,16 @@ impl<'c> Redo<'c> {
         for side in old {
             found = found.or(self.links.insert(side, None).flatten());
         }
-        let found = found.map(|(link, _)| link);
         let value = match write.operation.as_str() {
             "link" | "linknx" => Some(write.link.clone()),
             // The shard's own result may include increments that the cut does not.
             operation @ ("incr" | "decr") => {
                 let delta = i64::try_from(write.link.time)? * if operation == "decr" { -1 } else { 1 };
-                let link = found.unwrap_or(Link { time: 0, ..write.link.clone() });
+                let counter = found.filter(|(_, is_doomed)| !is_doomed);
+                let link = counter.map_or(Link { time: 0, ..write.link.clone() }, |(link, _)| link);
                 Some(Link { time: incremented(link.time, delta), ..link })
             }
-            _ => found,
+            _ => found.map(|(link, _)| link),
         };
         if let Some(value) = value {
             self.links.extend(new.into_iter().map(|side| (side, Some((value.clone(), false)))));

@@ -24,10 +24,12 @@ use liana_engine::{Space, WriteBatch};
 use liana_model::Version;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
 use liana_model::feed_row::{self, Cause, Trailer};
+use liana_model::format::Format;
 
 use super::StateMachine;
 use super::applier::Applier;
 use super::feed_state::{FeedWriter, Segment};
+use super::row_versions::versioned;
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
 /// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.
@@ -70,6 +72,9 @@ impl Applier<'_> {
         let has_dropped = self.drop_old_segments(retention);
         if has_closed || has_dropped {
             match self.feed.trimmed_marks {
+                last if self.applied.format >= Format::EXACT => self
+                    .rows
+                    .save(self.prefix.feed_segments(), &versioned(Format::EXACT, (&self.feed.closed, last))),
                 Some(last) => self.rows.save(self.prefix.feed_segments(), &(&self.feed.closed, last)),
                 None => self.rows.save(self.prefix.feed_segments(), &self.feed.closed),
             }

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
-use liana_engine::{CopyPrefix, Read, Result, Space, decode};
+use liana_engine::{CopyPrefix, Read, Result, Space};
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedRetention};
 use liana_model::feed_row::{Cause, Mark};
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
+
+use super::row_versions::Fields;
 
 /// The part of the feed's bookkeeping that every write changes. It is saved with the state machine's other counters.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -66,9 +68,10 @@ impl FeedWriter {
         let Some(row) = engine.get(Space::Graph, &prefix.feed_segments())? else {
             return Ok(FeedWriter::default());
         };
-        let (closed, trimmed_marks) = match decode(&row) {
-            Ok((closed, trimmed_marks)) => (closed, Some(trimmed_marks)),
-            Err(_) => (decode(&row)?, None),
+        let mut fields = Fields(&row);
+        let (closed, trimmed_marks) = match fields.version()? {
+            Some(_) => fields.take()?,
+            None => (fields.take()?, fields.take_if_any()?),
         };
         Ok(FeedWriter { closed, trimmed_marks, ..FeedWriter::default() })
     }

@@ -66,6 +66,7 @@ mod pipeline;
 pub mod prefetch;
 pub(crate) mod purges;
 pub mod read;
+mod row_versions;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -101,6 +102,7 @@ pub use self::outbox_cursor::OutboxCursor;
 use self::pause::Pause;
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
+use self::row_versions::Fields;
 pub use self::unfinished_purges::Purges;
 use self::upcoming_ids::UpcomingIds;
 
@@ -112,7 +114,8 @@ pub const MAX_COST: usize = 512 << 10;
 /// The state machine's counters. They are one row, which every entry rewrites.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct AppliedState {
-    /// The newest format of any entry applied. It alone decides what the state machine writes.
+    /// The newest format of any entry applied. It alone decides what the state machine writes, and it is
+    /// this row's [version](row_versions).
     format: Format,
     history: HistoryId,
     /// The nonce of the primary that proposed the last entry with a payload.
@@ -137,8 +140,8 @@ struct AppliedState {
     /// On the catalog's shard, the catalog's last version of format 10 or later. It follows the other fields in the row.
     #[serde(skip)]
     catalog_version: Version,
-    /// From format 10 on, the [checksum](outbox_backlog::checksum) of the backlogs. It follows `catalog_version`, and the row
-    /// leaves out whichever of the two would end it with 0.
+    /// From format 10 on, the [checksum](outbox_backlog::checksum) of the backlogs. It follows `catalog_version`. Up to
+    /// format 12, the row leaves out the fields that would end it with 0.
     #[serde(skip)]
     backlog_checksum: u64,
     /// From format 11 on, how far the last entry's [time](liana_model::origin) is ahead of its primary's clock. It follows
@@ -152,21 +155,20 @@ impl AppliedState {
         let Some(row) = engine.get(Space::Graph, &prefix.applied_state())? else {
             return Ok(Self::default());
         };
-        if let Ok((state, catalog_version, backlog_checksum, lead_us)) = decode(&row) {
-            return Ok(AppliedState { catalog_version, backlog_checksum, lead_us, ..state });
-        }
-        if let Ok((state, catalog_version, backlog_checksum)) = decode(&row) {
-            return Ok(AppliedState { catalog_version, backlog_checksum, ..state });
-        }
-        match decode(&row) {
-            Ok((state, catalog_version)) => Ok(AppliedState { catalog_version, ..state }),
-            Err(_) => decode(&row),
-        }
+        let mut fields = Fields(&row);
+        let state: AppliedState = fields.take()?;
+        let [catalog_version, backlog_checksum, lead_us] = if state.format >= Format::EXACT {
+            fields.take()?
+        } else {
+            [fields.take_if_any()?, fields.take_if_any()?, fields.take_if_any()?]
+                .map(Option::unwrap_or_default)
+        };
+        Ok(AppliedState { catalog_version, backlog_checksum, lead_us, ..state })
     }
 
     fn save(&self, prefix: CopyPrefix, batch: &mut WriteBatch) {
         match (self.catalog_version, self.backlog_checksum) {
-            (version, checksum) if self.lead_us > 0 => {
+            (version, checksum) if self.lead_us > 0 || self.format >= Format::EXACT => {
                 batch.save(Space::Graph, prefix.applied_state(), &(self, version, checksum, self.lead_us))
             }
             (0, 0) => batch.save(Space::Graph, prefix.applied_state(), self),
@@ -244,7 +246,7 @@ impl StateMachine {
         engine: &dyn Read,
         prefix: CopyPrefix,
     ) -> Result<(FeedId, Version, FailoverLog)> {
-        let applied: AppliedState = load(engine, &prefix.applied_state())?.unwrap_or_default();
+        let applied = AppliedState::load(engine, prefix)?;
         let feed_end = applied.feed.info.last;
         let last_purge = Purges::read(engine, prefix)?.unfinished.into_keys().next_back();
         let link_types = engine.get(Space::Graph, &prefix.item(Key::CATALOG))?.unwrap_or_default();

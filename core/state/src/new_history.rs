@@ -114,7 +114,7 @@ impl StateMachine {
             }
             if cursor.received < end.sequence {
                 let skipped = OutboxCursor { received: end.sequence, follows_first_numbers: false, ..cursor };
-                batch.put(Space::Graph, key, skipped.encode());
+                batch.put(Space::Graph, key, skipped.encode(self.applied.format));
                 self.applied.highest_cursor = self.applied.highest_cursor.max(end.sequence);
                 self.request_removals(end, batch);
             }

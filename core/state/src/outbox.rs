@@ -214,7 +214,7 @@ impl Applier<'_> {
             }
             self.set_origin(None);
             self.save_late_writes(late);
-            self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
+            self.rows.put(self.prefix.outbox_cursor(from), cursor.encode(self.applied.format));
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }
         let outcome = self.confirmation(&cursor, versions, needs_data);

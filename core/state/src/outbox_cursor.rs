@@ -2,11 +2,14 @@
 
 use std::ops::Deref;
 
-use liana_engine::{Result, decode};
+use liana_engine::Result;
 use liana_model::Version;
 use liana_model::command::{BareMove, Lineage};
+use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use serde::{Deserialize, Serialize};
+
+use super::row_versions::{Fields, versioned};
 
 /// How far a destination has applied the inverse writes of one source.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -23,10 +26,10 @@ pub struct OutboxCursor {
     #[serde(skip)]
     pub source: Option<ShardPosition>,
     /// Only renumbered writes have come since the jump, and `received_before_jump` has followed their first numbers. The
-    /// rest of them may be renumbered again, so the next jump keeps it. If this is set, it follows `source` in the row.
+    /// rest of them may be renumbered again, so the next jump keeps it. It follows `source` in the row.
     #[serde(skip)]
     pub follows_first_numbers: bool,
-    /// The last move of the source's present history that came without its link. If there is one, it ends the row.
+    /// The last move of the source's present history that came without its link. It ends the row.
     #[serde(skip)]
     pub bare_move: Option<BareMove>,
 }
@@ -35,18 +38,25 @@ impl OutboxCursor {
     /// An absent row gives the cursor of a source that has delivered nothing.
     pub fn decode(row: Option<impl Deref<Target = [u8]>>) -> Result<OutboxCursor> {
         let Some(row) = row else { return Ok(OutboxCursor::default()) };
-        match postcard::take_from_bytes(&row) {
-            Ok(((cursor, position), rest)) => {
-                let follows_first_numbers = rest.first() == Some(&1);
-                let bare_move = rest.get(1..).filter(|rest| !rest.is_empty()).map(decode).transpose()?;
-                Ok(OutboxCursor { source: Some(position), follows_first_numbers, bare_move, ..cursor })
-            }
-            Err(_) => decode(&row),
-        }
+        let mut fields = Fields(&row);
+        let (cursor, source, follows_first_numbers, bare_move) = match fields.version()? {
+            Some(_) => fields.take()?,
+            None => (
+                fields.take()?,
+                fields.take_if_any()?,
+                fields.take_if_any()? == Some(true),
+                fields.take_if_any()?,
+            ),
+        };
+        Ok(OutboxCursor { source, follows_first_numbers, bare_move, ..cursor })
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
+    pub(super) fn encode(&self, format: Format) -> Vec<u8> {
         let row = match (self.source, self.bare_move) {
+            (source, bare_move) if format >= Format::EXACT => postcard::to_stdvec(&versioned(
+                Format::EXACT,
+                (self, source, self.follows_first_numbers, bare_move),
+            )),
             (Some(position), Some(bare_move)) => {
                 postcard::to_stdvec(&(self, position, self.follows_first_numbers, bare_move))
             }

@@ -1,15 +1,16 @@
-//! Makes the numbers in the [outbox](super::outbox) depend on the log's commands alone, and not on their outcomes.
+//! In formats 10 to 12, makes the numbers in the [outbox](super::outbox) depend on the log's commands alone, and not on their outcomes.
 //!
 //! A command that is refused, or finds nothing to do, puts an empty inverse write in the place of each row that it would
 //! have made. Nobody waits for those, so they go with the next delivery or heartbeat.
 //!
-//! The numbers are part of format 10, whose first release decided a damaged copy's log again.
+//! Format 10's first release needed that, since it decided a damaged copy's log again. No recovery does so now.
 
 use std::collections::BTreeSet;
 
 use liana_engine::Result;
 use liana_model::ShardId;
 use liana_model::command::{InverseWrite, Operation, OutboxPayload};
+use liana_model::format::Format;
 use liana_model::pipeline::Handling;
 use smallvec::SmallVec;
 
@@ -26,6 +27,7 @@ impl Applier<'_> {
         let inverse_from_here =
             |(shard, inverse): (ShardId, Option<ShardId>)| inverse.filter(|_| shard == own);
         match (handling, operation) {
+            _ if !self.pads_outbox() => Destinations::new(),
             (Handling::Relayed { to, .. }, _) => [to].into_iter().collect(),
             (_, Operation::Block(block)) => {
                 let shards = block.0.iter().map(|write| write.shards(self.topology));
@@ -56,8 +58,12 @@ impl Applier<'_> {
     pub fn pad_outbox(&mut self, to: ShardId) {
         // Only a faulty peer names a destination that fails these checks.
         let own = self.prefix.shard;
-        if !self.applied.has_old_rules() && to != own && self.holds_ids(own) && self.holds_ids(to) {
+        if self.pads_outbox() && to != own && self.holds_ids(own) && self.holds_ids(to) {
             self.push_to_outbox(to, OutboxPayload::Inverse(InverseWrite::default()));
         }
+    }
+
+    fn pads_outbox(&self) -> bool {
+        (Format::SAFEGUARDS..Format::EXACT).contains(&self.applied.format)
     }
 }

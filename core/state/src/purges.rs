@@ -9,6 +9,7 @@ use liana_model::{Id, Key, ShardId, Version};
 
 use super::applier::Applier;
 use super::assignments::{LinkId, both_directions};
+use super::row_versions::versioned;
 use super::unfinished_purges::Purges;
 use super::{OutboxCursor, StateMachine};
 
@@ -66,6 +67,9 @@ impl Applier<'_> {
         fail::fail_point!("purge-not-saved", |_| ());
         let (key, is_expiry) = (self.prefix.purge(version), self.purges.of_expiries.contains(&version));
         match self.purges.origins.get(&version) {
+            origin if self.applied.format >= Format::EXACT => {
+                self.rows.save(key, &versioned(Format::EXACT, (purge, is_expiry, origin)))
+            }
             Some(origin) => self.rows.save(key, &(purge, is_expiry, origin)),
             None if is_expiry => self.rows.save(key, &(purge, is_expiry)),
             None => self.rows.save(key, &purge),

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_engine::{CopyPrefix, Read, Result, Space, decode, keys};
+use liana_engine::{CopyPrefix, Read, Result, Space, keys};
 use liana_model::origin::Origin;
 use liana_model::purge::Purge;
 use liana_model::{Id, Key, Version};
+
+use super::row_versions::Fields;
 
 /// Objects wait to expire while a shard has this many of their purges. The limit is apart from that of the clients' purges.
 const MAX_EXPIRY_PURGES: usize = 65_536;
@@ -15,9 +17,9 @@ const MAX_EXPIRY_PURGES: usize = 65_536;
 pub struct Purges {
     /// By their versions, and so oldest first.
     pub unfinished: BTreeMap<Version, Purge>,
-    /// Those that an expiry has begun. Their rows end in one more field.
+    /// Those that an expiry has begun.
     pub(crate) of_expiries: BTreeSet<Version>,
-    /// The origins of those that began in format 11 or later. Their rows end in both fields.
+    /// The origins of those that began in format 11 or later.
     pub(crate) origins: BTreeMap<Version, Origin>,
     by_id: BTreeSet<(Id, Version)>,
     /// How many commands with steps this replica has applied since it was opened.
@@ -39,18 +41,18 @@ impl Purges {
 
     pub fn read(engine: &dyn Read, prefix: CopyPrefix) -> Result<Purges> {
         let mut rows = Vec::new();
-        let mut purges = Purges::default();
         engine.scan(Space::Graph, keys::borrow(&prefix.purges()), &mut |key, value| {
-            let version = keys::version_of_purge(key);
-            rows.push(decode(value).map(|purge| (version, purge)));
-            if let Ok((purge, rest)) = postcard::take_from_bytes::<Purge>(value) {
-                let (is_expiry, rest) = postcard::take_from_bytes(rest).unwrap_or((false, rest));
-                purges.of_expiries.extend(is_expiry.then_some(version));
-                purges.note_begun(version, purge.target.id, postcard::from_bytes(rest).ok());
-            }
+            rows.push(decode_row(value).map(|row| (keys::version_of_purge(key), row)));
             true
         })?;
-        Ok(Purges { unfinished: rows.into_iter().collect::<Result<_>>()?, ..purges })
+        let mut purges = Purges::default();
+        for row in rows {
+            let (version, (purge, is_expiry, origin)) = row?;
+            purges.unfinished.insert(version, purge);
+            purges.of_expiries.extend(is_expiry.then_some(version));
+            purges.note_begun(version, purge.target.id, origin);
+        }
+        Ok(purges)
     }
 
     pub(crate) fn note_begun(&mut self, version: Version, id: Id, origin: Option<Origin>) {
@@ -72,5 +74,14 @@ impl Purges {
     /// Whether some list of this id is being purged.
     pub(crate) fn is_purging(&self, id: Id) -> bool {
         !self.by_id.is_empty() && self.by_id.range((id, 0)..=(id, Version::MAX)).next().is_some()
+    }
+}
+
+/// A purge, whether an expiry has begun it, and its origin.
+fn decode_row(row: &[u8]) -> Result<(Purge, bool, Option<Origin>)> {
+    let mut fields = Fields(row);
+    match fields.version()? {
+        Some(_) => fields.take(),
+        None => Ok((fields.take()?, fields.take_if_any()? == Some(true), fields.take_if_any()?)),
     }
 }

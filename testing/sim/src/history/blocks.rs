@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockPart, digest_of_write};
 use liana_model::command::{Digest, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 
 use super::items::{Value, WriteId};
@@ -61,19 +62,23 @@ impl Model {
 
     /// Executes a part as the log gives it, because the model never saw it issued.
     pub(super) fn apply_logged_part(&mut self, shard: ShardId, part: BlockPart) {
-        let writes: Vec<_> =
+        let mut writes: Vec<_> =
             part.writes.iter().map(|(_, write)| self.registry.adopt(write.to_operation())).collect();
-        self.track_once_keys(shard, &part);
+        self.track_once_keys(shard, &part, &mut writes);
         self.apply_part(shard, &writes, part.is_retry);
     }
 
-    /// The retry of a write whose key is gone takes the same numbers as any other retry. Those then say nothing of the key,
-    /// so the key is looked up.
-    pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart) {
+    /// The retry of a write whose key is gone makes no row, so it is taken out of `writes`. In format 12 it takes the same
+    /// numbers as any other retry. Those then say nothing of the key, so the key is looked up.
+    pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart, writes: &mut Vec<WriteId>) {
         let Some(once) = part.once else { return };
         let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
         let keys = part.writes.iter().map(|&(index, _)| digest_of_write(once, index));
         if part.is_retry {
+            if self.shards[usize::from(shard)].format >= Some(Format::EXACT) {
+                let mut keys = keys.clone();
+                writes.retain(|_| keys.next().is_some_and(|key| self.has_part_key(shard, key)));
+            }
             let with_inverses =
                 keys.zip(&part.writes).filter(|(_, it)| it.1.shards(&self.topology).1.is_some());
             self.keys_to_look_up.extend(with_inverses.map(|(key, _)| key));

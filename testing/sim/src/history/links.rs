@@ -142,10 +142,10 @@ impl Model {
             outbox.done_before_jump = first_number.unwrap_or(outbox.done_before_jump);
             if number > base {
                 let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
-                if let (Pending::BlockPart { .. }, OutboxPayload::BlockPart(part)) =
-                    (&pending, &logged.payload)
+                if let (Pending::BlockPart { writes, .. }, OutboxPayload::BlockPart(part)) =
+                    (&mut pending, &logged.payload)
                 {
-                    self.track_once_keys(to, part);
+                    self.track_once_keys(to, part, writes);
                 }
                 follow_early_expiry(&mut pending, &logged.payload)?;
                 self.follow_superseded_move(&mut pending, &logged.payload);

@@ -161,7 +161,7 @@ impl Model {
             .range((shard, 0)..=(shard, ShardId::MAX))
             .filter(|(_, outbox)| !outbox.is_trimmed());
         for to in Vec::from_iter(waiting.map(|(&(_, to), _)| to)) {
-            self.pad(shard, to);
+            self.enqueue(shard, to, super::outbox::Pending::Retry);
         }
     }
 

@@ -1,9 +1,10 @@
-//! A write that is not made takes the outbox's numbers all the same, with empty rows.
+//! In format 12, a write that is not made takes the outbox's numbers all the same, with empty rows.
 
 use std::collections::BTreeSet;
 
 use liana_model::ShardId;
 use liana_model::command::Operation;
+use liana_model::format::Format;
 use liana_model::pipeline::Handling;
 
 use super::model::Model;
@@ -42,7 +43,9 @@ impl Model {
     }
 
     pub(super) fn pad(&mut self, shard: ShardId, to: ShardId) {
-        self.enqueue(shard, to, Pending::Retry);
+        if self.shards[usize::from(shard)].format < Some(Format::EXACT) {
+            self.enqueue(shard, to, Pending::Retry);
+        }
     }
 
     fn last_issued(&self, shard: ShardId, to: ShardId) -> u64 {

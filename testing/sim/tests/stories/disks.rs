@@ -3,6 +3,7 @@
 use liana_model::Key;
 use liana_model::cluster::{Survive, Topology};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_sim::clients::{LIKES, Read, Reply, TAG};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -192,7 +193,13 @@ fn a_link_that_another_shard_orders_is_refused_while_its_inverse_has_no_room() -
 /// A block that fails its condition leaves an empty row in the outbox for each of its links.
 #[test]
 fn refused_writes_towards_an_unreachable_shard_take_bounded_room_and_deletes_go_on() -> Checked {
-    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Nothing))?;
+    in_each_format(refuse_writes_towards_an_unreachable_shard)
+}
+
+/// Only format 12 pads its outbox for a refused write.
+fn refuse_writes_towards_an_unreachable_shard(format: Format) -> Checked {
+    let pads = format < Format::EXACT;
+    let (mut cluster, id) = start_cluster(in_format(format, Setup::standard(2, Survive::Nothing)))?;
     cluster.clients.allow_failures();
     let is_ordered_here = |&other: &u64| Topology::ordering_id_first(id, other).0 == id;
     let others: Vec<_> = cluster.ids_on(SHARD + 1).filter(is_ordered_here).take(999).collect();
@@ -216,11 +223,11 @@ fn refused_writes_towards_an_unreachable_shard_take_bounded_room_and_deletes_go_
         let reply = cluster.write(HOME.follower, refused_block(version, LinkEdit::Delete))?;
         assert_eq!(
             reply.code(),
-            Some(if version <= 51 { "CONFLICT" } else { "UNAVAILABLE" }),
+            Some(if version <= 51 || !pads { "CONFLICT" } else { "UNAVAILABLE" }),
             "{version}: {reply:?}"
         );
     }
-    assert_eq!(rows(&cluster), 51 * 999);
+    assert_eq!(rows(&cluster), if pads { 51 * 999 } else { 0 });
     save(&mut cluster, HOME.follower, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
 
     cluster.world.reconnect_all();

@@ -71,6 +71,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Safety before an upgrade is finalised](unfinalised-safety.md): how three losses were ended in format 10, with nothing new stored.
 - [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.
 - [Retiring formats 8 and 9](retired-formats.md): a migration that lets Raft make the logs equal, and the rules that old entries keep.
+- [Retiring format 11](retiring-format-11.md): two planted defects that only it had shown, and rows that begin with their version.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 - [Signing session tokens](signed-tokens.md): where the key lives, what the signature costs, and seeding the hash tables.
 - [Outvoting a wrong clock](wrong-clocks.md): everything that depends on the time, and a second cause of slow reads that was no clock's fault.
@@ -113,6 +114,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Likes, blocking, counters, caps and expiry](everyday-writes.md): how `KEEP` finds the end of a list, and why no clock can hasten a `TTL`.
 - [Deleting a person with a million links](purges.md): why each link has a version, what a purge costs renders, and how deleted bytes leave the disks.
 - [The change feed](change-feed.md): where its rows go, why servers keep nothing for a consumer, and what it costs a bulk load.
+- [A stamp in every id of the feed](stamped-feed-ids.md): why it has 53 bits, and what accepting made-up positions gives up.
 - [Batches and the change feed in the clients](client-batches-and-feed.md): one token for many concurrent writes, and why a cursor grows with the shards.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 
@@ -225,6 +227,7 @@ Each entry says whether its bug is fixed.
 - [A follower that took over a dead one's load shed renders while its thread slept](bugs/batching-sheds-with-idle-cpu.md)
 - [Blocks of adds with `KEEP` stopped a leader's worker for a minute](bugs/blocks-of-caps-hang-worker.md)
 - [One broken listing of a bucket failed a restore](bugs/broken-listing-fails-restore.md)
+- [A counter that was cleared counted on](bugs/cleared-counter-counts-on.md)
 - [An object that was cached in format 11 could expire late after the finalising](bugs/cached-object-outlives-ttl-after-finalising.md)
 - [A step of a follower's clock refuses a write that is waiting its turn](bugs/clock-step-expires-held-write.md)
 - [A restart between very distant regions refuses dependent writes](bugs/distant-restart-refuses-dependent-writes.md)

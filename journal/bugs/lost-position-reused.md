@@ -1,6 +1,6 @@
 # A lost position in the feed passed if a new change got its version
 
-**Status: partly fixed.** A stock client's lost position can still pass by chance, and a made-up one is refused. No node can avoid either.
+**Status: fixed** in format 13, by [a stamp in every id](../stamped-feed-ids.md). The rest of this file is about the earlier ids, whose rules still apply to them.
 
 **How it showed.** A clock that was not outvoted ran ahead, a recovery lost the changes that it dated, and no survivor had seen them. If a change of the new history got the same version as a consumer's position, or the next,
 that consumer went on from there, and was never told `TRIMMED`. On real processes, 23 of 300 lost positions were accepted (`testing/defects/known/lost_position_passes_after_recovery.py`).

@@ -46,7 +46,9 @@ fn a_snapshot_and_then_the_feed_are_printed_in_debeziums_envelope() {
     db.write("OBJ.DEL 7");
     let [link, delete] = &events(&env.run(&command))[..] else { panic!("there were two changes") };
     assert_eq!(link["after"], json!({"id": "7", "type": "likes", "id2": "8", "time": "5", "data": ""}));
-    assert_eq!(link["source"]["position"], format!("{version}-0"));
+    let range = format!("XRANGE changes:{} {version} {version}", link["source"]["shard"]);
+    let [(position, _)]: [(String, Vec<String>); 1] = db.call::<Vec<_>>(&range).try_into().unwrap();
+    assert_eq!(link["source"]["position"], position);
     assert_eq!((&delete["op"], &delete["before"]), (&json!("d"), &json!({"id": "7", "type": "user"})));
     assert_eq!(env.run(&command), "");
 }

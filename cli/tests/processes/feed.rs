@@ -52,25 +52,27 @@ fn every_kind_of_change_appears_once_with_its_version_and_survives_a_kill() {
     version("LINK.DEL 7 likes 9");
     let retype = version("LINK.RETYPE 7 likes 8 loves");
     let delete = version("OBJ.DEL 7");
+    let stream = stream_of(&mut db, 7);
+    let first: u64 = info(&mut db, &stream, "last-generated-id").split_once('-').unwrap().1.parse().unwrap();
+    assert!((1 << 52..1 << 53).contains(&first), "the stamp is there, and exact as a floating-point number");
     let expected = [
-        (format!("{put}-0"), r#"op put id 7 type user data {"a":1}"#.into()),
-        (format!("{merge}-0"), r#"op put id 7 type user data {"a":1,"b":2}"#.into()),
-        (format!("{add}-0"), "op link id 7 type likes id2 8 time 5 data x".into()),
-        (format!("{retype}-0"), "op unlink id 7 type likes id2 8".into()),
-        (format!("{retype}-1"), "op link id 7 type loves id2 8 time 5 data x".into()),
-        (format!("{delete}-0"), "op del id 7 type user".into()),
+        (format!("{put}-{first}"), r#"op put id 7 type user data {"a":1}"#.into()),
+        (format!("{merge}-{first}"), r#"op put id 7 type user data {"a":1,"b":2}"#.into()),
+        (format!("{add}-{first}"), "op link id 7 type likes id2 8 time 5 data x".into()),
+        (format!("{retype}-{first}"), "op unlink id 7 type likes id2 8".into()),
+        (format!("{retype}-{}", first + 1), "op link id 7 type loves id2 8 time 5 data x".into()),
+        (format!("{delete}-{first}"), "op del id 7 type user".into()),
     ];
 
     server.stop(Signal::KILL);
     let _server = env.serve("");
     let mut db = Client::connect(&env.address());
-    let stream = stream_of(&mut db, 7);
     assert_eq!(entries_of_stream(&db.call(&format!("XREAD STREAMS {stream} 0"))), expected);
     assert_eq!(
-        entries_of_stream(&db.call(&format!("XREAD COUNT 1 STREAMS {stream} {retype}-0"))),
+        entries_of_stream(&db.call(&format!("XREAD COUNT 1 STREAMS {stream} {retype}-{first}"))),
         expected[4..5]
     );
-    assert_eq!(entries(&db.call(&format!("XRANGE {stream} ({put}-0 {retype}"))), expected[1..5]);
+    assert_eq!(entries(&db.call(&format!("XRANGE {stream} ({put}-{first} {retype}"))), expected[1..5]);
     assert_eq!(info(&mut db, &stream, "length"), "6");
     assert_eq!(info(&mut db, &stream, "last-generated-id"), expected[5].0);
     assert_eq!(db.error_code("XREAD STREAMS changes:4096 0"), "ERR");

@@ -34,8 +34,17 @@ use super::row_versions::versioned;
 const SEGMENTS_PER_RETENTION: u64 = 16;
 /// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.
 pub const ROW_BYTES: usize = 32 << 10;
-/// No version has this many changes.
-const ABOVE_CHANGES: u64 = 1 << 32;
+
+/// A sequence number above that of every change.
+fn above_changes(format: Format) -> u64 {
+    if format >= Format::EXACT { 1 << 53 } else { 1 << 32 }
+}
+
+/// The first id of a version that was handed out in this format, under this nonce.
+fn first_id(version: Version, nonce: u32, format: Format) -> FeedId {
+    fail::fail_point!("feed-id-lacks-stamp", |_| FeedId::first_of(version, None));
+    FeedId::first_of(version, (format >= Format::EXACT).then_some(nonce))
+}
 
 impl Applier<'_> {
     /// Must come before the commands of a log entry.
@@ -47,10 +56,14 @@ impl Applier<'_> {
     /// Appends a change to the feed. `version` is the version that the change has given its item.
     pub fn record_in_feed(&mut self, version: Version, change: FeedChange) {
         let Some(retention) = self.feed.retention else { return };
+        let first = first_id(version, self.applied.nonce, self.applied.format);
         let info = &mut self.applied.feed.info;
         debug_assert!(version >= info.last.version, "a shard's changes come in the order of their versions");
-        let sequence = if version == info.last.version { info.last.sequence + 1 } else { 0 };
-        info.last = FeedId { version, sequence };
+        info.last = if version == info.last.version {
+            FeedId { version, sequence: info.last.sequence + 1 }
+        } else {
+            first
+        };
         info.entries_added += 1;
         if !retention.keeps_entries() {
             return;
@@ -88,8 +101,8 @@ impl Applier<'_> {
     /// Makes every position so far invalid, because the graph has changes that the feed lacks.
     pub fn trim_whole_feed(&mut self) {
         fail::fail_point!("feed-outlives-load", |_| ());
-        let version = self.next_version();
-        self.applied.feed.restart_at(version);
+        let start = first_id(self.next_version(), self.applied.nonce, self.applied.format);
+        self.applied.feed.restart_at(start);
         *self.feed = FeedWriter { retention: self.feed.retention, ..FeedWriter::default() };
         self.rows.delete(self.prefix.feed_segments());
         self.rows.trim_feed(self.prefix.feed_rows(FeedId::default(), self.applied.feed.info.last));
@@ -101,7 +114,7 @@ impl Applier<'_> {
             None if self.feed.unsaved_marks.is_empty() => return,
             None => {
                 self.feed.rows_of_marks += 1;
-                let sequence = ABOVE_CHANGES + self.feed.rows_of_marks;
+                let sequence = above_changes(self.applied.format) + self.feed.rows_of_marks;
                 FeedId { version: self.applied.watermark.version, sequence }
             }
         };
@@ -185,6 +198,12 @@ impl StateMachine {
         self.applied.feed.info
     }
 
+    /// Whether the feed's ids have stamps, and it keeps no change from before they had.
+    pub fn is_feed_stamped(&self) -> bool {
+        self.applied.format >= Format::EXACT
+            && self.applied.last_unstamped <= self.feed_info().trimmed_through.version
+    }
+
     /// The key of the last row that has been trimmed.
     pub fn trimmed_feed_rows(&self) -> FeedId {
         self.feed.trimmed_rows(&self.applied.feed.info)
@@ -192,8 +211,10 @@ impl StateMachine {
 
     /// Empties the feed, and makes every position before the present version invalid. A new history may lack changes
     /// that consumers have already handled, and no surviving copy can tell whether it does.
-    pub(super) fn restart_feed(&mut self, batch: &mut WriteBatch) {
-        self.applied.feed.restart_at(self.applied.watermark.version);
+    pub(super) fn restart_feed(&mut self, format: Format, batch: &mut WriteBatch) {
+        // The history has had no primary yet, and the low bits of its id are as good as random.
+        let start = first_id(self.applied.watermark.version, self.applied.history.0 as u32, format);
+        self.applied.feed.restart_at(start);
         self.feed = FeedWriter::default();
         batch.delete(Space::Graph, self.prefix.feed_segments());
         self.clear_feed_space(batch);

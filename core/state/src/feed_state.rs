@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 
 use liana_engine::{CopyPrefix, Read, Result, Space};
+use liana_model::Millis;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedRetention};
 use liana_model::feed_row::{Cause, Mark};
-use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
 use super::row_versions::Fields;
@@ -22,9 +22,8 @@ pub(super) struct FeedCounters {
 }
 
 impl FeedCounters {
-    /// Describes an empty feed, which accepts no position before this version.
-    pub fn restart_at(&mut self, version: Version) {
-        let start = FeedId { version, sequence: 0 };
+    /// Describes an empty feed, which accepts no position before this one.
+    pub fn restart_at(&mut self, start: FeedId) {
         let info = FeedInfo { trimmed_through: start, last: start, length: 0, ..self.info };
         *self = FeedCounters { info, ..FeedCounters::default() };
     }

@@ -148,6 +148,9 @@ struct AppliedState {
     /// `backlog_checksum`, in the same way.
     #[serde(skip)]
     lead_us: u64,
+    /// From format 13 on, the version of the feed's last id from before that format. It ends the row.
+    #[serde(skip)]
+    last_unstamped: Version,
 }
 
 impl AppliedState {
@@ -157,18 +160,21 @@ impl AppliedState {
         };
         let mut fields = Fields(&row);
         let state: AppliedState = fields.take()?;
-        let [catalog_version, backlog_checksum, lead_us] = if state.format >= Format::EXACT {
-            fields.take()?
-        } else {
-            [fields.take_if_any()?, fields.take_if_any()?, fields.take_if_any()?]
-                .map(Option::unwrap_or_default)
-        };
-        Ok(AppliedState { catalog_version, backlog_checksum, lead_us, ..state })
+        if state.format >= Format::EXACT {
+            let [catalog_version, backlog_checksum, lead_us, last_unstamped] = fields.take()?;
+            return Ok(AppliedState { catalog_version, backlog_checksum, lead_us, last_unstamped, ..state });
+        }
+        let mut next = || fields.take_if_any().map(Option::unwrap_or_default);
+        Ok(AppliedState { catalog_version: next()?, backlog_checksum: next()?, lead_us: next()?, ..state })
     }
 
     fn save(&self, prefix: CopyPrefix, batch: &mut WriteBatch) {
         match (self.catalog_version, self.backlog_checksum) {
-            (version, checksum) if self.lead_us > 0 || self.format >= Format::EXACT => {
+            (version, checksum) if self.format >= Format::EXACT => {
+                let later = [version, checksum, self.lead_us, self.last_unstamped];
+                batch.save(Space::Graph, prefix.applied_state(), &(self, later))
+            }
+            (version, checksum) if self.lead_us > 0 => {
                 batch.save(Space::Graph, prefix.applied_state(), &(self, version, checksum, self.lead_us))
             }
             (0, 0) => batch.save(Space::Graph, prefix.applied_state(), self),
@@ -335,6 +341,9 @@ impl StateMachine {
         self.last_entry_cost = 0;
         let mut results = Vec::new();
         if let Some(mut payload) = payload {
+            if self.applied.format < Format::EXACT {
+                self.applied.last_unstamped = self.applied.feed.info.last.version;
+            }
             self.applied.format = self.applied.format.max(payload.format);
             if let Some(members) = payload.members.take() {
                 batch.save(Space::Graph, self.prefix.members(), &members);

@@ -79,14 +79,14 @@ impl StateMachine {
         applied.term = new.term;
         let old_version = applied.watermark.version;
         applied.watermark.version = new.version.max(old_version.saturating_add(1));
-        let id_clock = topology.format().max(applied.format).id_clock();
+        let format = topology.format().max(applied.format);
         applied.last_id =
-            id_clock.above_lost_history(applied.last_id, old_version, applied.watermark.version);
+            format.id_clock().above_lost_history(applied.last_id, old_version, applied.watermark.version);
         // The waiting inverse writes are renumbered in place, so their new numbers must also be above their old ones.
         let highest_number = new.highest_cursor.max(applied.last_sequence);
         applied.outbox_start = outbox_start(applied.watermark.version, highest_number);
         self.renumber_outboxes(batch)?;
-        self.restart_feed(batch);
+        self.restart_feed(format, batch);
         self.forget_earliest_deadline(batch);
         if self.prefix.shard == topology.catalog_shard() {
             let is_adopted = self.applied.config_epoch <= topology.epoch();

@@ -166,7 +166,8 @@ def test_the_change_feed_is_read_from_saved_positions(server):
     after = {str(n): server("GET", f"/v1/changes/{n}/info").json()["latest_position"] for n in shards}
     written = server("PUT", "/v1/objects/4242", {"type": "photo", "data_base64": "/w=="}).json()
     shard = server("GET", "/v1/locate/4242").json()["shard"]
-    position = written["version"] + "-0"
+    position = server("GET", f"/v1/changes/{shard}/info").json()["latest_position"]
+    assert position.startswith(written["version"] + "-")
     change = {"shard": shard, "position": position, "op": "put", "id": "4242", "type": "photo", "data_base64": "/w=="}
     assert server("POST", "/v1/changes/read", {"after": after, "wait_ms": 1000}).json() == {"changes": [change]}
     assert server("GET", f"/v1/changes/{shard}", start=position).json() == {"changes": [change]}

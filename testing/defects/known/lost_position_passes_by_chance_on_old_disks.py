@@ -1,5 +1,5 @@
 """A standalone server makes changes while its clock is ahead, and restarts on an earlier copy of its data with the right time. The old disk continues the
-same history, so a new change can get the version of a lost one. That lost position is then accepted, and no node can tell it from the new one.
+same history, so a new change can get the version of a lost one. That lost position was then accepted, since only its version was in its id.
 """
 
 from nodes import *
@@ -12,6 +12,8 @@ stop(server)
 shutil.copytree("data", "copy")
 server = serve(env=clock_shifted_by(15_000))
 lost = [saved(PORT, "OBJ.PUT", 1, "t", "lost")[1] for _ in range(300)]
+positions = [position for position, _ in C()("XRANGE", stream, lost[0], "+")]
+assert len(positions) == len(lost), "set-up: the feed lacks a change"
 stop(server)
 shutil.rmtree("data")
 shutil.copytree("copy", "data")
@@ -22,5 +24,5 @@ c = C()
 time.sleep(max(0, lost[0] / 1e6 - time.time()))
 while time.time() < lost[-1] / 1e6 + 0.1:
     c.many([enc("MULTI"), *[enc("OBJ.PUT", 1, "t", "new")] * 1000, enc("EXEC")])
-accepted = [version for version in lost if not isinstance(c("XREAD", "COUNT", 1, "STREAMS", stream, f"{version}-0"), Err)]
+accepted = [at for at in positions if not isinstance(c("XREAD", "COUNT", 1, "STREAMS", stream, at), Err)]
 verdict(accepted, f"{len(accepted)} of {len(lost)} lost positions were accepted")

@@ -135,7 +135,7 @@ impl PendingCommand {
         }
         // The position that stands for `$` need not be that of a change.
         page.is_position_lost &= stream.version_at_start.is_none();
-        page.is_position_lost |= stream.has_other_stamp_than(&stamps);
+        page.is_position_lost |= stream.has_other_stamp_than(&stamps, &page);
         // An `XRANGE` has no second round, so its one page cannot have a gap in the middle.
         if matches!(command, FeedCommand::Read { .. }) && stream.has_gap_before(&page) {
             self.refusal = Some(Code::Trimmed.because(format!(

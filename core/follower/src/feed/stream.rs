@@ -95,10 +95,13 @@ impl Stream {
         matches!(self.start, FeedStart::After(position) if position < page.info.trimmed_through)
     }
 
-    /// Whether the replica has the stream's position from another primary than the consumer does.
-    pub fn has_other_stamp_than(&self, stamps: &PageStamps) -> bool {
+    /// Whether the replica has the stream's position from another primary than the consumer does, or has skipped its version.
+    pub fn has_other_stamp_than(&self, stamps: &PageStamps, page: &FeedPage) -> bool {
         fail::fail_point!("feed-ignores-stamp", |_| false);
-        self.stamp.zip(stamps.position).is_some_and(|(given, actual)| given != actual)
+        let is_passed =
+            |at: FeedId| page.info.trimmed_through.version < at.version && at.version <= page.watermark;
+        let is_skipped = matches!(self.start, FeedStart::After(position) if is_passed(position));
+        self.stamp.is_some_and(|given| stamps.position.map_or(is_skipped, |actual| given != actual))
     }
 
     /// Whether the page's replica may lack a write that this version covers. The shard may never reach the version itself.

@@ -4,8 +4,15 @@
 //! consumer's position is only the id of the last entry that it has handled. No server remembers anything about a
 //! consumer, so a consumer can stall, or move to another follower or region, at no cost to anyone.
 //!
-//! If changes are lost, a later change may get the id of a lost one. So a consumer can ask for [`StampedId`]s, which also
-//! say which primary made the change.
+//! If changes are lost, a later change may get the version of a lost one. So an id also has a *stamp*, which is the random
+//! [nonce](crate::history) of the primary that made the change:
+//!
+//! ```text
+//!   sequence:   1 | stamp, 32 bits | count among the version's changes, 20 bits
+//! ```
+//!
+//! That stays below 2^53, so a client that takes it for a floating-point number loses nothing. The ids from before format 13
+//! have only the count, and a consumer can ask for their stamps beside them, as [`StampedId`]s.
 
 use std::fmt;
 
@@ -16,13 +23,17 @@ use crate::{Id, Key, Millis, Version};
 
 /// About how many bytes an entry takes in a reply, besides its data.
 const ENTRY_OVERHEAD: usize = 128;
+/// No version has nearly as many changes as these bits can count.
+const COUNT_BITS: u32 = 20;
+/// The bit above a stamp, which tells a stamp of 0 from none.
+const HAS_STAMP: u64 = 1 << u32::BITS;
 
 /// The id of an entry, which is also the position just after that entry. Its text is `VERSION-SEQUENCE`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FeedId {
     /// The version that the change gave its item.
     pub version: Version,
-    /// Counts from 0 among the shard's changes of that version.
+    /// Rises by one among the shard's changes of that version, from [the first](FeedId::first_of).
     pub sequence: u64,
 }
 
@@ -177,6 +188,16 @@ impl FeedId {
         FeedId { version, sequence: u64::MAX }
     }
 
+    /// The id of a version's first change.
+    pub fn first_of(version: Version, stamp: Option<u32>) -> FeedId {
+        FeedId { version, sequence: stamp.map_or(0, |stamp| (HAS_STAMP | u64::from(stamp)) << COUNT_BITS) }
+    }
+
+    /// The stamp in the id. The position [just before](FeedId::previous) a change has that change's.
+    pub fn stamp(self) -> Option<u32> {
+        u32::try_from((self.sequence.checked_add(1)? >> COUNT_BITS) ^ HAS_STAMP).ok()
+    }
+
     /// The highest id below this one, or [`FeedId::START`] if there is none.
     pub fn previous(self) -> FeedId {
         match self {
@@ -266,6 +287,19 @@ impl Default for FeedRetention {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stamp_is_found_in_the_ids_of_its_version_and_just_before_them() {
+        for stamp in [0, 1, 7, u32::MAX] {
+            let first = FeedId::first_of(9, Some(stamp));
+            let later = FeedId { sequence: first.sequence + 1_000_000, ..first };
+            assert_eq!([first.previous(), first, later].map(FeedId::stamp), [Some(stamp); 3]);
+            assert!(later.sequence < 1 << 53);
+        }
+        for sequence in [0, 1, 1_000_000, 1 << 32, 1 << 53, u64::MAX - 1, u64::MAX] {
+            assert_eq!(FeedId { version: 9, sequence }.stamp(), None);
+        }
+    }
 
     #[test]
     fn an_id_is_two_numbers_of_which_the_second_may_be_left_out() {

@@ -3,7 +3,8 @@
 //! In the first format, a row is its list of entries. From [`Format::COMPACT_FEED`] on, that list follows a marker, and
 //! its longest numbers are differences: a version from the one in the row's key, and a link's time from the time of the
 //! write. From [`Format::FLEET`] on there is a second marker, and the list is followed by a [`Trailer`], which has what only a
-//! backup needs. Rows are never rewritten, so a feed has several kinds until its old rows have been trimmed.
+//! backup needs. Only a row's first id has its [stamp](FeedId::stamp), which the others share.
+//! Rows are never rewritten, so a feed has several kinds until its old rows have been trimmed.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,7 @@ pub fn encode<'a>(
         }
         id.version = last - id.version;
     }
+    toggle_shared_stamp(entries);
     if format < Format::FLEET {
         return Row::Compact(MARKER, entries);
     }
@@ -147,6 +149,7 @@ pub fn decode_with_trailer(last: Version, row: &[u8]) -> postcard::Result<(Vec<F
 }
 
 fn expanded(last: Version, mut entries: Vec<FeedEntry>) -> Vec<FeedEntry> {
+    toggle_shared_stamp(&mut entries);
     for FeedEntry { id, change } in &mut entries {
         id.version = last.saturating_sub(id.version);
         if let FeedChange::Link { time, .. } = change {
@@ -154,6 +157,14 @@ fn expanded(last: Version, mut entries: Vec<FeedEntry>) -> Vec<FeedEntry> {
         }
     }
     entries
+}
+
+/// Takes the first id's stamp out of the later ids, or puts it back. One primary has made all of a row's changes.
+fn toggle_shared_stamp(entries: &mut [FeedEntry]) {
+    if let [first, later @ ..] = entries {
+        let bits = FeedId::first_of(0, first.id.stamp()).sequence;
+        later.iter_mut().for_each(|entry| entry.id.sequence ^= bits);
+    }
 }
 
 impl RowPage {

@@ -1,6 +1,12 @@
 //! Reads a shard's change feed. [`crate::feed`] explains its rows.
 //!
-//! # Positions from before a recovery or a restore
+//! # Lost positions
+//!
+//! A position with a [stamp](FeedId::stamp) is good only if this history has handed out its version under that stamp.
+//!
+//! One without a stamp is from before format 13, or a consumer has made it up, for example from a time. Only its version can
+//! show that it is lost, by the rules below. They also refuse most made-up positions, so they end once a shard that has never
+//! been recovered or restored keeps only stamped changes.
 //!
 //! A new history starts above every version that a survivor has seen, so most earlier positions are below its feed's
 //! start. But a fast clock may have given the lost changes higher versions than any survivor knows of. A consumer with
@@ -13,7 +19,7 @@
 //! A shard whose disks have all gone back has no new history. Its lost positions lie in a [gap](liana_model::gaps),
 //! unless a clock was fast. So it checks the later positions in the same way, once most of its voters have restarted together.
 //! It also does once its voters have changed, since a position may then come from a [fork](liana_model::cluster::VoterChanges).
-//! A new change may still get a lost one's version. Only a position's [stamp](liana_model::feed::StampedId) shows that.
+//! A new change may still get a lost one's version. Only a stamp [beside the id](liana_model::feed::StampedId) shows that.
 //! The recent terms are in memory, and the stamp of an older position is read from the [ended terms](liana_lineage::TermTable).
 
 use std::sync::Arc;
@@ -41,6 +47,8 @@ pub struct FeedView {
     pub last_id: Id,
     pub watermark: Watermark,
     pub follows_lost_history: bool,
+    /// See [`StateMachine::is_feed_stamped`](crate::StateMachine::is_feed_stamped).
+    pub is_stamped: bool,
     pub gaps: Arc<VersionGaps>,
     /// It is the time, in microseconds, at which the history began.
     pub history: HistoryId,
@@ -163,18 +171,29 @@ impl FeedView {
     }
 
     fn is_in_gap(&self, query: FeedQuery) -> bool {
-        matches!(query, FeedQuery::Range { after, .. } if self.gaps.contains(after.version))
+        matches!(query, FeedQuery::Range { after, .. } if self.gaps.contains(after.version) && !self.is_made_up(after))
+    }
+
+    /// Whether no shard has given out the position, which therefore cannot be a lost one. The end of a version may have been given out.
+    fn is_made_up(&self, position: FeedId) -> bool {
+        self.is_stamped && !self.follows_lost_history && position.sequence == 0
     }
 
     /// The query's position, unless it is known without a read that this history has it or has trimmed it.
     fn position_to_check(&self, query: FeedQuery) -> Option<FeedId> {
         let FeedQuery::Range { after, .. } = query else { return None };
-        let is_known = after.version <= self.info.trimmed_through.version
-            || after.version == self.info.last.version
+        let FeedInfo { trimmed_through, last, .. } = self.info;
+        let is_known = after.version < trimmed_through.version
+            || [trimmed_through, last].into_iter().any(|id| is_at_version_of(after, id))
             || after == FeedId::END;
         let precedes_history = (EARLIEST_VERSION..self.history.0).contains(&after.version);
-        let may_be_lost =
-            self.follows_lost_history || precedes_history || self.gaps.has_restart_before(after.version);
+        let follows_restart = || self.gaps.has_restart_before(after.version) && !self.is_made_up(after);
+        let may_be_lost = match after.stamp() {
+            Some(stamp) if after.version <= self.watermark.version => {
+                self.gaps.nonce_at(after.version) != Some(stamp)
+            }
+            _ => self.follows_lost_history || precedes_history || follows_restart(),
+        };
         (may_be_lost && !is_known).then_some(after)
     }
 
@@ -182,14 +201,18 @@ impl FeedView {
     /// replica that is ahead of this one, so the follower believes that report only after a barrier.
     fn is_lost_past_end(&self, position: FeedId) -> bool {
         let version = self.watermark.version;
-        let was_passed = self.info.last < position && position.version < version;
+        let was_passed = match position.stamp() {
+            Some(_) => position.version <= version,
+            None => self.info.last < position && position.version < version,
+        };
         fail::fail_point!("feed-awaits-lost-position", |_| was_passed);
         was_passed || (position.version > version && self.is_current)
     }
 
     fn is_at_a_change(&self, reader: &Reader, position: FeedId) -> Result<bool> {
         let next = self.range(reader, FeedId { sequence: 0, ..position }.previous(), FeedId::END, 1, 0)?;
-        Ok(next.first().is_some_and(|entry| entry.id.version - position.version <= 1))
+        let is_just_before = |id: FeedId| position.stamp().is_none() && id.version - position.version == 1;
+        Ok(next.first().is_some_and(|entry| is_at_version_of(position, entry.id) || is_just_before(entry.id)))
     }
 
     fn page_of(&self, entries: Vec<FeedEntry>) -> FeedPage {
@@ -229,6 +252,12 @@ impl FeedView {
         })?;
         decoded.map(|()| entries)
     }
+}
+
+/// Whether the position has the id's version, and no other stamp.
+fn is_at_version_of(position: FeedId, id: FeedId) -> bool {
+    fail::fail_point!("stamp-in-id-ignored", |_| position.version == id.version);
+    position.version == id.version && position.stamp().is_none_or(|stamp| id.stamp() == Some(stamp))
 }
 
 /// Whether a consumer at `position` has yet to see the entry. The position may lie among the changes of one version.

@@ -112,25 +112,35 @@ impl Model {
     /// Appends to the shard's feed what the log entry that has just been executed did to the items.
     pub(super) fn extend_feed(&mut self, shard: ShardId, retention: FeedRetention, mark_bytes: u64) {
         let changes = self.items.take_changes();
-        let changes: Vec<_> =
-            changes.into_iter().map(|(version, it)| (version, self.feed_change(it))).collect();
+        let changes: Vec<_> = changes
+            .into_iter()
+            .map(|(version, it)| (self.first_id(shard, version), self.feed_change(it)))
+            .collect();
         let age = self.shards[usize::from(shard)].age;
         let feed = self.feeds[usize::from(shard)].last_mut().expect("a shard has a history");
         feed.retention = retention;
         feed.age = age;
         let bytes_before_log_entry = feed.bytes;
         feed.bytes += mark_bytes;
-        for (version, change) in changes {
+        for (first, change) in changes {
             feed.bytes += MAX_ENTRY_OVERHEAD + change.data_len() as u64;
-            let entry = FeedEntry { id: feed.next_id(version), change };
+            let entry = FeedEntry { id: feed.next_id(first), change };
             feed.entries.push(TrueEntry { entry, committed_at: self.now, age, bytes_before_log_entry });
         }
     }
 
+    /// The id of the first change of a version that the shard's present primary hands out.
+    pub(super) fn first_id(&self, shard: ShardId, version: Version) -> FeedId {
+        let state = &self.shards[usize::from(shard)];
+        let is_stamped = state.format >= Some(Format::EXACT);
+        FeedId { version, sequence: if is_stamped { (1 << 52) + (u64::from(state.nonce) << 20) } else { 0 } }
+    }
+
     /// A recovery starts an empty feed. The items with which the new history begins are not changes.
-    pub(super) fn restart_feed(&mut self, shard: ShardId, version: Version) {
+    pub(super) fn restart_feed(&mut self, replica: &Replica) {
         self.items.take_changes();
-        let start = FeedId { version, sequence: 0 };
+        let (shard, version) = (replica.shard(), replica.watermark().version);
+        let start = FeedId { version, ..replica.feed(Now::default()).info.trimmed_through };
         self.feeds[usize::from(shard)].push(Feed { start, ..Feed::default() });
     }
 

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::command::{Command, Operation};
-use liana_model::feed::FeedId;
 use liana_model::load::chunk::{Record, records};
 use liana_model::load::{Load, LoadCommand, Phase};
 use liana_model::{Key, Millis, ShardId, Version};
@@ -147,7 +146,8 @@ impl Model {
                 self.extend_feed(shard, self.feed(shard).retention, 0);
                 (0..self.topology.catalog_shard()).try_for_each(|shard| self.reveal_load(shard))?;
                 self.loads[at].phase = Phase::Done;
-                let loaded_at = FeedId { version: self.next_version(shard), sequence: 0 };
+                let version = self.next_version(shard);
+                let loaded_at = self.first_id(shard, version);
                 self.feeds[at].last_mut().expect("a shard has a history").loads.push(loaded_at);
             }
             _ => {}

@@ -235,7 +235,7 @@ impl Model {
             self.types = Catalog::decode(&state).names().map(|(_, name, _)| name.into()).collect();
         }
         self.continue_purges_from(replica, reader);
-        self.restart_feed(shard, watermark.version);
+        self.restart_feed(replica);
         self.data_loss.begin_history(shard);
     }
 }

@@ -1,7 +1,7 @@
 //! The entries that the change feed of one history of one shard must have.
 
+use liana_model::Millis;
 use liana_model::feed::{FeedEntry, FeedId, FeedRetention};
-use liana_model::{Millis, Version};
 
 use crate::time::Micros;
 
@@ -59,12 +59,14 @@ impl Feed {
         self.after(position).iter().take_while(move |it| load.is_none_or(|&load| it.entry.id < load))
     }
 
-    pub(super) fn next_id(&self, version: Version) -> FeedId {
+    /// The id of the next change, whose version begins with the id `first`.
+    pub(super) fn next_id(&self, first: FeedId) -> FeedId {
+        let version = first.version;
         assert!(
             self.entries.last().is_none_or(|last| last.entry.id.version <= version),
             "versions never fall"
         );
         let earlier = self.entries.iter().rev().take_while(|it| it.entry.id.version == version);
-        FeedId { version, sequence: earlier.count() as u64 }
+        FeedId { version, sequence: first.sequence + earlier.count() as u64 }
     }
 }

@@ -1,6 +1,10 @@
 //! A server goes back to an old disk, or is recovered, and only a token or a position in the feed remembers a lost write.
 
+use std::fmt::Display;
+
 use liana_follower::StreamPolicy;
+use liana_model::feed::FeedId;
+use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Version};
 use liana_sim::clients::Reply;
@@ -13,6 +17,8 @@ const FAST: u64 = 600 * SECOND;
 
 /// A write's version and its token.
 type Receipt = (Version, String);
+/// A write's id in the feed, and its token.
+type Trace = (FeedId, String);
 
 /// Sends a command that the simulator's clients do not judge.
 fn send(cluster: &mut Cluster, command: &str) -> Checked<Reply> {
@@ -39,15 +45,21 @@ fn is_refused(cluster: &mut Cluster, id: Id, token: &str) -> Checked<bool> {
     Ok(send(cluster, &format!("OBJ.GET {id} SESSION {token}"))?.code() == Some("UNAVAILABLE"))
 }
 
-fn is_trimmed(cluster: &mut Cluster, version: Version) -> Checked<bool> {
-    Ok(send(cluster, &format!("XREAD COUNT 1 STREAMS changes:{SHARD} {version}-0"))?.code()
-        == Some("TRIMMED"))
+/// The id of the change that has this version.
+fn id_at(cluster: &mut Cluster, version: Version) -> Checked<FeedId> {
+    let entries = send(cluster, &format!("XRANGE changes:{SHARD} {version} {version}"))?;
+    let entry = entries.parts().first().expect("a change has the version");
+    Ok(FeedId::parse(text(&entry.parts()[0]).as_bytes(), 0).expect("it is an id"))
+}
+
+fn is_trimmed(cluster: &mut Cluster, position: FeedId) -> Checked<bool> {
+    Ok(send(cluster, &format!("XREAD COUNT 1 STREAMS changes:{SHARD} {position}"))?.code() == Some("TRIMMED"))
 }
 
 /// The server's clock is ahead by `skews[0]` during a write that is kept, and by `skews[1]` during one that is lost. It is
 /// right once the server has restarted on its old disk.
-fn lose_a_write(skews: [u64; 2]) -> Checked<(Cluster, Id, [Receipt; 2])> {
-    let (mut cluster, id) = start_cluster(single_server())?;
+fn lose_a_write(format: Format, skews: [u64; 2]) -> Checked<(Cluster, Id, [Trace; 2])> {
+    let (mut cluster, id) = start_cluster(in_format(format, single_server()))?;
     cluster.world.set_clock(HOME.leader, skews[0] as i64);
     let kept = write(&mut cluster, id, "kept", "")?;
     cluster.run_for(SECOND)?;
@@ -55,6 +67,7 @@ fn lose_a_write(skews: [u64; 2]) -> Checked<(Cluster, Id, [Receipt; 2])> {
     cluster.world.set_clock(HOME.leader, skews[1] as i64);
     (0..20).try_for_each(|round| write(&mut cluster, id, format!("lost-{round}"), "").map(drop))?;
     let lost = write(&mut cluster, id, "lost", "")?;
+    let (kept, lost) = ((id_at(&mut cluster, kept.0)?, kept.1), (id_at(&mut cluster, lost.0)?, lost.1));
     cluster.world.kill(HOME.follower);
     cluster.world.set_clock(HOME.leader, 0);
     restore_old_disks(&mut cluster, old_disks)?;
@@ -65,7 +78,7 @@ fn lose_a_write(skews: [u64; 2]) -> Checked<(Cluster, Id, [Receipt; 2])> {
 
 #[test]
 fn no_later_write_hides_the_token_of_a_lost_write() -> Checked {
-    let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write([0, 0])?;
+    let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write(NEW_FORMAT, [0, 0])?;
     cluster.run_for(100 * SECOND)?;
     let (_, later) = write(&mut cluster, id, "later", "")?;
     for (earlier, is_lost) in [(kept, false), (lost, true)] {
@@ -80,13 +93,15 @@ fn no_later_write_hides_the_token_of_a_lost_write() -> Checked {
 
 #[test]
 fn a_lost_write_that_was_ahead_of_the_clock_is_noticed_before_and_after_the_versions_pass_it() -> Checked {
-    for skews in [[FAST, FAST], [FAST, 0], [0, FAST]] {
-        let (mut cluster, id, writes) = lose_a_write(skews)?;
+    for (format, skews) in
+        [[FAST, FAST], [FAST, 0], [0, FAST]].map(|it| FORMATS.map(|format| (format, it))).concat()
+    {
+        let (mut cluster, id, writes) = lose_a_write(format, skews)?;
         for (stage, wait) in [0, 0, 2 * FAST].into_iter().enumerate() {
             cluster.run_for(wait)?;
-            for ((version, token), is_lost) in writes.iter().zip([false, true]) {
+            for ((position, token), is_lost) in writes.iter().zip([false, true]) {
                 assert_eq!(is_refused(&mut cluster, id, token)?, is_lost, "{skews:?} {stage}");
-                assert_eq!(is_trimmed(&mut cluster, *version)?, is_lost, "{skews:?} {stage}");
+                assert_eq!(is_trimmed(&mut cluster, *position)?, is_lost, "{skews:?} {stage}");
             }
             (0..100)
                 .try_for_each(|round| write(&mut cluster, id, format!("{stage}-{round}"), "").map(drop))?;
@@ -97,9 +112,11 @@ fn a_lost_write_that_was_ahead_of_the_clock_is_noticed_before_and_after_the_vers
 
 #[test]
 fn an_idle_shard_trims_a_lost_position_before_and_after_the_clock_passes_it() -> Checked {
-    for (skew, wait) in [(12 * SECOND, 0), (12 * SECOND, 20 * SECOND), (FAST, 2 * FAST)] {
-        let (mut cluster, id, [(kept, _), (lost, _)]) = lose_a_write([0, skew])?;
+    let times = [(12 * SECOND, 0), (12 * SECOND, 20 * SECOND), (FAST, 2 * FAST)];
+    for (format, (skew, wait)) in times.map(|it| FORMATS.map(|format| (format, it))).concat() {
+        let (mut cluster, id, [(kept, _), (lost, _)]) = lose_a_write(format, [0, skew])?;
         let (new, _) = write(&mut cluster, id, "new", "")?;
+        let new = id_at(&mut cluster, new)?;
         assert!(new < lost);
         cluster.run_for(wait)?;
         assert!(is_trimmed(&mut cluster, lost)?, "{skew} {wait}");
@@ -110,7 +127,7 @@ fn an_idle_shard_trims_a_lost_position_before_and_after_the_clock_passes_it() ->
 
 #[test]
 fn the_token_of_a_lost_write_is_refused_after_hundreds_of_restarts() -> Checked {
-    let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write([0, 0])?;
+    let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write(NEW_FORMAT, [0, 0])?;
     for _ in 0..300 {
         cluster.world.kill(HOME.leader);
         cluster.world.start(HOME.leader)?;
@@ -124,7 +141,7 @@ fn the_token_of_a_lost_write_is_refused_after_hundreds_of_restarts() -> Checked 
 
 #[test]
 fn a_stamp_shows_that_a_position_is_lost_although_a_new_change_has_its_id() -> Checked {
-    let (mut cluster, id) = start_cluster(single_server())?;
+    let (mut cluster, id) = start_cluster(in_format(Format::STRICT, single_server()))?;
     let read = |cluster: &mut Cluster, position: &str| {
         send(cluster, &format!("XREAD STAMPED COUNT 1 STREAMS changes:{SHARD} {position}"))
     };
@@ -142,9 +159,101 @@ fn a_stamp_shows_that_a_position_is_lost_although_a_new_change_has_its_id() -> C
     cluster.run_for(5 * SECOND)?;
 
     write_through(&mut cluster, id, version)?;
-    assert!(!is_trimmed(&mut cluster, version)?, "the version has not been used again");
+    assert!(
+        !is_trimmed(&mut cluster, FeedId { version, sequence: 0 })?,
+        "the version has not been used again"
+    );
     assert_eq!(read(&mut cluster, &lost)?.code(), Some("TRIMMED"));
     assert_eq!(read(&mut cluster, &kept)?.code(), None);
+    Ok(())
+}
+
+#[test]
+fn a_lost_id_is_trimmed_although_a_new_change_has_its_version() -> Checked {
+    let (mut cluster, id, [(kept, _), (lost, _)]) = lose_a_write(NEW_FORMAT, [0, FAST])?;
+    set_clock_to(&mut cluster, lost.version - 2 * MS);
+    let (mut last, _) = write(&mut cluster, id, "before", "")?;
+    cluster.world.set_clock(HOME.leader, 0);
+    while last < lost.version {
+        (last, _) = write(&mut cluster, id, last, "")?;
+    }
+    let new = id_at(&mut cluster, lost.version)?;
+    // The new change is first the feed's last, then has successors, and then is of an earlier primary.
+    for stage in 0..3 {
+        let others = [0, u32::MAX].map(|stamp| FeedId::first_of(lost.version, Some(stamp)));
+        for position in others.into_iter().chain([lost, lost.previous()]) {
+            assert!(is_trimmed(&mut cluster, position)?, "{position} passes beside {new}, in stage {stage}");
+        }
+        for position in [kept, new, new.previous()] {
+            assert!(!is_trimmed(&mut cluster, position)?, "{position} in stage {stage}");
+        }
+        if stage == 1 {
+            cluster.world.kill(HOME.leader);
+            cluster.world.start(HOME.leader)?;
+            cluster.run_for(5 * SECOND)?;
+        }
+        write(&mut cluster, id, format!("stage-{stage}"), "")?;
+    }
+    Ok(())
+}
+
+/// Returns the versions of two changes before a restart, and of two after it.
+fn write_around_a_restart(cluster: &mut Cluster, id: Id) -> Checked<Vec<Version>> {
+    let mut versions = Vec::new();
+    for round in 0..4 {
+        if round == 2 {
+            cluster.world.kill(HOME.leader);
+            cluster.world.start(HOME.leader)?;
+        }
+        cluster.run_for(if round == 2 { 5 * SECOND } else { 100 * MS })?;
+        versions.push(write(cluster, id, format!("at-{}", cluster.world.now()), "")?.0);
+    }
+    Ok(versions)
+}
+
+/// The version of the first entry after the position, if that is accepted.
+fn version_after(cluster: &mut Cluster, options: &str, position: impl Display) -> Checked<Option<Version>> {
+    let reply = send(cluster, &format!("XREAD {options} STREAMS changes:{SHARD} {position}"))?;
+    if reply.code() == Some("TRIMMED") {
+        return Ok(None);
+    }
+    let id = text(&reply.parts()[0].parts()[1].parts()[0].parts()[0]);
+    Ok(id.split('-').next().and_then(|version| version.parse().ok()))
+}
+
+#[test]
+fn a_made_up_position_gets_the_changes_after_it_although_the_server_has_restarted() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    let versions = write_around_a_restart(&mut cluster, id)?;
+    for pair in versions.windows(2) {
+        assert_eq!(version_after(&mut cluster, "COUNT 1", pair[0].midpoint(pair[1]))?, Some(pair[1]));
+    }
+    // No primary has had that version, so with a stamp it is a lost one.
+    let skipped = versions[1].midpoint(versions[2]);
+    assert_eq!(version_after(&mut cluster, "STAMPED", format!("{skipped}-0-7"))?, None);
+    assert_eq!(version_after(&mut cluster, "COUNT 1", FeedId::end_of(skipped))?, None);
+    Ok(())
+}
+
+#[test]
+fn ids_cross_the_finalising_and_are_judged_by_their_versions_while_the_feed_has_old_ones() -> Checked {
+    let mut setup = in_format(Format::STRICT, single_server());
+    setup.leader.store.feed.age = 60_000;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let mut versions = write_around_a_restart(&mut cluster, id)?;
+    crate::upgrades::finalise(&mut cluster, HOME.follower);
+    cluster.run_for(SECOND)?;
+    versions.extend(write_around_a_restart(&mut cluster, id)?);
+    for (place, pair) in versions.windows(2).enumerate() {
+        let position = id_at(&mut cluster, pair[0])?;
+        assert_eq!(position.stamp().is_some(), place >= 4);
+        assert_eq!(version_after(&mut cluster, "COUNT 1", position)?, Some(pair[1]));
+    }
+    assert_eq!(version_after(&mut cluster, "COUNT 1", versions[6].midpoint(versions[7]))?, None);
+
+    cluster.run_for(70 * SECOND)?;
+    let versions = write_around_a_restart(&mut cluster, id)?;
+    assert_eq!(version_after(&mut cluster, "COUNT 1", versions[2].midpoint(versions[3]))?, Some(versions[3]));
     Ok(())
 }
 
@@ -172,6 +281,7 @@ fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock
     let old_disk = cluster.world.back_up(HOME.leader);
     cluster.world.set_clock(HOME.leader, FAST as i64);
     let lost = Result::<Vec<_>, _>::from_iter((0..40).map(|round| write(&mut cluster, id, round, "")))?;
+    let lost = Result::<Vec<_>, _>::from_iter(lost.iter().map(|(version, _)| id_at(&mut cluster, *version)))?;
     cluster.run_for(20 * SECOND)?;
     let (last_version, last_token) = write(&mut cluster, id, "last", "")?;
 
@@ -182,9 +292,10 @@ fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
 
-    for (version, _) in lost.iter().step_by(20) {
-        write_through(&mut cluster, id, *version)?;
-        assert!(is_trimmed(&mut cluster, *version)?);
+    for &position in lost.iter().step_by(20) {
+        write_through(&mut cluster, id, position.version)?;
+        assert!(is_trimmed(&mut cluster, position)?);
+        assert!(is_trimmed(&mut cluster, FeedId { sequence: 0, ..position })?);
     }
 
     cluster.world.kill(HOME.leader);
@@ -338,7 +449,12 @@ fn a_stamp_shows_that_a_position_is_lost_after_hundreds_of_failovers() -> Checke
     let lost = format!("{position}-{stamp}");
     assert!(is_trimmed(&mut cluster, &lost)?);
 
+    let new = FeedId::parse(position.as_bytes(), 0).expect("it is an id");
+    let new = id_at(&mut cluster, new.version)?;
+
     fail_over(&mut cluster, 260)?;
+    assert!(!self::is_trimmed(&mut cluster, new)?);
+    assert!(self::is_trimmed(&mut cluster, FeedId::first_of(new.version, stamp.parse().ok()))?);
     assert!(!is_trimmed(&mut cluster, &valid)?);
     assert!(is_trimmed(&mut cluster, &lost)?, "the defect: the lost position passes");
     Ok(())

@@ -1,7 +1,6 @@
 //! Nodes that have missed a change of the cluster, or have forgotten it with their disks.
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, TERMS_PER_ERA, Topology};
-use liana_model::feed::FeedId;
 use liana_model::recovery::{CopyNumber, CopyReport, CopyState};
 use liana_model::{Id, NodeId, RegionId, ShardId};
 use liana_protocol::peer::Health;
@@ -552,7 +551,7 @@ fn a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so() -> Checked {
     let kept = cluster.model.feed(SHARD).entries[0].entry.id;
     fork_first_region(&mut cluster, old_disks, id, 0)?;
     let fork = cluster.world.store(HOME.leader).and_then(|it| it.replica(SHARD)).expect("the leader runs");
-    let lost = FeedId { version: fork.watermark().version, sequence: 0 };
+    let lost = fork.feed(Default::default()).info.last;
 
     // Only the consumer remembers the fork. Any other witness would stop the shard.
     cluster.world.kill(HOME.follower);

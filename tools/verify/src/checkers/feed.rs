@@ -69,6 +69,9 @@ pub fn check(analysis: &Analysis) -> [Verdict; 3] {
     [same_everywhere(analysis), complete, promptness(lags)]
 }
 
+/// The low bits of an id's `SEQ`, which count a version's changes.
+const COUNT_BITS: u32 = 20;
+
 /// Each stream's ids must rise, and count from 0 within a version. All consumers must get the same entries, and no entry
 /// may hold the data of a refused write.
 fn same_everywhere(analysis: &Analysis) -> Verdict {
@@ -79,11 +82,13 @@ fn same_everywhere(analysis: &Analysis) -> Verdict {
         let mut progress: HashMap<u64, (usize, (u64, u64))> = HashMap::new();
         for entry in &consumer.entries {
             let (index, last) = progress.entry(entry.shard).or_default();
-            let expected_sequence = if entry.version == last.0 { last.1 + 1 } else { 0 };
+            let first = entry.sequence >> COUNT_BITS << COUNT_BITS;
+            let expected_sequence = if entry.version == last.0 { last.1 + 1 } else { first };
             let other = *first_seen.entry((entry.shard, *index)).or_insert(entry);
             if entry.version < last.0 || entry.sequence != expected_sequence {
                 verdict.fail(format!("{entry} came after {}-{}", last.0, last.1));
-            } else if (other.version, other.item, &other.values) != (entry.version, entry.item, &entry.values)
+            } else if (other.version, other.sequence, other.item, &other.values)
+                != (entry.version, entry.sequence, entry.item, &entry.values)
             {
                 verdict.fail(format!("one consumer got {entry} where another got {other}"));
             } else {

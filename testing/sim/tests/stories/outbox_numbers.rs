@@ -168,9 +168,16 @@ fn pass_the_cursor(format: Format, restarts: bool) -> Checked<Story> {
 #[test]
 fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
     in_each_format(|format| {
-        [false, true]
-            .into_iter()
-            .try_for_each(|restarts| pass_the_cursor(format, restarts)?.assert_next_link_shows_the_loss())
+        // With slow reads, the delivery reaches the cursor before the source's inquiry has been answered.
+        for (restarts, is_slow) in [(false, false), (true, false), (false, true)] {
+            let mut story = pass_the_cursor(format, restarts)?;
+            if is_slow {
+                let latencies = Latencies { read: 3 * SECOND, ..story.cluster.world.setup().latencies };
+                story.cluster.world.set_latencies(story.other_leader, latencies);
+            }
+            story.assert_next_link_shows_the_loss()?;
+        }
+        Ok(())
     })
 }
 

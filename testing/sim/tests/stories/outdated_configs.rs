@@ -431,12 +431,16 @@ fn grown(setup: Setup) -> Checked<(Cluster, Disks, Id)> {
 
 #[test]
 fn a_former_sole_voter_that_knows_of_no_outsider_hears_of_the_move_before_it_elects_itself() -> Checked {
-    for format in FORMATS {
-        let (mut cluster, old_disks, id) = grown(in_format(format, one_region(Survive::Nothing)))?;
+    // The wait for its follower takes about as long as the shorter cut, and would hide that it does not listen.
+    for (waits_for_follower, cut) in [(true, 200 * MS), (false, 200 * MS), (false, 600 * MS)] {
+        let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+        if !waits_for_follower {
+            cluster.world.waive_outsiders();
+        }
         save(&mut cluster, FAR.follower, put(id, "new"))?;
         cluster.world.isolate(&[HOME.leader]);
         restart_with_disks(&mut cluster, old_disks)?;
-        cluster.run_for(200 * MS)?;
+        cluster.run_for(cut)?;
         cluster.world.heal()?;
         cluster.await_healthy()?;
         assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "new");

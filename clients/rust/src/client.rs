@@ -1,6 +1,7 @@
 //! The client, with one method for each command.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use redis::{Cmd, FromRedisValue, Value};
 
@@ -9,7 +10,7 @@ use crate::error::{Error, Result};
 use crate::feed::{Changes, Start};
 use crate::graph::{Id, LinkType};
 use crate::hedging::Counts;
-use crate::pool::Pool;
+use crate::pool::{Deadline, Pool, earlier};
 use crate::read::{Batch, List, Read};
 use crate::reply::parse;
 use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, IncrementLink, PurgeObject};
@@ -20,39 +21,56 @@ const ATTEMPTS_AT_ONE_FOLLOWER: usize = 5;
 /// A handle to the followers of one region. Clones share the same connections.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<Pool>,
+    pub(crate) pool: Arc<Pool>,
+    pub(crate) deadline: Deadline,
 }
 
 impl Client {
     /// Connects to a cluster, given a follower's address or a [`Config`]. It must be called within a Tokio runtime.
     pub async fn connect(config: impl Into<Config>) -> Result<Client> {
-        Ok(Client { pool: Pool::connect(config.into()).await? })
+        Ok(Client { pool: Pool::connect(config.into()).await?, deadline: None })
+    }
+
+    /// Returns a handle whose calls all end by the deadline, or by this handle's if that is earlier. It is as cheap as a
+    /// clone, so make one for each page.
+    ///
+    /// A write that has been sent by then fails with [`Error::Unknown`], which has its key, and any other call with
+    /// [`Error::TimedOut`]. Dropping a call's future is safe too, but tells nothing of a write.
+    pub fn with_deadline(&self, deadline: Instant) -> Client {
+        Client { pool: self.pool.clone(), deadline: earlier(self.deadline, Some(deadline.into())) }
+    }
+
+    /// As [`Client::with_deadline`], with the time counted from now.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Instant::now()
+            .checked_add(timeout)
+            .map_or_else(|| self.clone(), |deadline| self.with_deadline(deadline))
     }
 
     /// Reads an [`item`](crate::item), or a tuple or `Vec` of any number of items, in one round trip. Without
     /// options, the answers may miss other users' most recent writes.
     pub fn read<B: Batch>(&self, batch: B) -> Read<'_, B> {
-        Read::new(&self.pool, batch)
+        Read::new(self, batch)
     }
 
     /// Reads a whole list, of any length, as a [`stream`](Read::stream).
     pub fn links(&self, id1: Id, kind: &str) -> Read<'_, List> {
-        Read::list(&self.pool, id1, kind)
+        Read::list(self, id1, kind)
     }
 
     /// Creates an object. The result is its new id.
     pub fn add_object(&self, kind: &str, data: impl AsRef<[u8]>) -> Write<'_, AddObject> {
-        Write::new(&self.pool, rand::random(), ("OBJ.ADD", kind, data.as_ref()))
+        Write::new(self, rand::random(), ("OBJ.ADD", kind, data.as_ref()))
     }
 
     /// Hands out an id as [`Client::add_object`] would, but creates no object, so that a [`Block`] can name the id.
     pub fn new_id(&self) -> Write<'_, AddObject> {
-        Write::new(&self.pool, rand::random(), "OBJ.NEWID")
+        Write::new(self, rand::random(), "OBJ.NEWID")
     }
 
     /// Creates or replaces an object. The result is whether it is new.
     pub fn put_object(&self, id: Id, kind: &str, data: impl AsRef<[u8]>) -> Write<'_, EditObject> {
-        Write::new(&self.pool, id, ("OBJ.PUT", id, kind, data.as_ref()))
+        Write::new(self, id, ("OBJ.PUT", id, kind, data.as_ref()))
     }
 
     /// As [`Client::put_object`], but fails with [`Error::Conflict`] if the id has an
@@ -63,74 +81,75 @@ impl Client {
         kind: &str,
         data: impl AsRef<[u8]>,
     ) -> Write<'_, EditObject> {
-        Write::new(&self.pool, id, ("OBJ.PUT", id, kind, data.as_ref(), "KEEPTYPE"))
+        Write::new(self, id, ("OBJ.PUT", id, kind, data.as_ref(), "KEEPTYPE"))
     }
 
     /// Replaces an object's data. The result is whether it was found.
     pub fn update_object(&self, id: Id, data: impl AsRef<[u8]>) -> Write<'_, EditObject> {
-        Write::new(&self.pool, id, ("OBJ.UPDATE", id, data.as_ref()))
+        Write::new(self, id, ("OBJ.UPDATE", id, data.as_ref()))
     }
 
     /// Applies a JSON merge patch (RFC 7396). The result is whether the object was found.
     pub fn merge_object(&self, id: Id, patch: &str) -> Write<'_, EditObject> {
-        Write::new(&self.pool, id, ("OBJ.MERGE", id, patch))
+        Write::new(self, id, ("OBJ.MERGE", id, patch))
     }
 
     /// Deletes an object, but not its links. The result is whether the object was found.
     pub fn delete_object(&self, id: Id) -> Write<'_, EditObject> {
-        Write::new(&self.pool, id, ("OBJ.DEL", id))
+        Write::new(self, id, ("OBJ.DEL", id))
     }
 
     /// Adds a link, or replaces its time and data. The result is whether it is new.
     pub fn add_link(&self, id1: Id, kind: &str, id2: Id) -> Write<'_, AddLink> {
-        Write::new(&self.pool, id1, ("LINK.ADD", id1, kind, id2))
+        Write::new(self, id1, ("LINK.ADD", id1, kind, id2))
     }
 
     /// Deletes a link and its inverse. The result is whether the link was found.
     pub fn delete_link(&self, id1: Id, kind: &str, id2: Id) -> Write<'_, EditLink> {
-        Write::new(&self.pool, id1, ("LINK.DEL", id1, kind, id2))
+        Write::new(self, id1, ("LINK.DEL", id1, kind, id2))
     }
 
     /// Moves a link to another of `id1`'s lists. The result is whether it was found.
     pub fn retype_link(&self, id1: Id, kind: &str, id2: Id, new_kind: &str) -> Write<'_, EditLink> {
-        Write::new(&self.pool, id1, ("LINK.RETYPE", id1, kind, id2, new_kind))
+        Write::new(self, id1, ("LINK.RETYPE", id1, kind, id2, new_kind))
     }
 
     /// Adds to a link's time, which starts at 0, and stops at 0 and at 2^63-1. The type must have no inverse. The result
     /// is the new time.
     pub fn increment_link(&self, id1: Id, kind: &str, id2: Id, delta: i64) -> Write<'_, IncrementLink> {
-        Write::new(&self.pool, id1, ("LINK.INCR", id1, kind, id2, delta))
+        Write::new(self, id1, ("LINK.INCR", id1, kind, id2, delta))
     }
 
     /// Only for a [`Block`], which then fails with [`Error::Conflict`] unless the link exists, or is absent, as `exists`
     /// says. The check sees the block's earlier writes.
     pub fn check_link(&self, id1: Id, kind: &str, id2: Id, exists: bool) -> Write<'_, EditLink> {
-        Write::new(&self.pool, id1, ("LINK.CHECK", id1, kind, id2, if exists { "EXISTS" } else { "ABSENT" }))
+        Write::new(self, id1, ("LINK.CHECK", id1, kind, id2, if exists { "EXISTS" } else { "ABSENT" }))
     }
 
     /// Deletes all of a list's links, and their inverses, in the background. The result is how many links it had.
     pub fn clear_links(&self, id1: Id, kind: &str) -> Write<'_, ClearLinks> {
-        Write::new(&self.pool, id1, ("LINK.CLEAR", id1, kind))
+        Write::new(self, id1, ("LINK.CLEAR", id1, kind))
     }
 
     /// Deletes an object at once, and clears all of its lists in the background. The result is whether it was found.
     pub fn purge_object(&self, id: Id) -> Write<'_, PurgeObject> {
-        Write::new(&self.pool, id, ("OBJ.PURGE", id))
+        Write::new(self, id, ("OBJ.PURGE", id))
     }
 
     /// Starts to collect writes that take effect all together or not at all.
     pub fn block(&self) -> Block<'_> {
-        Block::new(&self.pool)
+        Block::new(self)
     }
 
     /// Starts to collect independent writes, to be sent together.
     pub fn batch(&self) -> WriteBatch<'_> {
-        WriteBatch::new(&self.pool)
+        WriteBatch::new(self)
     }
 
     /// Follows the change feed of all shards. The starting position is fixed by the time that this returns.
+    /// A deadline applies only until then.
     pub async fn changes(&self, start: Start<'_>) -> Result<Changes> {
-        Changes::open(self.pool.clone(), start).await
+        Changes::open(self.pool.clone(), start, self.deadline).await
     }
 
     /// Permanently defines a link type and its inverse. Repeating the same definition is harmless.
@@ -152,15 +171,15 @@ impl Client {
     /// Sends any other command, such as `LOCATE`. The command may be retried, so it must be idempotent. All such
     /// commands go to the same follower, until it fails one and another follower answers that.
     pub async fn call<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
-        parse(self.pool.call(command).await?.reply)
+        parse(self.pool.call(command, self.deadline).await?.reply)
     }
 
     /// As [`Client::call`], but the answer comes from a follower that has just answered `first`. A follower that is cut
     /// off answers some commands from what it remembers, and cannot answer a write.
     pub async fn call_after<T: FromRedisValue>(&self, first: &Cmd, command: &Cmd) -> Result<T> {
         for _ in 0..ATTEMPTS_AT_ONE_FOLLOWER {
-            let follower = self.pool.call(first).await?.follower;
-            let answer = self.pool.call(command).await?;
+            let follower = self.pool.call(first, self.deadline).await?.follower;
+            let answer = self.pool.call(command, self.deadline).await?;
             if answer.follower == follower {
                 return parse(answer.reply);
             }

@@ -17,6 +17,9 @@ pub enum Error {
     /// `UNAVAILABLE`, or no follower can be reached.
     #[error("{0}")]
     Unavailable(String),
+    /// The [deadline](crate::Client::with_deadline) has passed. A write that ends so was never sent, or was refused.
+    #[error("{0}")]
+    TimedOut(String),
     /// `OVERLOADED`: there is more load than the cluster can carry.
     #[error("{0}")]
     Overloaded(String),
@@ -71,6 +74,9 @@ impl Error {
 
     /// Whether the same command may succeed later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Error::Unavailable(_) | Error::Overloaded(_) | Error::Unknown { .. })
+        matches!(
+            self,
+            Error::Unavailable(_) | Error::TimedOut(_) | Error::Overloaded(_) | Error::Unknown { .. }
+        )
     }
 }

@@ -21,7 +21,7 @@ use self::change::{Entry, decode_streams, take_field};
 use self::cursor::Position;
 use crate::error::{Error, Result};
 use crate::graph::Id;
-use crate::pool::{ConnectionKind, Pool, info_field};
+use crate::pool::{ConnectionKind, Deadline, Pool, Target, info_field};
 use crate::reply::parse;
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
@@ -71,10 +71,12 @@ pub struct Changes {
     page_size: usize,
     first_route: Id,
     opened_at: Instant,
+    /// Set only while the feed is being opened.
+    deadline: Deadline,
 }
 
 impl Changes {
-    pub(crate) async fn open(pool: Arc<Pool>, start: Start<'_>) -> Result<Changes> {
+    pub(crate) async fn open(pool: Arc<Pool>, start: Start<'_>, deadline: Deadline) -> Result<Changes> {
         let mut feed = Changes {
             pool,
             cluster_id: String::new(),
@@ -83,6 +85,7 @@ impl Changes {
             page_size: DEFAULT_PAGE_SIZE,
             first_route: rand::random::<u32>().into(),
             opened_at: Instant::now(),
+            deadline,
         };
         let info: String = feed.ask(&redis::cmd("INFO")).await?;
         feed.cluster_id = info_field(&info, "cluster_id")?.into();
@@ -96,7 +99,7 @@ impl Changes {
                 ends.buffered(INFO_WINDOW).try_collect().await?
             }
         };
-        Ok(feed)
+        Ok(Changes { deadline: None, ..feed })
     }
 
     /// Fetches at most this many changes of each shard in one request. The default is 1,000.
@@ -193,7 +196,12 @@ impl Changes {
 
     async fn ask<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
         let route = self.first_route + self.opened_at.elapsed().as_secs() / FOLLOWER_PERIOD.as_secs();
-        parse(self.pool.send_idempotent(ConnectionKind::Writes, route.into(), command).await?.reply)
+        parse(
+            self.pool
+                .send_idempotent(ConnectionKind::Writes, Target::by(route, self.deadline), command)
+                .await?
+                .reply,
+        )
     }
 }
 

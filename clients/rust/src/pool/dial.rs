@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use redis::aio::MultiplexedConnection;
 use redis::{
@@ -58,6 +58,8 @@ impl<'a> From<&'a Cmd> for Command<'a> {
 pub struct Connection {
     shared: MultiplexedConnection,
     tickets: Arc<Tickets>,
+    /// How long one command took when the connection was new.
+    pub round_trip: Duration,
     /// Unless the `redis` crate has opened the socket, and so keeps this itself.
     _driver: Option<Arc<Driver>>,
 }
@@ -206,8 +208,9 @@ impl Dialer {
             // The sessions that share the connection must not wait for each other's writes.
             options.cmd("CLIENT").arg("UNORDERED");
             shared.send_packed_commands(&options, 0, 3).await?;
+            let asked_at = Instant::now();
             let info: String = redis::cmd("INFO").query_async(&mut shared).await?;
-            Ok((Connection { shared, tickets, _driver }, info))
+            Ok((Connection { shared, tickets, round_trip: asked_at.elapsed(), _driver }, info))
         };
         let opened = tokio::time::timeout(CONNECT_WITHIN, open).await;
         let (connection, info) = opened

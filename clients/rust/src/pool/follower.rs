@@ -1,18 +1,22 @@
 //! The two connections to one follower, and the follower's health.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::Either;
+use futures_util::future::{Either, select};
+use futures_util::join;
 use redis::Value;
 use tokio::sync::OnceCell;
+use tokio::time::{Instant, timeout_at};
 
 use super::activity::{Activity, Tracked};
 use super::dial::{Command, Connection, Dialer};
+use super::doubt::{self, Check};
 use super::lease::Lease;
 use super::stopwatch::Stopwatch;
-use super::timeouts::{ANSWER_WITHIN, SEND_WITHIN};
+use super::timeouts::{ANSWER_WITHIN, DOUBT_AFTER, READ_TIMEOUT, SEND_WITHIN};
 use crate::error::{Error, Result};
 use crate::reply;
 
@@ -26,14 +30,60 @@ pub enum ConnectionKind {
 }
 
 /// A connection that is dialled once for all waiting callers, and then shared until it fails.
-type LazyConnection = Arc<(OnceCell<Result<Connection>>, Lease)>;
+struct LazyConnection {
+    cell: OnceCell<Result<Connection>>,
+    lease: Lease,
+    /// When a caller last found it without other callers.
+    taken_up: Stopwatch,
+    /// Set if it had then been idle.
+    check: Option<Check>,
+}
+
+impl Default for LazyConnection {
+    fn default() -> LazyConnection {
+        LazyConnection {
+            cell: OnceCell::new(),
+            lease: Lease::default(),
+            taken_up: Stopwatch::start(),
+            check: None,
+        }
+    }
+}
+
+/// How long one attempt may take.
+#[derive(Clone, Copy)]
+pub struct Limit {
+    /// After this long, the follower is to blame.
+    pub timeout: Duration,
+    /// At this time, the caller leaves.
+    pub deadline: Option<Instant>,
+    /// The pool's own commands do not end a connection's idleness, since it may die just after one.
+    pub is_callers: bool,
+}
+
+impl From<Duration> for Limit {
+    fn from(timeout: Duration) -> Limit {
+        Limit { timeout, deadline: None, is_callers: false }
+    }
+}
+
+/// Raises a flag if it is dropped before the attempt has ended.
+struct FlagIfLeft<'a>(Option<&'a AtomicBool>);
+
+impl Drop for FlagIfLeft<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|flag| flag.store(true, Relaxed));
+    }
+}
 
 pub struct Follower {
     pub name: String,
     numbers: [AtomicU64; 2],
     pub dialer: Dialer,
     pub activity: Activity,
-    connections: [Mutex<LazyConnection>; 2],
+    connections: [Mutex<Arc<LazyConnection>>; 2],
+    /// Whether a caller has left an attempt on each connection, so that no timeout was there to notice a failure.
+    was_left: [AtomicBool; 2],
     suspect: AtomicBool,
 }
 
@@ -47,6 +97,7 @@ impl Follower {
             dialer,
             activity,
             connections: Default::default(),
+            was_left: Default::default(),
             suspect: AtomicBool::new(false),
         }
     }
@@ -80,36 +131,143 @@ impl Follower {
         }
     }
 
+    /// Pings the connections that callers have left. Callers that always leave early would never learn of a failure.
+    pub async fn probe_left_connections(&self) {
+        let [reads, writes] = self.was_left.each_ref().map(|flag| flag.swap(false, Relaxed));
+        let ping = async |is_due, connection_kind, timeout: Duration| {
+            if is_due {
+                _ = self.send(connection_kind, &redis::cmd("PING"), timeout).await;
+            }
+        };
+        join!(
+            ping(reads || writes, ConnectionKind::Reads, READ_TIMEOUT),
+            ping(writes, ConnectionKind::Writes, ANSWER_WITHIN)
+        );
+    }
+
     /// Makes one attempt at a command. Any command that was sent but not answered fails with [`Error::Unknown`], even
     /// a read.
     pub async fn send(
         &self,
         connection_kind: ConnectionKind,
         command: impl Into<Command<'_>>,
-        timeout: Duration,
+        limit: impl Into<Limit>,
+    ) -> Result<Value> {
+        let (command, limit @ Limit { deadline, .. }) = (command.into(), limit.into());
+        let reason = || format!("{} had not answered", self.dialer.address());
+        if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            return Err(Error::Unavailable("the command was not sent".into()));
+        }
+        // The monitor sees to a read that loses to its hedge.
+        let needs_watch = connection_kind == ConnectionKind::Writes || deadline.is_some();
+        let mut flag = FlagIfLeft(needs_watch.then_some(&self.was_left[connection_kind as usize]));
+        let was_sent = AtomicBool::new(false);
+        let attempt = pin!(self.attempt(connection_kind, command, limit, &was_sent));
+        let outcome = match deadline {
+            None => attempt.await,
+            // Boxing keeps the future of every read small.
+            Some(deadline) => Box::pin(timeout_at(deadline, attempt)).await.map_err(|_| {
+                if was_sent.load(Relaxed) {
+                    Error::Unknown { reason: reason(), once: String::new() }
+                } else {
+                    Error::Unavailable(reason())
+                }
+            })?,
+        };
+        flag.0 = None;
+        outcome
+    }
+
+    async fn attempt(
+        &self,
+        connection_kind: ConnectionKind,
+        command: Command<'_>,
+        Limit { timeout, is_callers, .. }: Limit,
+        was_sent: &AtomicBool,
     ) -> Result<Value> {
         let mut tracked =
             if connection_kind == ConnectionKind::Reads { Some(self.activity.track()) } else { None };
-        let lazy_connection = self.lazy_connection(connection_kind).clone();
         let began = Stopwatch::start();
-        let (cell, lease) = &*lazy_connection;
+        let mut lazy_connection = self.take_up(connection_kind, began, is_callers);
+        if let Some(check) = lazy_connection.check.clone().filter(|check| check.peek() != Some(&true)) {
+            // A read goes ahead. A write waits, so it is not sent on a dead connection, to an unknown end.
+            let is_alive = if connection_kind == ConnectionKind::Reads {
+                let read = self.exchange(
+                    connection_kind,
+                    &lazy_connection,
+                    command,
+                    (began, timeout),
+                    &mut tracked,
+                    was_sent,
+                );
+                match select(check, Box::pin(read)).await {
+                    Either::Left((true, read)) => return read.await,
+                    Either::Left((false, _)) => false,
+                    Either::Right((outcome, _)) => return outcome,
+                }
+            } else {
+                check.await
+            };
+            if !is_alive {
+                self.replace_if_current(connection_kind, &lazy_connection);
+                lazy_connection = self.lazy_connection(connection_kind).clone();
+            }
+        }
+        self.exchange(connection_kind, &lazy_connection, command, (began, timeout), &mut tracked, was_sent)
+            .await
+    }
+
+    /// Returns the current connection, with a new check if it has been idle.
+    fn take_up(
+        &self,
+        connection_kind: ConnectionKind,
+        now: Stopwatch,
+        is_callers: bool,
+    ) -> Arc<LazyConnection> {
+        let mut current = self.lazy_connection(connection_kind);
+        if Arc::strong_count(&current) == 1
+            && let Some(quiet) = Arc::get_mut(&mut current)
+        {
+            if quiet.taken_up.until(now) >= DOUBT_AFTER
+                && let Some(Ok(connection)) = quiet.cell.get()
+            {
+                quiet.check = Some(doubt::check(connection.clone()));
+            }
+            if is_callers {
+                quiet.taken_up = now;
+            }
+        }
+        current.clone()
+    }
+
+    async fn exchange(
+        &self,
+        connection_kind: ConnectionKind,
+        lazy_connection: &Arc<LazyConnection>,
+        command: Command<'_>,
+        (began, timeout): (Stopwatch, Duration),
+        tracked: &mut Option<Tracked<'_>>,
+        was_sent: &AtomicBool,
+    ) -> Result<Value> {
+        let LazyConnection { cell, lease, .. } = &**lazy_connection;
         if !cell.initialized() {
             // This caller may stop polling, as in a `select!`, and the others must not wait for it.
             let (dialled, dialer) = (lazy_connection.clone(), self.dialer.clone());
-            let dial = async move { _ = dialled.0.get_or_init(|| dialer.dial(connection_kind)).await };
+            let dial = async move { _ = dialled.cell.get_or_init(|| dialer.dial(connection_kind)).await };
             _ = tokio::spawn(dial).await;
         }
         let dialled = cell.get().ok_or_else(|| Error::Unavailable("the runtime is shutting down".into()))?;
         let connection = dialled
             .as_ref()
-            .inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))
+            .inspect_err(|_| self.disconnect(connection_kind, lazy_connection))
             .map_err(Error::clone)?;
         let call = async {
             if began.elapsed() > SEND_WITHIN {
                 return Ok(None);
             }
+            was_sent.store(true, Relaxed);
             let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
-            connection.clone().call(command.into(), on_reply).await.map(Some)
+            connection.clone().call(command, on_reply).await.map(Some)
         };
         let attempt = match connection_kind {
             ConnectionKind::Reads => Either::Left(call),
@@ -131,7 +289,7 @@ impl Follower {
                 return outcome;
             }
             Ok(Err(error)) => {
-                self.disconnect(connection_kind, &lazy_connection);
+                self.disconnect(connection_kind, lazy_connection);
                 format!("the connection to {} broke: {error}", self.dialer.address())
             }
             Err(_) => {
@@ -139,7 +297,7 @@ impl Follower {
                 if timeout < ANSWER_WITHIN {
                     self.mark_suspect()
                 } else {
-                    self.disconnect(connection_kind, &lazy_connection)
+                    self.disconnect(connection_kind, lazy_connection)
                 }
                 format!("{} did not answer within {timeout:?}", self.dialer.address())
             }
@@ -147,22 +305,32 @@ impl Follower {
         Err(Error::Unknown { reason, once: String::new() })
     }
 
-    fn lazy_connection(&self, connection_kind: ConnectionKind) -> std::sync::MutexGuard<'_, LazyConnection> {
+    fn lazy_connection(
+        &self,
+        connection_kind: ConnectionKind,
+    ) -> std::sync::MutexGuard<'_, Arc<LazyConnection>> {
         self.connections[connection_kind as usize].lock().expect("nothing panics while holding it")
     }
 
     /// Discards a failed connection. Many commands fail together, and only the first of them may replace the
     /// connection.
-    fn disconnect(&self, connection_kind: ConnectionKind, failed: &LazyConnection) {
-        let mut lazy_connection = self.lazy_connection(connection_kind);
-        if Arc::ptr_eq(&lazy_connection, failed) {
-            self.replace(connection_kind, &mut lazy_connection);
+    fn disconnect(&self, connection_kind: ConnectionKind, failed: &Arc<LazyConnection>) {
+        if self.replace_if_current(connection_kind, failed) {
             self.mark_suspect();
         }
     }
 
-    fn replace(&self, connection_kind: ConnectionKind, lazy_connection: &mut LazyConnection) {
-        *lazy_connection = LazyConnection::default();
+    fn replace_if_current(&self, connection_kind: ConnectionKind, failed: &Arc<LazyConnection>) -> bool {
+        let mut lazy_connection = self.lazy_connection(connection_kind);
+        let is_current = Arc::ptr_eq(&lazy_connection, failed);
+        if is_current {
+            self.replace(connection_kind, &mut lazy_connection);
+        }
+        is_current
+    }
+
+    fn replace(&self, connection_kind: ConnectionKind, lazy_connection: &mut Arc<LazyConnection>) {
+        *lazy_connection = Arc::default();
         self.numbers[connection_kind as usize].store(new_number(), Relaxed);
     }
 }

@@ -8,7 +8,7 @@ use futures_util::future::{BoxFuture, Either, select};
 use redis::Value;
 
 use super::discovery::Region;
-use super::follower::new_number;
+use super::follower::{Limit, new_number};
 use super::{Command, ConnectionKind, Pool, Target};
 use crate::error::Result;
 
@@ -34,7 +34,8 @@ impl<'a> Attempt<'a> {
     pub async fn send_to(self, chosen: usize) -> Result<Answer> {
         let follower = &self.region.followers[chosen];
         let number = follower.number(self.connection_kind);
-        let sent = follower.send(self.connection_kind, self.command, self.timeout);
+        let limit = Limit { timeout: self.timeout, deadline: self.target.deadline, is_callers: true };
+        let sent = follower.send(self.connection_kind, self.command, limit);
         // If the connection has been replaced meanwhile, either may have answered.
         let answered_by =
             || if follower.number(self.connection_kind) == number { number } else { new_number() };

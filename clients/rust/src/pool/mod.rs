@@ -1,11 +1,12 @@
 //! The connection pool. It discovers the region's followers, chooses one for each command, and retries at another.
 //!
-//! Three background tasks run until the pool is dropped. One fetches the list of followers again, one pings the
-//! followers that have failed, and one runs the hedging monitor ([`watch`]).
+//! Background tasks run until the pool is dropped. One fetches the list of followers again, two ping the followers that
+//! have failed or that callers have given up on, and one runs the hedging monitor ([`watch`]).
 
 mod activity;
 mod dial;
 mod discovery;
+mod doubt;
 mod follower;
 mod hedge;
 mod lease;
@@ -59,11 +60,26 @@ pub struct Target {
     pub items: usize,
     /// A read's `LOAD` option. No retry can succeed once a follower has named a later load.
     pub load: Option<u64>,
+    /// When the caller stops waiting.
+    pub deadline: Deadline,
+}
+
+pub type Deadline = Option<Instant>;
+
+/// Whichever of the two comes first.
+pub fn earlier(one: Deadline, other: Deadline) -> Deadline {
+    one.into_iter().chain(other).min()
+}
+
+impl Target {
+    pub fn by(id: Id, deadline: Deadline) -> Target {
+        Target { deadline, ..id.into() }
+    }
 }
 
 impl From<Id> for Target {
     fn from(id: Id) -> Target {
-        Target { id, first: None, priority: Priority::None, items: 0, load: None }
+        Target { id, first: None, priority: Priority::None, items: 0, load: None, deadline: None }
     }
 }
 
@@ -120,7 +136,7 @@ impl Discovery {
 
     /// Asks a follower for the names of the link types.
     pub async fn link_types(&self) -> Result<Vec<String>> {
-        let pairs: Vec<redis::Value> = parse(self.0.call(&redis::cmd("LINK.TYPES")).await?.reply)?;
+        let pairs: Vec<redis::Value> = parse(self.0.call(&redis::cmd("LINK.TYPES"), None).await?.reply)?;
         pairs.into_iter().map(|pair| parse(pair).map(|(name, _): (_, redis::Value)| name)).collect()
     }
 }
@@ -150,6 +166,7 @@ impl Pool {
         });
         tokio::spawn(watch::watch(Arc::downgrade(&pool), pool.read_began.clone()));
         tokio::spawn(run_periodically(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
+        tokio::spawn(run_periodically(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe_left_connections));
         tokio::spawn(run_periodically(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
         Ok(pool)
     }
@@ -170,14 +187,18 @@ impl Pool {
 
     /// Counts a batch as in flight until the result is dropped. If many batches are in flight, it first waits for the
     /// end of the current gathering period, so that their commands share packets.
-    pub async fn gather(&self) -> Arc<()> {
+    pub async fn gather(&self, deadline: Deadline) -> Arc<()> {
         let batch = self.batches.clone();
         let period = self.region().routes.gather_for(Arc::strong_count(&batch) - 1).as_micros();
         if let Some(began) = self.gathering_origin
             && period > 0
         {
             let next_packet = (began.elapsed().as_micros() / period + 1) * period;
-            sleep_until(began + Duration::from_micros(next_packet as u64)).await;
+            let next_packet = began + Duration::from_micros(next_packet as u64);
+            // A read with little time left does not wait for others.
+            if deadline.is_none_or(|deadline| deadline > next_packet + Duration::from_micros(period as u64)) {
+                sleep_until(next_packet).await;
+            }
         }
         batch
     }
@@ -207,7 +228,7 @@ impl Pool {
             let error = Error::Invalid("the command is over 16 MiB".into());
             return Err(Failure { error, has_unknown_attempt: false });
         }
-        let deadline = Instant::now() + self.retry_for;
+        let last_retry = Instant::now() + self.retry_for;
         let began = Stopwatch::start();
         let mut backoff = INITIAL_BACKOFF;
         let mut tried = Vec::new();
@@ -235,13 +256,22 @@ impl Pool {
                 matches!(error, Error::Overloaded(_)) && !target.priority.allows_retry(others_have_room);
             let is_final =
                 !error.is_transient() || (target.load.is_some() && error.named_load() > target.load);
-            if accepts_refusal || is_final || Instant::now() >= deadline {
+            let now = Instant::now();
+            if !is_final && target.deadline.is_some_and(|deadline| now >= deadline) {
+                return Err(Failure { error: timed_out(error), has_unknown_attempt });
+            }
+            if accepts_refusal || is_final || now >= last_retry {
                 return Err(Failure { error, has_unknown_attempt });
             }
             if !has_alternative {
                 tried.clear();
             }
-            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            let next_attempt = now + backoff.mul_f64(rand::random_range(0.5..1.0));
+            if let Some(deadline) = target.deadline.filter(|&deadline| deadline <= next_attempt) {
+                sleep_until(deadline).await;
+                return Err(Failure { error: timed_out(error), has_unknown_attempt });
+            }
+            sleep_until(next_attempt).await;
             if began.elapsed() > LAST_RETRY_WITHIN {
                 return Err(Failure { error, has_unknown_attempt });
             }
@@ -263,13 +293,13 @@ impl Pool {
 
     /// Sends an idempotent command to the follower that answered the last one, so that a follower which is cut off is
     /// not asked again and again.
-    pub async fn call(&self, command: &Cmd) -> Result<Answer> {
+    pub async fn call(&self, command: &Cmd, deadline: Deadline) -> Result<Answer> {
         let last_called = || self.last_called.lock().expect("nothing panics while holding it");
         let first = last_called().and_then(|number| self.index_of(number));
         let with_login = (self.password_of_command)(command)
             .map(|password| redis::pipe().cmd("AUTH").arg(password).add_command(command.clone()).clone());
         let command = with_login.as_ref().map_or(command.into(), Command::Block);
-        let sent = self.send(ConnectionKind::Writes, Target { first, ..0.into() }, command).await;
+        let sent = self.send(ConnectionKind::Writes, Target { first, deadline, ..0.into() }, command).await;
         let answer = sent.map_err(|failure| unknown_to_unavailable(failure.error))?;
         *last_called() = Some(answer.follower);
         Ok(answer)
@@ -285,6 +315,10 @@ impl Pool {
             region.followers.iter().filter(|follower| follower.is_suspect()).map(|follower| follower.probe()),
         )
         .await;
+    }
+
+    async fn probe_left_connections(self: Arc<Pool>) {
+        join_all(self.region().followers.iter().map(|follower| follower.probe_left_connections())).await;
     }
 
     async fn rediscover(self: Arc<Pool>) {
@@ -326,6 +360,10 @@ async fn ask_seeds(seeds: &[Dialer], known: Option<&Region>) -> Result<Arc<Regio
         }
     }
     Err(last)
+}
+
+fn timed_out(last: Error) -> Error {
+    Error::TimedOut(format!("the deadline has passed; last: {}", unknown_to_unavailable(last)))
 }
 
 fn unknown_to_unavailable(error: Error) -> Error {

@@ -16,7 +16,12 @@ impl Stopwatch {
 
     /// The longer of the two clocks' times since the start.
     pub fn elapsed(self) -> Duration {
-        self.0.elapsed().max(wall_time().duration_since(self.1).unwrap_or_default())
+        self.until(Stopwatch::start())
+    }
+
+    /// The same, up to the start of a later stopwatch.
+    pub fn until(self, later: Stopwatch) -> Duration {
+        later.0.duration_since(self.0).max(later.1.duration_since(self.1).unwrap_or_default())
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::hedging::TICK;
+
 /// How long connecting and logging in may take.
 pub const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 
@@ -25,6 +27,18 @@ pub const SEND_WITHIN: Duration = Duration::from_secs(20);
 
 /// A connection's lease is renewed before the first command after this time. That leaves a write 30 seconds.
 pub const RENEW_LEASE_AFTER: Duration = Duration::from_secs(15);
+
+/// A connection that has been idle for this long is in doubt, until the follower has replied on it again.
+pub const DOUBT_AFTER: Duration = Duration::from_secs(1);
+
+/// How many [ticks](TICK) such a connection may be silent before it is replaced. Ticks are counted, and the clock is not
+/// read, so that a process that was itself stalled gives up nothing.
+pub fn ticks_in_doubt(round_trip: Duration) -> u32 {
+    5 + (2.0 * round_trip.div_duration_f64(TICK)) as u32
+}
+
+/// Tokens that stay unmerged may be too long to use, so a batch overruns its deadline by this much to merge them.
+pub const MERGE_GRACE: Duration = Duration::from_millis(100);
 
 /// How often a follower that is suspected of having failed is pinged.
 pub const PROBE_EVERY: Duration = Duration::from_millis(500);

@@ -10,11 +10,12 @@ use redis::Value;
 use super::batch::Batch;
 use super::item;
 use super::splitting::{MAX_ITEMS, Routed, commands, torn};
+use crate::client::Client;
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
 use crate::hedging::{Known, Older, RETRIES_BEFORE_FRESH, Shown};
 use crate::pool::timeouts::SHORT_MAX_AGE;
-use crate::pool::{Answer, ConnectionKind, Pool, Priority, Target};
+use crate::pool::{Answer, ConnectionKind, Deadline, Pool, Priority, Target};
 use crate::reply::{self, parse};
 use crate::session::Session;
 
@@ -40,6 +41,7 @@ pub struct List {
 #[derive(Clone, Copy)]
 struct Reader<'a> {
     pool: &'a Pool,
+    deadline: Deadline,
     session: Option<&'a Session>,
     max_age: Option<Duration>,
     fresh: bool,
@@ -50,9 +52,18 @@ struct Reader<'a> {
 }
 
 impl<'a, B> Read<'a, B> {
-    pub(crate) fn new(pool: &'a Pool, request: B) -> Self {
+    pub(crate) fn new(client: &'a Client, request: B) -> Self {
+        let (pool, deadline) = (&*client.pool, client.deadline);
         Read {
-            reader: Reader { pool, session: None, max_age: None, fresh: false, up_to: 0, priority: None },
+            reader: Reader {
+                pool,
+                deadline,
+                session: None,
+                max_age: None,
+                fresh: false,
+                up_to: 0,
+                priority: None,
+            },
             request,
         }
     }
@@ -95,8 +106,8 @@ impl<'a, B> Read<'a, B> {
 }
 
 impl<'a> Read<'a, List> {
-    pub(crate) fn list(pool: &'a Pool, id1: Id, kind: &str) -> Self {
-        Read::new(pool, List { id1, kind: kind.into() })
+    pub(crate) fn list(client: &'a Client, id1: Id, kind: &str) -> Self {
+        Read::new(client, List { id1, kind: kind.into() })
     }
 
     /// Yields every link, newest first, reading one page at a time. A link that is not written meanwhile appears
@@ -136,7 +147,7 @@ impl Reader<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
         let mut queries = Vec::new();
         batch.collect_queries(&mut queries);
-        let _in_flight = self.pool.gather().await;
+        let _in_flight = self.pool.gather(self.deadline).await;
         let mut route = self.pool.router();
         let mut routed: Vec<_> = (queries.into_iter().enumerate())
             .map(|(batch_index, query)| Routed { follower: route(query.id), batch_index, query })
@@ -299,7 +310,14 @@ impl Reader<'_> {
         command.arg(priority.number().map(|number| ("PRIORITY", number)));
         let may_cross_regions = self.fresh || self.max_age.is_some_and(|age| age < SHORT_MAX_AGE);
         let connection_kind = if may_cross_regions { ConnectionKind::Writes } else { ConnectionKind::Reads };
-        let target = Target { id: part[0].query.id, first: Some(first), priority, items: part.len(), load };
+        let target = Target {
+            id: part[0].query.id,
+            first: Some(first),
+            priority,
+            items: part.len(),
+            load,
+            deadline: self.deadline,
+        };
         let Answer { reply, follower } = self.pool.send_idempotent(connection_kind, target, &command).await?;
         let replies: Vec<Value> = parse(reply)?;
         if replies.len() != part.len() {

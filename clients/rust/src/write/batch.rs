@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 
 use super::{PendingWrite, Write, Written};
+use crate::client::Client;
 use crate::error::Result;
 use crate::graph::Id;
-use crate::pool::{Command, ConnectionKind, Pool};
+use crate::pool::timeouts::MERGE_GRACE;
+use crate::pool::{Command, ConnectionKind, Target, earlier};
 use crate::reply::parse;
 use crate::session::Session;
 
@@ -35,44 +37,59 @@ const ROUND_TIME: Duration = Duration::from_millis(2500);
 /// ```
 #[must_use = "a batch does nothing until it is sent"]
 pub struct WriteBatch<'a> {
-    pool: &'a Pool,
+    client: &'a Client,
     writes: Vec<Result<PendingWrite>>,
 }
 
 impl<'a> WriteBatch<'a> {
-    pub(crate) fn new(pool: &'a Pool) -> Self {
-        WriteBatch { pool, writes: Vec::new() }
+    pub(crate) fn new(client: &'a Client) -> Self {
+        WriteBatch { client, writes: Vec::new() }
     }
 
     /// Appends a write. If the write has a session of its own, it fails with [`Error::Invalid`](crate::Error::Invalid).
     pub fn push<V>(&mut self, write: Write<'_, V>) {
-        self.writes.push(write.into_pending());
+        let limit = |write: PendingWrite| PendingWrite {
+            deadline: earlier(write.deadline, self.client.deadline),
+            ..write
+        };
+        self.writes.push(write.into_pending().map(limit));
     }
 
     /// Sends the writes together, and adds those that succeed to the writes that the session's reads see. Returns
     /// each write's error or result, in order. A result is a number: an id, a count, a time, or 1 for true and 0 for false.
     #[must_use = "any of the writes may have failed"]
     pub async fn send(self, session: &mut Session) -> Vec<Result<Written<u64>>> {
-        let pool = self.pool;
+        let pool = &*self.client.pool;
         let mut results = Vec::with_capacity(self.writes.len());
         let mut writes = self.writes.into_iter();
         let mut windows = FIRST_WINDOWS;
         while writes.len() > 0 {
             let (token, began) = (session.as_str(), Instant::now());
             let length = round_length(writes.as_slice(), windows);
+            let ids = Vec::from_iter(
+                writes.as_slice()[..length].iter().map(|it| it.as_ref().map_or(0, |it| it.id)),
+            );
             let sent =
                 writes.by_ref().take(length).map(|write| async move { write?.send(pool, token).await });
             let replies = join_all(sent).await;
             let affordable = length as f64 * ROUND_TIME.div_duration_f64(began.elapsed());
             windows = (affordable as usize / WINDOW_WRITES).clamp(1, MAX_WINDOWS);
             for (index, window) in replies.chunks(WINDOW_WRITES).enumerate() {
+                // The follower of a write that was saved is known to answer.
+                let Some(saved) = window.iter().position(Result::is_ok) else { continue };
                 let mut tokens: BTreeSet<_> =
                     window.iter().flatten().map(|(_, _, token)| token.clone()).collect();
                 // These writes were sent without the tokens of the round's earlier windows.
                 if index > 0 && !session.token.is_empty() {
                     tokens.insert(session.token.clone());
                 }
-                adopt_tokens(pool, session, Vec::from_iter(tokens)).await;
+                adopt_tokens(
+                    self.client,
+                    ids[index * WINDOW_WRITES + saved],
+                    session,
+                    Vec::from_iter(tokens),
+                )
+                .await;
             }
             results.extend(
                 replies
@@ -96,18 +113,16 @@ fn round_length(writes: &[Result<PendingWrite>], windows: usize) -> usize {
 }
 
 /// The writes of a batch each return a token that lacks the others. A follower merges them, and needs no other node.
-async fn adopt_tokens(pool: &Pool, session: &mut Session, tokens: Vec<String>) {
-    if tokens.is_empty() {
-        return;
-    }
+async fn adopt_tokens(client: &Client, id: Id, session: &mut Session, tokens: Vec<String>) {
     // The concatenated tokens are longer than the merged token, but cover the same writes. The session keeps them if no
     // follower answers.
     session.token = tokens.join(".");
     if tokens.len() > 1 {
         let mut command = redis::cmd("SESSION.MERGE");
         command.arg(tokens);
+        let deadline = client.deadline.map(|deadline| deadline.max(Instant::now().into()) + MERGE_GRACE);
         let answer =
-            pool.send_idempotent(ConnectionKind::Writes, rand::random::<Id>().into(), &command).await;
+            client.pool.send_idempotent(ConnectionKind::Writes, Target::by(id, deadline), &command).await;
         if let Ok(merged) = answer.and_then(|answer| parse(answer.reply)) {
             session.token = merged;
         }
@@ -122,8 +137,15 @@ mod tests {
     fn a_round_ends_at_its_limit_of_writes_or_of_bytes() {
         let writes = |count: usize, bytes: usize| {
             let command = redis::cmd("OBJ.UPDATE").arg(1).arg(vec![0u8; bytes]).take();
-            let write =
-                |_| Ok(PendingWrite { command: command.clone(), id: 1, once: None, if_version: None });
+            let write = |_| {
+                Ok(PendingWrite {
+                    command: command.clone(),
+                    id: 1,
+                    once: None,
+                    if_version: None,
+                    deadline: None,
+                })
+            };
             round_length(&Vec::from_iter((0..count).map(write)), 1)
         };
         assert_eq!([writes(1500, 10), writes(20, 1 << 20), writes(2, 9 << 20)], [1000, 8, 1]);

@@ -3,8 +3,9 @@
 use redis::{Pipeline, Value};
 
 use super::{PendingWrite, Write, WriteReply, Written, append_options, final_error, random_key};
+use crate::client::Client;
 use crate::error::{Error, Result};
-use crate::pool::{Command, ConnectionKind, Pool};
+use crate::pool::{Command, ConnectionKind, Target, earlier};
 use crate::reply::parse;
 use crate::session::Session;
 
@@ -25,14 +26,14 @@ use crate::session::Session;
 /// ```
 #[must_use = "a block does nothing until it is committed"]
 pub struct Block<'a> {
-    pool: &'a Pool,
+    client: &'a Client,
     writes: Vec<Result<PendingWrite>>,
     once: Option<String>,
 }
 
 impl<'a> Block<'a> {
-    pub(crate) fn new(pool: &'a Pool) -> Self {
-        Block { pool, writes: Vec::new(), once: None }
+    pub(crate) fn new(client: &'a Client) -> Self {
+        Block { client, writes: Vec::new(), once: None }
     }
 
     /// Appends a write. If the write has a session or a key of its own, the block fails with [`Error::Invalid`].
@@ -58,7 +59,12 @@ impl<'a> Block<'a> {
         let Some(first) = writes.first() else { return Ok(Vec::new()) };
         let once = self.once.clone().unwrap_or_else(random_key);
         let commands = commands(&writes, session.as_str(), &once);
-        let answer = self.pool.send(ConnectionKind::Writes, first.id.into(), Command::Block(&commands)).await;
+        let deadline = writes.iter().map(|write| write.deadline).fold(self.client.deadline, earlier);
+        let answer = self
+            .client
+            .pool
+            .send(ConnectionKind::Writes, Target::by(first.id, deadline), Command::Block(&commands))
+            .await;
         let reply = answer.map_err(|failure| final_error(failure, once, None))?.reply;
         let mut results = Vec::with_capacity(writes.len());
         for reply in parse::<Vec<Value>>(reply)? {

@@ -12,9 +12,10 @@ use redis::{Cmd, ToRedisArgs};
 
 pub use self::batch::WriteBatch;
 pub use self::block::Block;
+use crate::client::Client;
 use crate::error::{Error, Result};
 use crate::graph::{Id, Version};
-use crate::pool::{ConnectionKind, Failure, Pool};
+use crate::pool::{ConnectionKind, Deadline, Failure, Pool, Target};
 use crate::reply::parse;
 use crate::session::Session;
 
@@ -38,11 +39,11 @@ pub struct Write<'a, V> {
 
 impl<'a, V> Write<'a, V> {
     /// `id` only chooses the follower.
-    pub(crate) fn new(pool: &'a Pool, id: Id, words: impl ToRedisArgs) -> Self {
+    pub(crate) fn new(client: &'a Client, id: Id, words: impl ToRedisArgs) -> Self {
         let mut command = Cmd::new();
         command.arg(words);
-        let pending = PendingWrite { command, id, once: None, if_version: None };
-        Write { pool, pending, session: None, verb: PhantomData }
+        let pending = PendingWrite { command, id, once: None, if_version: None, deadline: client.deadline };
+        Write { pool: &client.pool, pending, session: None, verb: PhantomData }
     }
 
     /// Adds the write to those that the session's reads see.
@@ -170,15 +171,16 @@ struct PendingWrite {
     id: Id,
     once: Option<String>,
     if_version: Option<Version>,
+    deadline: Deadline,
 }
 
 impl PendingWrite {
     async fn send(self, pool: &Pool, token: &str) -> Result<WriteReply> {
-        let PendingWrite { mut command, id, once, if_version } = self;
+        let PendingWrite { mut command, id, once, if_version, deadline } = self;
         let once = once.unwrap_or_else(random_key);
         append_options(&mut command, if_version, token);
         command.arg("ONCE").arg(&once);
-        let answer = pool.send(ConnectionKind::Writes, id.into(), (&command).into()).await;
+        let answer = pool.send(ConnectionKind::Writes, Target::by(id, deadline), (&command).into()).await;
         parse(answer.map_err(|failure| final_error(failure, once, if_version))?.reply)
     }
 }

@@ -15,6 +15,7 @@ use liana_protocol::resp::{CommandWriter, Parsed, Protocol, ReplyReader, Unreada
 use slotmap::Key;
 use smallvec::SmallVec;
 
+use super::doubt::Doubt;
 use super::tickets::Tickets;
 use super::{Account, Failure, WriteLoad, code_of, max_request};
 use crate::connection::ConnectionId;
@@ -96,6 +97,7 @@ pub struct Link {
     /// For how long the link has been waited for and has said nothing, and for how long it has not been used.
     pub(super) silent_for: Millis,
     pub(super) unused_for: Millis,
+    pub doubt: Doubt,
     expected: VecDeque<Expected>,
     tickets: Tickets,
     pub write_load: WriteLoad,
@@ -130,6 +132,7 @@ impl Link {
             is_gathering: false,
             silent_for: 0,
             unused_for: 0,
+            doubt: Doubt::new(),
             expected: VecDeque::new(),
             tickets: Tickets::default(),
             write_load: WriteLoad::default(),
@@ -179,7 +182,23 @@ impl Link {
         self.held.push_back(Vec::new());
     }
 
+    /// Whether the link is open, and carries no client's command.
+    pub(super) fn is_quiet(&self) -> bool {
+        self.is_greeted
+            && self.tickets.is_empty()
+            && !self.expected.iter().any(|it| matches!(it, Expected::Answer(_) | Expected::CaughtUp))
+    }
+
+    /// On a link that has been idle, a plain read goes ahead, since its reply comes at once. Any other command waits for a
+    /// lease, so that no write is sent on a dead link, to an unknown end.
+    fn doubt_if_idle(&mut self) {
+        if self.is_quiet() && self.doubt.take_up() && self.lane != Lane::Reads && !self.is_gated() {
+            self.ask_for_lease();
+        }
+    }
+
     fn renew_lease_if_due(&mut self) {
+        self.doubt_if_idle();
         if !self.is_gated() && self.lease_asked.elapsed() > RENEW_LEASE_AFTER {
             self.ask_for_lease();
         }
@@ -231,6 +250,7 @@ impl Link {
 
     /// Returns the buffer to which the caller must append one command that changes nothing.
     pub fn ask(&mut self, waiter: Waiter) -> &mut Vec<u8> {
+        self.doubt_if_idle();
         self.expect(Expected::Answer(waiter))
     }
 
@@ -251,7 +271,7 @@ impl Link {
             self.send(&[b"CLIENT", b"ORDER", group.to_string().as_bytes()], Expected::Setting);
         }
         self.expected.extend(std::iter::repeat_n(Expected::Queued, queued));
-        self.ask(waiter).extend_from_slice(command);
+        self.expect(Expected::Answer(waiter)).extend_from_slice(command);
     }
 
     /// How many commands have had no reply, not even a ticket.
@@ -305,6 +325,10 @@ impl Link {
         region: &str,
     ) -> Result<Option<Answer<'a>>, Failure> {
         self.silent_for = 0;
+        // The end of the input is no sign of life.
+        if !input.is_empty() {
+            self.doubt.clear();
+        }
         loop {
             let mut reader = ReplyReader::new(input);
             let outcome = match self.take_reply(&mut reader, region) {
@@ -372,6 +396,7 @@ impl Link {
                 return Err(Failure::Broken("a lease took too long".into()));
             }
             (Expected::Lease, _) => {
+                self.doubt.note_round_trip(self.lease_asked.elapsed());
                 self.is_greeted = true;
                 self.open_gate();
             }

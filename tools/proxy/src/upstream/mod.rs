@@ -1,5 +1,6 @@
 //! The followers' side of one thread: its links, and what they have shown of the followers.
 
+mod doubt;
 pub mod floors;
 mod followers;
 mod link;
@@ -266,8 +267,10 @@ impl Upstream {
     pub fn fail(&mut self, id: LinkId, failure: &Failure) -> Option<Link> {
         let link = self.close(id)?;
         self.metrics.failed_links.inc();
+        if link.doubt.is_raised() && matches!(failure, Failure::Broken(_)) {
+            self.close_idle_links();
         // Even a stranger can make a private link fail, so that says nothing of its follower.
-        if link.lane.is_shared() {
+        } else if link.lane.is_shared() {
             match failure {
                 Failure::Broken(reason) => self.suspect(link.follower, reason),
                 Failure::Refused(_) => {
@@ -278,6 +281,14 @@ impl Upstream {
             }
         }
         Some(link)
+    }
+
+    /// Whatever has ended one idle link may have ended them all, and a command has too few attempts to try each.
+    fn close_idle_links(&mut self) {
+        let is_idle = |link: &Link| link.is_quiet() && link.doubt.has_been_idle();
+        for id in Vec::from_iter(self.shared_links.values().copied().filter(|&id| is_idle(&self.links[id]))) {
+            self.close(id);
+        }
     }
 }
 

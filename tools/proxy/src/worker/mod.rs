@@ -147,6 +147,7 @@ impl Worker {
 
     async fn serve_link(&self, id: LinkId, address: &str) -> io::Result<()> {
         let mut socket = timeout(CONNECT_WITHIN, self.settings.credentials.dial(address)).await??;
+        let mut tick = None;
         poll_fn(|context| {
             let relay = &mut *self.relay();
             while let Some(link) = relay.upstream.links.get_mut(id) {
@@ -155,9 +156,19 @@ impl Worker {
                     self.settings.metrics.batches.inc();
                 }
                 if !link.port.receive(&mut socket, context, &mut self.scratch.borrow_mut())? {
+                    if link.doubt.is_raised()
+                        && tick.get_or_insert_with(|| Box::pin(sleep(TICK))).as_mut().poll(context).is_ready()
+                    {
+                        if link.doubt.tick() {
+                            return Poll::Ready(Err(io::Error::other("it has died while it was idle")));
+                        }
+                        tick = None;
+                        continue;
+                    }
                     link.port.waker = Some(context.waker().clone());
                     return Poll::Pending;
                 }
+                tick = None;
                 relay.take_replies(id);
             }
             Poll::Ready(Ok(()))

@@ -1,0 +1,168 @@
+package liana
+
+import (
+	"context"
+	"errors"
+	"math/rand"
+	"net"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+const (
+	firstPause   = 20 * time.Millisecond
+	longestPause = time.Second
+	// A user is waiting for a read, and a region that has refused it three times will probably refuse it again.
+	readRefusals = 3
+	// A ONCE key lasts five minutes, so no retry begins later than this, even after a freeze of the process.
+	lastRetry = 270 * time.Second
+	// A follower hangs up on a longer command.
+	maxCommandBytes = 16 << 20
+	wordOverhead    = 32
+)
+
+// A request is one command, or those of a block from MULTI to EXEC. It is safe to repeat.
+type request struct {
+	commands [][]any
+	isWrite  bool
+	once     string
+	// A read that names a priority is not retried when it is shed, since that would only add to the load.
+	failsIfShed bool
+	// If the caller leaves an attempt, this is told of the channel that closes when the attempt has ended.
+	onLeft func(ended <-chan struct{})
+}
+
+// An outcome is that of one attempt.
+type outcome struct {
+	reply          any
+	err            *Error
+	isRefusal      bool
+	mayHaveApplied bool
+}
+
+// call retries a request, with backoff, until it has an answer or an error that another attempt would not cure.
+func (c *Client) call(ctx context.Context, r request) (any, error) {
+	if r.size() > maxCommandBytes {
+		return nil, &Error{Code: ErrInvalid, Message: "the command is over 16 MiB"}
+	}
+	began, pause, refusals, isUnknown := time.Now(), firstPause, 0, false
+	for {
+		last := c.attemptWithin(ctx, r)
+		if last.err == nil {
+			return last.reply, nil
+		}
+		isUnknown = isUnknown || (r.isWrite && last.mayHaveApplied)
+		if last.isRefusal && !r.isWrite {
+			refusals++
+		}
+		wait := pause/2 + time.Duration(rand.Int63n(int64(pause/2)))
+		if pause *= 2; pause > longestPause {
+			pause = longestPause
+		}
+		mayRetry := r.mayRetry(last.err.Code) && refusals < readRefusals && time.Since(began)+wait <= c.retryFor
+		if mayRetry {
+			sleep(ctx, wait)
+		}
+		// Round(0) selects the wall clock, which goes on while the machine is suspended.
+		if mayRetry && time.Since(began) < lastRetry && time.Since(began.Round(0)) < lastRetry {
+			continue
+		}
+		if !isUnknown {
+			return nil, last.err
+		}
+		// An error speaks of its own attempt alone, and an earlier attempt may yet take effect.
+		message := "the write may or may not take effect; last: " + last.err.Message
+		return nil, &Error{Code: ErrUnknown, Message: message, Once: r.once, cause: last.err.cause}
+	}
+}
+
+// attemptWithin returns when the context ends. go-redis would notice only a deadline, by closing the connection.
+func (c *Client) attemptWithin(ctx context.Context, r request) outcome {
+	if ctx.Done() == nil {
+		return c.attempt(ctx, r)
+	}
+	if ctx.Err() != nil {
+		return outcome{err: cutShort(ctx)}
+	}
+	var result outcome
+	ended := make(chan struct{})
+	go func() {
+		result = c.attempt(ctx, r)
+		close(ended)
+	}()
+	select {
+	case <-ended:
+		return result
+	case <-ctx.Done():
+		if r.onLeft != nil {
+			r.onLeft(ended)
+		}
+		return outcome{err: cutShort(ctx), mayHaveApplied: true}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, r request) outcome {
+	reply, err := c.send(ctx, r.commands)
+	// READ puts the error of a single item among the other items' answers.
+	if items, isList := reply.([]any); isList {
+		for _, item := range items {
+			if failure, isError := item.(error); isError && err == nil {
+				err = failure
+			}
+		}
+	}
+	if err == nil {
+		return outcome{reply: reply}
+	}
+	if refusal := refusalIn(err); refusal != nil {
+		return outcome{err: refusal, isRefusal: true, mayHaveApplied: refusal.Code == ErrUnknown}
+	}
+	if errors.Is(err, redis.ErrClosed) {
+		return outcome{err: &Error{Code: ErrInvalid, Message: "the client is closed", cause: err}}
+	}
+	var network *net.OpError
+	isUnsent := errors.Is(err, redis.ErrPoolTimeout) || (errors.As(err, &network) && network.Op == "dial")
+	return outcome{err: &Error{Code: ErrUnavailable, Message: err.Error(), cause: err}, mayHaveApplied: !isUnsent}
+}
+
+func (c *Client) send(ctx context.Context, commands [][]any) (any, error) {
+	if len(commands) == 1 {
+		return c.redis.Do(ctx, commands[0]...).Result()
+	}
+	pipeline := c.redis.Pipeline()
+	var last *redis.Cmd
+	for _, words := range commands {
+		last = pipeline.Do(ctx, words...)
+	}
+	// This is the first error, and that of a block's bad command says more than the EXECABORT that follows it.
+	_, err := pipeline.Exec(ctx)
+	return last.Val(), err
+}
+
+func (r request) mayRetry(code Code) bool {
+	return code == ErrUnavailable || code == ErrUnknown || (code == ErrOverloaded && !r.failsIfShed)
+}
+
+func (r request) size() (bytes int) {
+	for _, words := range r.commands {
+		for _, word := range words {
+			text, _ := word.(string)
+			bytes += wordOverhead + len(text)
+		}
+	}
+	return bytes
+}
+
+func cutShort(ctx context.Context) *Error {
+	return &Error{Code: ErrCutShort, Message: ctx.Err().Error(), cause: ctx.Err()}
+}
+
+func sleep(ctx context.Context, wait time.Duration) {
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+}

@@ -1,13 +1,28 @@
 #!/usr/bin/env bash
 # Tests the clients, the examples and the tutorial against real clusters. Name suites to run only those.
-# PORT moves the ports that they use, which reach to 1,010 above it.
+# PORT moves the ports that they use, which reach to 3,210 above it.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/lib/server.sh
 . scripts/lib/venv.sh
 
-suites=${*:-python typescript go threadleaf tutorial examples cluster}
 port=${PORT:-14000}
+
+# The suites mostly wait, so three lanes run at once, each with ports and clusters of its own.
+if [ $# = 0 ]; then
+    use_venv clients scripts/test/requirements.txt
+    for purpose in node go browser; do scripts/install.sh $purpose; done
+    lanes=()
+    for lane in python "typescript cases examples" "go threadleaf tutorial cluster"; do
+        (PORT=$((port + 1100 * ${#lanes[@]})) scripts/test/clients.sh $lane 2>&1 | sed -u "s/^/${lane%% *}: /") &
+        lanes+=($!)
+    done
+    status=0
+    for lane in "${lanes[@]}"; do wait "$lane" || status=1; done
+    exit $status
+fi
+
+suites=$*
 export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_PROXY_ADDR=127.0.0.1:$((port + 999)) LIANA_DIR=$scratch/dev
 LIANA_BIN=$(realpath "$liana")
 
@@ -43,7 +58,26 @@ test_typescript() {
 test_go() {
     scripts/install.sh go
     need_proxy
-    (cd examples/go && CGO_ENABLED=0 go test -count=1 . ./proxy)
+    export CGO_ENABLED=0
+    ! gofmt -l clients/go | grep . || { echo "error: run gofmt -w clients/go" >&2 && exit 1; }
+    (cd clients/go && go vet ./... && go test -count=1 .)
+    (cd examples/go && go test -count=1 . ./proxy)
+}
+
+# The cases that every client must pass, and each README's examples. They start servers of their own.
+test_cases() {
+    local examples
+    examples=$(dirname "$LIANA_BIN")/examples
+    use_venv clients scripts/test/requirements.txt
+    scripts/install.sh node
+    scripts/install.sh go
+    stop_server
+    # `make test` has built these, and another of its steps may hold Cargo's lock for minutes.
+    [ -n "${MAKELEVEL:-}" ] && [ -x "$examples/cases" ] ||
+        cargo build --quiet --release --workspace --locked --example cases --example readme
+    (cd clients/typescript && npm ci --no-audit --no-fund)
+    (cd clients/go && CGO_ENABLED=0 go build -o "$scratch/go-driver" ./internal/driver)
+    RUST_EXAMPLES=$examples GO_DRIVER=$scratch/go-driver "$venv/bin/pytest" -q -p no:cacheprovider clients/cases
 }
 
 # fetch_jars FOLDER
@@ -108,5 +142,7 @@ test_cluster() {
 for suite in $suites; do
     declare -F "test_$suite" >/dev/null || { echo "error: there is no suite called $suite" >&2 && exit 2; }
     echo "Testing $suite:"
+    began=$SECONDS
     "test_$suite"
+    echo "$suite took $((SECONDS - began)) s."
 done

@@ -41,5 +41,6 @@ process.exit();
     assert (tmp_path / "node_modules/liana-client/dist/src/index.d.ts").exists()
 
 
-def test_the_rust_crate_compiles_outside_the_workspace(tmp_path):
+def test_the_rust_crate_compiles_outside_the_workspace(address, tmp_path):
     run(f"tar -xf {DIST}/liana-client-{VERSION}.crate --strip-components 1; cargo check --locked", cwd=tmp_path)
+    assert run(f"cargo run --quiet --locked --example readme {address}", cwd=tmp_path).endswith("Hello 1 true\n")

@@ -40,6 +40,22 @@ Promise 4 demands that the cluster serves after that power cut, with no operator
 
 That is also the only case left in which [a token's floor](../witnesses-of-floors.md#what-it-cannot-show) hides a lost write, or [a lost position](lost-position-reused.md) can pass on old disks.
 
-A vacant seat, a removed node and a leader that is being removed are not waited for either. If one of them still runs and has the evidence, the shard stops when it is reached.
+A node that an operator has excused or removed is not waited for either. If it still runs and has the evidence, the shard stops when it is reached.
 
-Nor is a follower in format 11. The question could be asked, but no follower can be excused in that format, and removing one needs the catalog. So one dead follower would keep a rebooted cluster down for good.
+## Vacant seats and leaving leaders
+
+These two were skipped as well, by choice and with no proof. A seat counts as vacant after six seconds of silence, which a partition gives it too, and a leader that is being replaced may only be cut off.
+Restarted voters now wait for every leader that has not been removed, and for every seat that may still run.
+
+- **A seat that stops in order says farewell** to its region's leaders. What it has seen ends with its process, so it need not be asked again. A leader forgets a farewell when the seat connects again, and the controller believes only most of the seat's leaders.
+- **Any other seat that loses its slots is recorded in the config** as silent, until it is taken again or removed.
+
+We rejected three simpler rules. To wait for every seat would stop each cold start of a cluster that has spare ones. A refused or reset connection does not show that a process has ended, since a proxy or a firewall gives the same.
+And a leader's own record of its seats would go back with its disk, whereas the config survives in the cluster files and on every other node.
+
+**Cost.** A seat that is killed, or a dead leader that is being replaced, now holds up a reboot as any dead node does. `liana status` warns of that. Format 13 adds two messages and a field of the config, so in format 12 a vacant seat is still skipped.
+
+**Left.** A seat that no surviving config shows as taken looks like one that has never run. That lasts for a few seconds after its start, or for as long as the catalog is out of its region's reach, or if every later config has gone back too.
+
+**Tests.** Three stories in `seats.rs`, `old_disks_serve_nothing_while_the_leader_that_alone_shows_their_loss_is_cut_off_and_leaving`, three planted defects, and a test of processes in `seats.rs`.
+The story that had demanded service beside a dead leader which is leaving now demands the wait and its end.

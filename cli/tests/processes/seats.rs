@@ -60,6 +60,41 @@ fn a_seat_is_a_member_only_while_its_follower_runs_and_is_taken_again_after_a_si
 }
 
 #[test]
+fn a_rebooted_leader_waits_for_a_vacant_seat_unless_that_has_said_that_it_stops() {
+    let env = TestEnv::new();
+    let [follower, leader, seat] = [0, 5, 10].map(|at| format!("127.0.0.1:{}", env.port + at));
+    env.run(&format!(
+        "init --insecure --survive nothing --shards 4 --follower eu={follower} --leader eu={leader} --seat eu={seat}"
+    ));
+    let start = |name| {
+        let serve = format!("serve --cluster cluster.toml --node {name} --data {name} --threads 1");
+        env.spawn_with(&serve, &[("LIANA_PROOF", "none")])
+    };
+    let [mut leader, _follower] = ["eu-leader-1", "eu-follower-1"].map(start);
+    env.run("bootstrap --cluster cluster.toml");
+    let mut db = Client::connect(&follower);
+    let mut end_seat_and_reboot = |db: &mut Client, signal| {
+        let mut seat = start(SEAT);
+        eventually("the seat is taken", || members(db).is_some_and(|it| it.contains(SEAT)));
+        seat.stop(signal);
+        eventually("the seat is vacant", || members(db).is_some_and(|it| !it.contains(SEAT)));
+        leader.stop(Signal::KILL);
+        leader = start("eu-leader-1");
+    };
+    end_seat_and_reboot(&mut db, Signal::TERM);
+    db.write_with_retries("OBJ.PUT 1 note first");
+
+    end_seat_and_reboot(&mut db, Signal::KILL);
+    eventually("the status names the seat", || {
+        let mut status = env.spawn(&format!("status --connect {follower}"));
+        !status.wait().success() && status.output().contains(&format!("`liana reconfigure excuse {SEAT}`"))
+    });
+    assert_eq!(db.error_code("OBJ.PUT 1 note refused"), "UNAVAILABLE");
+    env.run(&format!("reconfigure excuse {SEAT} --connect {follower}"));
+    db.write_with_retries("OBJ.PUT 1 note second");
+}
+
+#[test]
 fn neither_a_vacant_seat_nor_a_follower_that_never_started_stands_in_for_the_last_one() {
     let env = TestEnv::new();
     let [first, leader, seat, new, new_http] =

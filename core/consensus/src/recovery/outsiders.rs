@@ -3,9 +3,8 @@
 //! [Unanimity](crate::recovery::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
 //! from before their shard moved, with nothing on them that tells of the move, and so may any number of other leaders.
 //! The shard may have moved to any leader, and that may be the only one that knows. So unanimity counts only while every
-//! [staying leader](liana_model::cluster::Topology::staying_leaders) is connected, with no later cluster config than
-//! this node's. That includes one that has no shard yet, or has never run, since the disks may be from just before it
-//! started. Those that do not vote are the shard's *outsiders*.
+//! leader that has not been removed is connected, with no later cluster config than this node's. That includes one that is
+//! leaving, and one that has no shard yet or has never run, since the disks may be from just before it started. Those that do not vote are the shard's *outsiders*.
 //!
 //! The catalog could vouch that the shard has not moved. But an outsider may also be the only one whose
 //! [cursors](super::inquiry) show that the voters' disks are old, so nothing but an operator's word ends the wait for it.
@@ -18,13 +17,18 @@ use std::collections::BTreeSet;
 use liana_model::NodeId;
 use liana_model::cluster::Members;
 
+use super::inquiry::witnesses;
 use crate::primary::PrimaryState;
 use crate::{Consensus, LocalNode};
 
 impl LocalNode {
     /// The leaders that may know of a move which this node does not.
     pub fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
-        self.topology.staying_leaders().iter().copied().filter(|&leader| self.is_unheard(leader))
+        let is_awaited = |&leader: &NodeId| {
+            fail::fail_point!("leaving-leader-not-awaited", !self.topology.changes().is_staying(leader), |_| false);
+            self.is_unheard(leader)
+        };
+        witnesses(&self.topology).filter(is_awaited)
     }
 
     fn is_unheard(&self, leader: NodeId) -> bool {

@@ -10,6 +10,7 @@ use liana_model::cluster::Role as Tier;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::FollowerAnswer;
 
+use super::inquiry::witnesses;
 use crate::{Consensus, LocalNode};
 
 /// A leader drops a question for a follower that is not connected to it, so each is repeated. The pause grows with the
@@ -23,9 +24,9 @@ impl LocalNode {
     pub fn awaited_followers(&self) -> BTreeSet<NodeId> {
         let topology = &self.topology;
         let is_awaited = |node: &NodeId| !self.excused.contains(node);
-        let leaders = topology.staying_leaders().iter().copied().filter(is_awaited);
+        let leaders = witnesses(topology).filter(is_awaited);
         let regions = BTreeSet::from_iter(leaders.map(|leader| topology.region_of(leader)));
-        let followers = topology.expected_nodes().filter(|&node| topology.node(node).role == Tier::Follower);
+        let followers = topology.possible_witnesses().filter(|&node| topology.node(node).role == Tier::Follower);
         followers.filter(|node| is_awaited(node) && regions.contains(&topology.region_of(*node))).collect()
     }
 }

@@ -161,9 +161,16 @@ impl Topology {
     }
 
     /// Returns the next config, in which these regions have these owners.
-    pub(super) fn with_slots(&self, tables: BTreeMap<RegionId, Vec<SlotRun>>) -> Option<Topology> {
-        tables.first_key_value()?;
+    pub(super) fn with_slots(
+        &self,
+        tables: BTreeMap<RegionId, Vec<SlotRun>>,
+        silent_seats: BTreeSet<NodeId>,
+    ) -> Option<Topology> {
+        if tables.is_empty() && silent_seats == self.changes().silent_seats {
+            return None;
+        }
         let mut draft = Draft::of(self);
+        draft.changes.silent_seats = silent_seats;
         draft.changes.slots.resize(self.regions().len(), Vec::new());
         tables.into_iter().for_each(|(region, runs)| draft.changes.slots[usize::from(region)] = runs);
         self.successor(draft).expect("a step keeps a config valid")
@@ -360,6 +367,7 @@ impl Draft {
         self.changes.removed.insert(node);
         self.changes.upkeep.away.retain(|absence| absence.node != node);
         self.changes.upkeep.full.remove(&node);
+        self.changes.silent_seats.remove(&node);
         if self.node(node).role == Role::Follower {
             self.changes.follower_changes.push(node);
         }

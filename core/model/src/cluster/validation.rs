@@ -172,6 +172,8 @@ impl ClusterSpec {
                 .zip(&changes.slots)
                 .all(|(region, runs)| self.are_owners(runs, region, changes))
             && changes.former_addresses.iter().all(|&(id, _)| usize::from(id) < self.nodes.len())
+            && (changes.silent_seats.iter())
+                .all(|&id| usize::from(id) < self.nodes.len() && self.format >= crate::format::Format::EXACT)
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)

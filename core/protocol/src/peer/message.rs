@@ -6,7 +6,7 @@
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
 //! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
-//! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
+//! | Which followers work | `Attendance`, `Farewell` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
@@ -376,6 +376,19 @@ pub enum Message {
         /// If this is set, the replica refuses unless that very load has closed it.
         load: Option<u64>,
     },
+    /// A seat's process tells its region's leaders that it stops, from [`Format::EXACT`] on. All that it has seen ends with it.
+    Farewell,
+    /// `SurveyAnswer`, with its [stopped seats](SurveyAnswer::stopped_seats).
+    SurveyAnswerWithSeats(Box<SurveyAnswer>, Vec<NodeId>),
+}
+
+impl From<SurveyAnswer> for Message {
+    fn from(answer: SurveyAnswer) -> Message {
+        match answer.stopped_seats.clone() {
+            seats if seats.is_empty() => Message::SurveyAnswer(Box::new(answer)),
+            seats => Message::SurveyAnswerWithSeats(Box::new(answer), seats),
+        }
+    }
 }
 
 impl Message {
@@ -390,7 +403,10 @@ impl Message {
 
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
-        Format::STRICT
+        match self {
+            Message::Farewell | Message::SurveyAnswerWithSeats(..) => Format::EXACT,
+            _ => Format::STRICT,
+        }
     }
 }
 

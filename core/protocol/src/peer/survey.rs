@@ -39,6 +39,9 @@ pub struct SurveyAnswer {
     pub loads: Vec<ReplicaLoad>,
     /// The followers that attend it.
     pub followers: Attendees,
+    /// The seats that have told it that they stop. Only [`Message::SurveyAnswerWithSeats`](super::Message::SurveyAnswerWithSeats) carries them.
+    #[serde(skip)]
+    pub stopped_seats: Vec<NodeId>,
 }
 
 /// One primary that has a working majority.

@@ -169,6 +169,37 @@ fn restore_voters_beside_cut_off_witness(format: Format) -> Checked {
 }
 
 #[test]
+fn old_disks_serve_nothing_while_the_leader_that_alone_shows_their_loss_is_cut_off_and_leaving() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+    let config = cluster.world.topology().clone();
+    let (witness, follower) = (config.group(SHARD).learners[0], cluster.world.tier(Role::Follower)[0]);
+    let mut others = cluster.world.tier(Role::Leader);
+    others.retain(|&leader| leader != witness);
+    cluster.run_for(SECOND)?;
+    let old = back_up(&cluster, &others);
+    save(&mut cluster, follower, put(id, "lost"))?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[witness]);
+    let replace = [add_node(&config, config.region_of(witness), Role::Leader), Edit::Remove(witness), Edit::Hold];
+    reconfigure(&mut cluster, &replace, 300 * MS)?;
+    assert!(cluster.world.topology().changes().leaving.contains(&witness));
+
+    cluster.world.renew_cluster_files();
+    let followers = cluster.world.tier(Role::Follower);
+    followers.iter().for_each(|&node| cluster.world.kill(node));
+    restore_old_disks(&mut cluster, old)?;
+    followers.iter().try_for_each(|&node| cluster.world.start(node))?;
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "UNAVAILABLE");
+
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
+    Ok(())
+}
+
+#[test]
 fn restored_former_voters_do_not_go_on_while_the_catalog_s_later_config_is_on_its_way() -> Checked {
     let spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(2, 2, 1, Survive::Nothing) };
     let mut cluster = Cluster::ready(Setup { spec, proofs: Proofs::None, ..single_server() })?;

@@ -5,7 +5,7 @@ use liana_model::recovery::{CopyNumber, CopyReport, CopyState};
 use liana_model::{Id, NodeId, RegionId, ShardId};
 use liana_protocol::peer::Health;
 use liana_sim::clients::FeedRead;
-use liana_sim::world::Setup;
+use liana_sim::world::{Proofs, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND, Stage, add_node};
 use liana_store::engine::MemoryEngine;
 
@@ -327,8 +327,8 @@ fn a_former_sole_voter_that_knows_of_only_one_other_leader_waits_for_it() -> Che
 }
 
 #[test]
-fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving() -> Checked {
-    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+fn rebooted_voters_wait_for_a_leader_that_is_leaving_until_it_is_excused() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup { proofs: Proofs::None, ..Setup::standard(3, Survive::Node) })?;
     let config = cluster.world.topology().clone();
     let (dead, follower) = (cluster.world.region(2)[0], cluster.world.tier(Role::Follower)[0]);
     cluster.clients.allow_failures();
@@ -340,6 +340,9 @@ fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving() -> Checked {
     let voters = &config.group(SHARD).voters;
     voters.iter().for_each(|&voter| cluster.world.kill(voter));
     voters.iter().try_for_each(|&voter| cluster.world.start(voter))?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.write(follower, put(id, "refused"))?), "UNAVAILABLE");
+    assert_eq!(cluster.world.excuse(dead)?, Ok(()));
     cluster.run_for(4 * SECOND)?;
     save(&mut cluster, follower, put(id, "saved"))
 }

@@ -3,9 +3,10 @@
 use liana_model::cluster::{ClusterSpec, Role, Survive};
 use liana_model::slot::SLOTS;
 use liana_model::{Id, NodeId};
-use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::world::{Proofs, Setup};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 
+use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 /// The last region's seat. Each region has a leader, a follower and a seat.
@@ -16,6 +17,7 @@ fn start() -> Checked<(Cluster, Id)> {
     let mut setup = Setup { spec: ClusterSpec::uniform(3, 1, 2, Survive::Region), ..three_regions() };
     setup.spec.nodes.iter_mut().skip(2).step_by(3).for_each(|node| node.seat = true);
     setup.leader.runs_controller = true;
+    setup.proofs = Proofs::None;
     let (mut cluster, id) = start_cluster(setup)?;
     save(&mut cluster, HOME.follower, put(id, "first"))?;
     cluster.run_for(SECOND)?;
@@ -69,5 +71,91 @@ fn a_region_that_is_cut_off_keeps_its_seats() -> Checked {
     assert_eq!(cluster.world.tier(Role::Follower).last(), Some(&SEAT));
     cluster.world.isolate(&cluster.world.region(2));
     assert!(!cluster.run_until(25 * SECOND, |cluster| cluster.world.topology().is_vacant(SEAT))?);
+    Ok(())
+}
+
+fn stop_seat(cluster: &mut Cluster) -> Checked {
+    cluster.world.begin_shutdown(SEAT);
+    cluster.run_for(300 * MS)?;
+    cluster.world.kill(SEAT);
+    Ok(())
+}
+
+fn await_vacancy(cluster: &mut Cluster) -> Checked {
+    assert!(cluster.run_until(20 * SECOND, |cluster| cluster.world.topology().is_vacant(SEAT))?);
+    cluster.run_for(SECOND)
+}
+
+/// Whether the shard takes a write after every leader has rebooted.
+fn serves_after_reboot(cluster: &mut Cluster, id: Id) -> Checked<bool> {
+    cluster.clients.allow_failures();
+    let leaders = cluster.world.tier(Role::Leader);
+    leaders.iter().for_each(|&leader| cluster.world.cut_power(leader));
+    leaders.iter().try_for_each(|&leader| cluster.world.start(leader))?;
+    cluster.run_for(5 * SECOND)?;
+    let data = cluster.world.now();
+    Ok(cluster.write(HOME.follower, put(id, data))?.code().is_none())
+}
+
+#[test]
+fn old_disks_serve_nothing_while_the_seat_that_alone_shows_their_loss_is_cut_off_and_counts_as_vacant() -> Checked {
+    let (mut cluster, id) = start()?;
+    let leaders = cluster.world.tier(Role::Leader);
+    let old = back_up(&cluster, &leaders);
+    save(&mut cluster, SEAT, put(id, "lost"))?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[SEAT]);
+    await_vacancy(&mut cluster)?;
+
+    // The cluster files keep the later config, in which the seat is vacant.
+    cluster.world.renew_cluster_files();
+    let others = cluster.world.others(&[SEAT]);
+    others.iter().for_each(|&node| cluster.world.kill(node));
+    restore_old_disks(&mut cluster, old)?;
+    others.iter().try_for_each(|&node| cluster.world.start(node))?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(leaders.iter().all(|&leader| cluster.world.config_at(leader).unwrap().is_vacant(SEAT)));
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "UNAVAILABLE");
+
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    assert!(cluster.lost_shards(&leaders).contains(&SHARD));
+    Ok(())
+}
+
+#[test]
+fn rebooted_voters_wait_for_a_seat_that_has_crashed_until_it_has_stopped_in_order_or_is_excused() -> Checked {
+    let (mut cluster, id) = start()?;
+    cluster.world.kill(SEAT);
+    await_vacancy(&mut cluster)?;
+    assert!(!serves_after_reboot(&mut cluster, id)?);
+    let advice = format!("`liana reconfigure excuse {}`", cluster.world.topology().node(SEAT).name);
+    assert!(cluster.world.status(&cluster.world.nodes()).problems.iter().any(|it| it.contains(&advice)));
+
+    cluster.world.start(SEAT)?;
+    assert!(cluster.run_until(20 * SECOND, |cluster| slots_of_seat(cluster) > 0)?);
+    stop_seat(&mut cluster)?;
+    await_vacancy(&mut cluster)?;
+    assert!(serves_after_reboot(&mut cluster, id)?);
+
+    cluster.world.start(SEAT)?;
+    assert!(cluster.run_until(20 * SECOND, |cluster| slots_of_seat(cluster) > 0)?);
+    cluster.world.kill(SEAT);
+    await_vacancy(&mut cluster)?;
+    assert_eq!(cluster.world.excuse(SEAT)?, Ok(()));
+    cluster.run_for(SECOND)?;
+    assert!(serves_after_reboot(&mut cluster, id)?);
+    Ok(())
+}
+
+#[test]
+fn a_seat_s_farewell_says_nothing_of_its_next_process() -> Checked {
+    let (mut cluster, id) = start()?;
+    stop_seat(&mut cluster)?;
+    cluster.world.start(SEAT)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.isolate(&[SEAT]);
+    await_vacancy(&mut cluster)?;
+    assert!(!serves_after_reboot(&mut cluster, id)?);
     Ok(())
 }

@@ -56,7 +56,8 @@ fn settle(mut config: Topology) -> Topology {
 fn hand_over_slots(mut config: Topology) -> Topology {
     let nodes = || (0..).zip(config.nodes());
     let attendees = nodes().filter(|(_, it)| it.role == Role::Follower).map(|(id, _)| (id, true)).collect();
-    let reports = config.staying_leaders().iter().map(|&leader| (leader, &attendees)).collect();
+    let report = crate::owners::FollowerReport { attendees: &attendees, stopped_seats: &[] };
+    let reports = config.staying_leaders().iter().map(|&leader| (leader, report)).collect();
     let mut keeper = SlotKeeper::default();
     for step in 0..100 {
         match keeper.next_step(&config, &reports, step * STEP_EVERY) {

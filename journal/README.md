@@ -109,6 +109,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Keeping RocksDB's write-ahead log beside the Raft log](one-log.md): what raft-engine would save, and what a recovery would then lose.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, what they cost in five regions and in memory, and how a backup keeps them whole.
+- [Listing the blocks that a recovery leaves in part](partial-blocks.md): why the feed's origins find only half of them.
 - [Telling a lost result from a slow one](lost-results.md): why a block waited out its deadline at a failover, and why no timeout could end that.
 - [Each write is described once](describing-writes.md): what routing, ordering, prefetch and limits know of a write, and a trial command that followed the compiler.
 - [Likes, blocking, counters, caps and expiry](everyday-writes.md): how `KEEP` finds the end of a list, and why no clock can hasten a `TTL`.

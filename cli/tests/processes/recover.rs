@@ -125,6 +125,89 @@ fn a_leader_with_a_full_disk_keeps_the_evidence_of_a_loss_after_its_only_witness
     eventually("the loss is proven", || dev.log(VOTERS[0]).contains("committed writes have been lost"));
 }
 
+/// Two shards with one copy each, on two leaders. Returns the cluster, some ids of each shard, and the leader of the second.
+fn start_two_lone_shards<'a>(env: &'a TestEnv, flags: &str) -> (DevCluster<'a>, [Vec<u64>; 2], String) {
+    let dev = DevCluster::start(
+        env,
+        &["a"],
+        0,
+        &format!("--survive nothing --leaders 3 --shards 2 --followers 1 {flags}"),
+    );
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE tag");
+    let ids = [0, 1].map(|shard| ids_on(&mut db, shard));
+    let (_, _, leader): (u64, String, String) = db.call(&format!("LOCATE {}", ids[1][0]));
+    (dev, ids, leader)
+}
+
+/// The condition makes the object's shard the block's coordinator.
+fn write_block(dev: &DevCluster, object: u64, other_write: String) {
+    dev.client("a").write_with_retries(&format!("OBJ.DEL {object}"));
+    dev.client("a")
+        .block::<redis::Value>([format!("OBJ.PUT {object} note x IFVERSION 0"), other_write])
+        .unwrap();
+}
+
+/// Puts the leader's old disk back, once the other shard has trimmed what it could deliver again.
+fn lose_writes_since_snapshot(env: &TestEnv, dev: &DevCluster, leader: &str) {
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    replace_disks(dev, &[leader], restore_disk_snapshot);
+    await_status(env, ": lost, because");
+}
+
+#[test]
+fn a_recovery_lists_exactly_the_blocks_that_it_leaves_in_part() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, "");
+    write_block(&dev, kept[0], format!("OBJ.PUT {} note whole", lost[0]));
+    write_block(&dev, lost[1], format!("OBJ.PUT {} note whole", kept[1]));
+    replace_disks(&dev, &[&leader], take_disk_snapshot);
+    write_block(&dev, lost[2], format!("LINK.ADD {} tag 7", kept[2]));
+    write_block(&dev, kept[3], format!("OBJ.PUT {} note part", lost[3]));
+    write_block(&dev, kept[4], format!("OBJ.PUT {} note whole", kept[5]));
+    write_block(&dev, lost[4], format!("OBJ.PUT {} note gone", lost[5]));
+    write_block(&dev, lost[6], format!("OBJ.DEL {}", kept[6]));
+    write_block(&dev, lost[7], format!("OBJ.DEL {}", kept[1]));
+    lose_writes_since_snapshot(&env, &dev, &leader);
+
+    // Blocks that are written while the command looks are whole, or soon will be.
+    let is_done = std::sync::atomic::AtomicBool::new(false);
+    let output = std::thread::scope(|scope| {
+        let mut db = dev.client("a");
+        let (is_done, pairs) = (&is_done, [[kept[8], lost[8]], [lost[9], kept[9]]]);
+        scope.spawn(move || {
+            for ids in
+                pairs.iter().cycle().take_while(|_| !is_done.load(std::sync::atomic::Ordering::Relaxed))
+            {
+                _ = db.block::<redis::Value>(ids.map(|id| format!("OBJ.PUT {id} note later")));
+            }
+        });
+        let mut recover = from_runbook(&env, "liana recover --all --accept-loss", &[]);
+        recover.wait();
+        is_done.store(true, std::sync::atomic::Ordering::Relaxed);
+        succeeds(recover)
+    });
+    let listed =
+        Vec::from_iter(output.lines().filter_map(|line| Some(line.split_once("lost on shard 1; kept: ")?.1)));
+    let expected =
+        [format!("link {} tag 7", kept[2]), format!("put {}", kept[3]), format!("delete {}", kept[1])];
+    assert_eq!(listed, expected, "{output}");
+    assert!(output.contains("Blocks that are left in part: 3."), "{output}");
+}
+
+#[test]
+fn a_recovery_says_that_it_cannot_tell_of_blocks_which_no_feed_has_kept() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, "--feed-size 0");
+    replace_disks(&dev, &[&leader], take_disk_snapshot);
+    write_block(&dev, kept[0], format!("OBJ.PUT {} note part", lost[0]));
+    lose_writes_since_snapshot(&env, &dev, &leader);
+
+    let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
+    assert!(output.contains("cannot tell whether a block is left in part"), "{output}");
+    assert!(output.contains("shard 0: the feed reaches back only to"), "{output}");
+}
+
 #[test]
 fn one_empty_disk_needs_nothing_and_a_working_shard_cannot_be_recovered() {
     let env = TestEnv::new();

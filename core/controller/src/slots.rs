@@ -14,7 +14,9 @@ impl Slots {
     pub fn next(&mut self, config: &Topology, seen: &Observations) -> Option<Change> {
         let reports = seen
             .answers()
-            .map(|it| (it.leader, FollowerReport { attendees: &it.followers, stopped_seats: &it.stopped_seats }))
+            .map(|it| {
+                (it.leader, FollowerReport { attendees: &it.followers, stopped_seats: &it.stopped_seats })
+            })
             .collect();
         let next = self.0.next_step(config, &reports, seen.clock)?;
         let has_slots =

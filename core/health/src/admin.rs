@@ -34,6 +34,9 @@ pub struct Inventory {
     /// The nodes to which this one is connected, by their numbers in the cluster config.
     #[serde(default)]
     pub connected: Vec<NodeId>,
+    /// The copies from which a leader has recovered shards since it opened its store.
+    #[serde(default)]
+    pub kept_copies: Vec<liana_model::recovery::KeptCopy>,
 }
 
 /// The furthest point of a shard's history that a follower has been shown.

@@ -6,6 +6,8 @@
 use liana_engine::Result;
 use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
 use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
+use liana_model::feed_row::Mark;
+use liana_model::format::Format;
 use liana_model::{Id, ShardId};
 
 use super::applier::Applier;
@@ -69,8 +71,15 @@ impl Applier<'_> {
             }
             self.save_once_key(key, 0, 0);
         }
+        let mut writing_parts = Vec::new();
         for (to, writes) in parts {
-            pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));
+            let has_items = writes.iter().any(|(_, write)| !matches!(write, BlockWrite::NewId { .. }));
+            let sequence = self.send_part(to, BlockPart { writes, once, is_retry });
+            pending.parts.push((to, sequence));
+            writing_parts.extend(has_items.then_some((to, sequence)));
+        }
+        if !is_retry && self.applied.format >= Format::EXACT {
+            self.mark(Mark::Parts(writing_parts));
         }
         self.set_origin(None);
         Ok(CommandResult::AwaitsBlock(pending))

@@ -25,7 +25,11 @@ impl LocalNode {
     /// The leaders that may know of a move which this node does not.
     pub fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
         let is_awaited = |&leader: &NodeId| {
-            fail::fail_point!("leaving-leader-not-awaited", !self.topology.changes().is_staying(leader), |_| false);
+            fail::fail_point!(
+                "leaving-leader-not-awaited",
+                !self.topology.changes().is_staying(leader),
+                |_| false
+            );
             self.is_unheard(leader)
         };
         witnesses(&self.topology).filter(is_awaited)

@@ -26,7 +26,8 @@ impl LocalNode {
         let is_awaited = |node: &NodeId| !self.excused.contains(node);
         let leaders = witnesses(topology).filter(is_awaited);
         let regions = BTreeSet::from_iter(leaders.map(|leader| topology.region_of(leader)));
-        let followers = topology.possible_witnesses().filter(|&node| topology.node(node).role == Tier::Follower);
+        let followers =
+            topology.possible_witnesses().filter(|&node| topology.node(node).role == Tier::Follower);
         followers.filter(|node| is_awaited(node) && regions.contains(&topology.region_of(*node))).collect()
     }
 }

@@ -3,8 +3,12 @@
 //! Each function takes all of a node's workers, which must be between iterations. An order is durable after the
 //! engine's next sync. The store carries the order out, and its events inform the rest of the worker at the next flush.
 
+use std::collections::BTreeMap;
+
 use liana_model::history::HistoryId;
-use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery, UnappliedWrite};
+use liana_model::recovery::{
+    BacklogEnd, CopyNumber, CopyReport, Declined, KeptCopy, Recovery, UnappliedWrite,
+};
 use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::Result;
 use liana_store::{OperatorResult, PendingRecovery};
@@ -60,6 +64,17 @@ pub fn begin_recovery(
 /// Starts the new history.
 pub fn finish_recovery(workers: &mut [&mut Leader], recovery: PendingRecovery, now: Now) -> OperatorResult {
     worker_of(workers, recovery.order().shard).router.store.finish_recovery(recovery, now)
+}
+
+/// Must be called right after [`finish_recovery`], before the workers run again. Returns `None` if a cursor cannot be read.
+pub fn kept_copy(workers: &mut [&mut Leader], shard: ShardId) -> Option<KeptCopy> {
+    let store = worker_of(workers, shard).store();
+    let (replica, reader) = (store.replica(shard)?, store.reader());
+    let cursor = |from| Some((from, replica.outbox_cursor(&reader, from).ok()?.received));
+    let mut cursors: BTreeMap<_, _> = store.topology().shards().map(cursor).collect::<Option<_>>()?;
+    cursors.retain(|_, received| *received > 0);
+    // The new history's start counts as an entry.
+    Some(KeptCopy { shard, last_index: replica.applied().index.saturating_sub(1), cursors })
 }
 
 /// Takes all the steps of a recovery at once, for a caller whose workers have no threads.

@@ -35,7 +35,16 @@ pub struct Roster {
 impl Roster {
     pub fn new(me: NodeId) -> Roster {
         let (members, struggling, stopped_seats, lists) = Default::default();
-        Roster { me, ticks: 0, members, struggling, stopped_seats, has_changed: false, lists, counterparts: None }
+        Roster {
+            me,
+            ticks: 0,
+            members,
+            struggling,
+            stopped_seats,
+            has_changed: false,
+            lists,
+            counterparts: None,
+        }
     }
 
     /// The follower must be of this leader's region.

@@ -54,6 +54,9 @@ pub enum Mark {
     Inverse(ShardId, Version),
     /// An undo is about to write this list's link to this id.
     Undoing(Key, Id),
+    /// Follows a block's changes on its coordinator, from [`Format::EXACT`] on. It has each other shard to which the block writes,
+    /// with the part's number in the outbox. That shows which blocks a recovery of such a shard has left in part.
+    Parts(Vec<(ShardId, u64)>),
 }
 
 /// Why changes were made.
@@ -176,6 +179,11 @@ impl RowPage {
     /// The reply to `SHARD.CHANGES`.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a page always encodes")
+    }
+
+    /// Reads what [`RowPage::encode`] has written.
+    pub fn decode(reply: &[u8]) -> postcard::Result<RowPage> {
+        postcard::from_bytes(reply)
     }
 }
 

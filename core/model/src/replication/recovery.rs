@@ -79,6 +79,17 @@ pub struct CopyReport {
     pub set_aside: u64,
 }
 
+/// What a copy had when a new history began from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptCopy {
+    /// The recovered shard.
+    pub shard: ShardId,
+    /// The index of the last entry of the old history that it has applied.
+    pub last_index: u64,
+    /// The last row that it has had from each other shard's outbox, if it has had any.
+    pub cursors: std::collections::BTreeMap<ShardId, u64>,
+}
+
 /// What a recovery cannot rely on, because the copy has lost rows or may have. Each variant includes the one before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -117,7 +117,8 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         let (topology, me) = (&self.topology, self.me);
         if topology.node(me).seat && topology.format() >= Format::EXACT {
             let peers = self.connections.connected().into_iter();
-            self.connections.broadcast(peers.filter(|&it| topology.distance(me, it) == 0), &Message::Farewell);
+            self.connections
+                .broadcast(peers.filter(|&it| topology.distance(me, it) == 0), &Message::Farewell);
         }
     }
 

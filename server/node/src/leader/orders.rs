@@ -1,11 +1,13 @@
 //! Carries out an operator's orders, and answers each order only after its effect is durable.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
 use liana_model::ShardId;
-use liana_model::recovery::{CopyNumber, Declined, Recovery};
+use liana_model::recovery::{CopyNumber, Declined, KeptCopy, Recovery};
 use liana_store::engine::{DiskError, Result};
 use liana_store::{OperatorResult, TICK};
 
@@ -24,11 +26,13 @@ pub struct OrderHandler<'a> {
     /// A random number that each order must repeat from the inventory. It keeps a delayed or replayed order from
     /// acting on a store that has been reopened since the operator saw it.
     boot_nonce: u64,
+    /// From the last recovery of each shard, for the operator's command to read afterwards.
+    kept_copies: RefCell<BTreeMap<ShardId, Option<KeptCopy>>>,
 }
 
 impl<'a> OrderHandler<'a> {
     pub fn new(node: &'a LeaderNode, folder: &'a DataFolder, disk: DiskSenders) -> Self {
-        OrderHandler { node, folder, disk, boot_nonce: rand::random() }
+        OrderHandler { node, folder, disk, boot_nonce: rand::random(), kept_copies: RefCell::default() }
     }
 
     /// Serves one request at a time, until the leader's threads end.
@@ -67,6 +71,7 @@ impl<'a> OrderHandler<'a> {
             damaged_folders: self.folder.damaged_folders(),
             unapplied_writes: unapplied_writes.exists().then(|| unapplied_writes.display().to_string()),
             connected: self.node.leaders[0].lock().connections().connected(),
+            kept_copies: self.kept_copies.borrow().values().flatten().cloned().collect(),
         })
     }
 
@@ -129,7 +134,11 @@ impl<'a> OrderHandler<'a> {
             if node.outcome.get().is_some() {
                 return Err(DiskError::Failed("the store was closed during a recovery".into()));
             }
-            operator::finish_recovery(workers, recovery, clock::now())
+            let shard = recovery.order().shard;
+            let result = operator::finish_recovery(workers, recovery, clock::now())?;
+            Ok(result.map(|()| {
+                _ = self.kept_copies.borrow_mut().insert(shard, operator::kept_copy(workers, shard))
+            }))
         })
     }
 }

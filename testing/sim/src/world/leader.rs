@@ -196,7 +196,10 @@ impl LeaderProcess {
     fn presume_absent_leaders_heard(&mut self) {
         let mux = &mut self.dispatcher.mux;
         let topology = mux.topology().clone();
-        for leader in topology.possible_witnesses().filter(|&it| topology.node(it).role == liana_model::cluster::Role::Leader) {
+        for leader in topology
+            .possible_witnesses()
+            .filter(|&it| topology.node(it).role == liana_model::cluster::Role::Leader)
+        {
             if !mux.connections().is_up(leader) {
                 (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::NotAhead(leader)));
             }

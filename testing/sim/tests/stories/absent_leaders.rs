@@ -181,7 +181,8 @@ fn old_disks_serve_nothing_while_the_leader_that_alone_shows_their_loss_is_cut_o
     cluster.run_for(SECOND)?;
     cluster.clients.allow_failures();
     cluster.world.isolate(&[witness]);
-    let replace = [add_node(&config, config.region_of(witness), Role::Leader), Edit::Remove(witness), Edit::Hold];
+    let replace =
+        [add_node(&config, config.region_of(witness), Role::Leader), Edit::Remove(witness), Edit::Hold];
     reconfigure(&mut cluster, &replace, 300 * MS)?;
     assert!(cluster.world.topology().changes().leaving.contains(&witness));
 

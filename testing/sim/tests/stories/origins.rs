@@ -91,7 +91,12 @@ fn the_feed_dates_every_delete_of_a_purge_by_the_purge_through_a_failover() -> C
     assert_eq!(deletes, [purge; 300]);
     let of_purge: Vec<_> = marks
         .iter()
-        .filter(|it| !matches!(it, Mark::Cause(_) | Mark::Defined(..) | Mark::Age(_) | Mark::Inverse(..)))
+        .filter(|it| {
+            !matches!(
+                it,
+                Mark::Cause(_) | Mark::Defined(..) | Mark::Age(_) | Mark::Inverse(..) | Mark::Parts(_)
+            )
+        })
         .collect();
     assert!(matches!(of_purge[..], [Mark::PurgeBegun(a, _), Mark::Spared, Mark::PurgeEnded(b)] if a == b));
     cluster.audit()

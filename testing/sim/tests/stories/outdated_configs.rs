@@ -328,7 +328,8 @@ fn a_former_sole_voter_that_knows_of_only_one_other_leader_waits_for_it() -> Che
 
 #[test]
 fn rebooted_voters_wait_for_a_leader_that_is_leaving_until_it_is_excused() -> Checked {
-    let (mut cluster, id) = start_cluster(Setup { proofs: Proofs::None, ..Setup::standard(3, Survive::Node) })?;
+    let (mut cluster, id) =
+        start_cluster(Setup { proofs: Proofs::None, ..Setup::standard(3, Survive::Node) })?;
     let config = cluster.world.topology().clone();
     let (dead, follower) = (cluster.world.region(2)[0], cluster.world.tier(Role::Follower)[0]);
     cluster.clients.allow_failures();

@@ -98,7 +98,8 @@ fn serves_after_reboot(cluster: &mut Cluster, id: Id) -> Checked<bool> {
 }
 
 #[test]
-fn old_disks_serve_nothing_while_the_seat_that_alone_shows_their_loss_is_cut_off_and_counts_as_vacant() -> Checked {
+fn old_disks_serve_nothing_while_the_seat_that_alone_shows_their_loss_is_cut_off_and_counts_as_vacant()
+-> Checked {
     let (mut cluster, id) = start()?;
     let leaders = cluster.world.tier(Role::Leader);
     let old = back_up(&cluster, &leaders);

@@ -8,7 +8,8 @@
 //! 1. `assessment` combines the nodes' inventories into a list of each lost shard's copies.
 //! 2. `ranking` works out which writes each copy lacks, and recommends the best copy.
 //! 3. `plan` turns the operator's flags into orders for the nodes, or refuses them. `text` formats the result.
-//! 4. With `--accept-loss`, the command sends the orders, and `progress` waits until the shards serve again.
+//! 4. With `--accept-loss`, the command sends the orders, and `progress` waits until the shards serve again. `partial_blocks`
+//!    then lists the blocks that the loss has torn.
 //!
 //! The new history starts above every history, term and version that any node has seen. Every other replica, and every
 //! follower, can therefore tell that its own data is obsolete.
@@ -16,6 +17,7 @@
 mod assessment;
 mod backlogs;
 mod copy;
+mod partial_blocks;
 mod plan;
 mod progress;
 mod ranking;
@@ -78,6 +80,8 @@ struct Output<'a> {
     steps: &'a [Step],
     /// Whether the steps were carried out.
     done: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    partial_blocks: Option<&'a partial_blocks::Report>,
 }
 
 /// Lists the lost shards, or plans and carries out the recovery that the flags ask for.
@@ -99,18 +103,25 @@ impl Args {
         let mut assessment = Assessment::new(&status, &survey);
         let Some(steps) = self.request.plan(&assessment)? else {
             self.print_text(&text::listing(&assessment, &self.command()));
-            return self.print_json(&assessment, &[], false);
+            return self.print_json(&assessment, &[], false, None);
         };
         self.print_text(&text::steps(&steps, &assessment, self.accept_loss));
         let result = self.carry_out(&nodes, &survey, &assessment, &steps).await;
         if self.accept_loss {
-            assessment.unapplied_writes = assessment::unapplied_writes(&nodes.survey().await?);
+            survey = nodes.survey().await?;
+            assessment.unapplied_writes = assessment::unapplied_writes(&survey);
         }
-        self.print_json(&assessment, &steps, result.is_ok())?;
+        let partial_blocks = match result {
+            Ok(()) if self.no_wait => partial_blocks::not_sought(&steps, assessment.catalog_shard),
+            Ok(()) => partial_blocks::find(&steps, assessment.catalog_shard, &survey, &self.connect).await,
+            Err(_) => None,
+        };
+        self.print_json(&assessment, &steps, result.is_ok(), partial_blocks.as_ref())?;
         result?;
         if !steps.is_empty() {
             self.print_text(&text::summary(&steps, &assessment, &self.connect, !self.no_wait));
         }
+        partial_blocks.inspect(|report| self.print_text(&report.text()));
         let still_lost = self.request.left_lost(&assessment, &steps);
         ensure!(
             still_lost.is_empty(),
@@ -153,9 +164,15 @@ impl Args {
         }
     }
 
-    fn print_json(&self, assessment: &Assessment, steps: &[Step], done: bool) -> Result<()> {
+    fn print_json(
+        &self,
+        assessment: &Assessment,
+        steps: &[Step],
+        done: bool,
+        partial_blocks: Option<&partial_blocks::Report>,
+    ) -> Result<()> {
         if self.json {
-            println!("{}", serde_json::to_string(&Output { assessment, steps, done })?);
+            println!("{}", serde_json::to_string(&Output { assessment, steps, done, partial_blocks })?);
         }
         Ok(())
     }

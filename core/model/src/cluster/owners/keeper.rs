@@ -43,12 +43,7 @@ pub struct SlotKeeper {
 
 impl SlotKeeper {
     /// Returns the next config, if slots should move. `reports` must have only the leaders that have reported lately.
-    pub fn next_step(
-        &mut self,
-        config: &Topology,
-        reports: &Reports,
-        now: Millis,
-    ) -> Option<Topology> {
+    pub fn next_step(&mut self, config: &Topology, reports: &Reports, now: Millis) -> Option<Topology> {
         if now < self.next_step_at {
             return None;
         }
@@ -72,7 +67,8 @@ impl SlotKeeper {
             tables.extend(step(config, region, &attending, is_gone).map(|runs| (region, runs)));
             let is_taken = |&node: &NodeId| config.node(node).seat && !config.is_vacant(node);
             for seat in config.present_in(region, Role::Follower).filter(is_taken) {
-                match is_gone(seat) && !has_stopped(seat, config, reports) && config.format() >= Format::EXACT {
+                match is_gone(seat) && !has_stopped(seat, config, reports) && config.format() >= Format::EXACT
+                {
                     true => silent_seats.insert(seat),
                     false => silent_seats.remove(&seat),
                 };

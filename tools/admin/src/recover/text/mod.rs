@@ -5,4 +5,5 @@ mod phrases;
 mod steps;
 
 pub use self::listing::listing;
+pub use self::phrases::time;
 pub use self::steps::{steps, summary};

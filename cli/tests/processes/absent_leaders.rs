@@ -91,6 +91,28 @@ fn unrelated_dead_nodes_stop_only_voters_without_proofs_and_only_until_they_are_
 }
 
 #[test]
+fn the_status_warns_of_each_node_that_a_reboot_would_wait_for_and_one_command_excuses_them_all() {
+    let env = TestEnv::new();
+    let dev =
+        DevCluster::start_with(&env, &THREE, 10, &format!("{SMALL} --leaders 2 --shards 6"), WITHOUT_PROOFS);
+    let warning = || admin(&env, "status").1.lines().find(|it| it.contains("reboot now")).map(str::to_owned);
+    assert_admin(&env, "reconfigure excuse --absent", true, "none is excused");
+    assert_eq!(warning(), None);
+
+    ["b", "c"].iter().for_each(|region| dev.fault(&format!("kill {region}")));
+    assert_admin(&env, "reconfigure excuse --absent", false, "without an intact majority");
+    ["b", "c"].iter().for_each(|region| dev.fault(&format!("start {region}")));
+    eventually("the cluster is healthy", || admin(&env, "status").0);
+
+    ["b-follower-1", "c-leader-2"].iter().for_each(|node| dev.fault(&format!("kill {node}")));
+    eventually("both are named", || warning().is_some_and(|it| it.contains(": b-follower-1, c-leader-2. ")));
+    eventually("both are excused", || admin(&env, "reconfigure excuse --absent").0);
+    eventually("the warning ends", || warning().is_none());
+    restart(&dev, &["a-leader-1", "a-leader-2", "b-leader-1", "b-leader-2", "c-leader-1"]);
+    await_writes_on_every_shard(&dev);
+}
+
+#[test]
 fn a_leader_that_has_made_a_long_stop_starts_again_and_catches_up() {
     let env = TestEnv::new();
     let dev = DevCluster::start_with(&env, &THREE, 10, &format!("{SMALL} --shards 3"), WITH_PROOFS);

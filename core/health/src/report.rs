@@ -112,6 +112,9 @@ pub struct ElectionReport {
     pub slow_witnesses: BTreeSet<String>,
     /// Those that an operator has excused, and that are still in the cluster.
     pub excused: BTreeSet<String>,
+    /// The vacant seats that may only be cut off, and so would be awaited after a reboot.
+    #[serde(default)]
+    pub silent_seats: BTreeSet<String>,
 }
 
 /// Whether a leader would still know where the shards have moved if it came back on an old or an empty disk.

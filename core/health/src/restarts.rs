@@ -49,6 +49,23 @@ pub fn problems(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Vec<S
     lines.iter().filter_map(|(problem, names)| line(problem, "node", names)).collect()
 }
 
+/// Names the nodes that would keep shards from having a primary if their voters rebooted now.
+pub fn warning(answers: &[(Member, Result<Report, String>)]) -> Option<String> {
+    let reports = || answers.iter().filter_map(|(_, report)| report.as_ref().ok());
+    let latest = reports().map(|report| report.epoch).max()?;
+    let seats = reports().filter(|it| it.epoch == latest).flat_map(|it| &it.elections.silent_seats);
+    let down = answers.iter().filter(|(_, report)| report.is_err()).map(|(member, _)| &member.name);
+    let is_excused = |name: &&String| reports().any(|it| it.elections.excused.contains(*name));
+    let absent = sorted(down.chain(seats).filter(|name| !is_excused(name)));
+    (!absent.is_empty()).then(|| {
+        format!(
+            "if most of a shard's voters reboot now, it takes no writes until these return: {}. If all are gone for good, run \
+             `liana reconfigure excuse --absent`",
+            absent.join(", ")
+        )
+    })
+}
+
 fn sorted<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
     names.collect::<BTreeSet<_>>().into_iter().cloned().collect()
 }

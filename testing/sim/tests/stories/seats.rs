@@ -129,6 +129,9 @@ fn rebooted_voters_wait_for_a_seat_that_has_crashed_until_it_has_stopped_in_orde
     let (mut cluster, id) = start()?;
     cluster.world.kill(SEAT);
     await_vacancy(&mut cluster)?;
+    let others = cluster.world.others(&[SEAT]);
+    let warning = format!("until these return: {}.", cluster.world.topology().node(SEAT).name);
+    assert!(cluster.world.status(&others).warnings.iter().any(|it| it.contains(&warning)));
     assert!(!serves_after_reboot(&mut cluster, id)?);
     let advice = format!("`liana reconfigure excuse {}`", cluster.world.topology().node(SEAT).name);
     assert!(cluster.world.status(&cluster.world.nodes()).problems.iter().any(|it| it.contains(&advice)));

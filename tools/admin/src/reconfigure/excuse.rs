@@ -7,24 +7,34 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use liana_health::admin::Action;
 use liana_health::name_shards;
-use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
+use liana_model::{NodeId, ShardId};
 
 use super::names::find_node;
 use crate::Nodes;
 use crate::nodes::Survey;
 
+/// With no `names`, it excuses every absent node.
 pub async fn run(names: &[String], config: &Topology, nodes: &Nodes, is_dry_run: bool) -> Result<()> {
-    let gone = names.iter().map(|name| find_node(name, config)).collect::<Result<Vec<_>>>()?;
     let survey = nodes.survey().await?;
+    let gone = match names {
+        [] => absent_nodes(config, &survey)?,
+        _ => names.iter().map(|name| find_node(name, config)).collect::<Result<_>>()?,
+    };
+    if gone.is_empty() {
+        println!("Every node answers, so none is excused.");
+        return Ok(());
+    }
     gone.iter().try_for_each(|&absent| check_is_gone(absent, config, &survey))?;
     warn(&gone, config);
     if is_dry_run {
+        gone.iter().for_each(|&absent| println!("{} would be excused.", config.node(absent).name));
         return Ok(());
     }
     let running = || survey.answered.iter().filter(|node| node.member.role == Role::Leader);
     ensure!(running().next().is_some(), "no leader answers");
-    for (&absent, name) in gone.iter().zip(names) {
+    for &absent in &gone {
+        let name = &config.node(absent).name;
         let outcomes = join_all(running().map(|node| nodes.order(node, Action::Excuse(absent)))).await;
         if outcomes.iter().any(Result::is_ok) {
             let effect = match config.node(absent).role {
@@ -36,6 +46,27 @@ pub async fn run(names: &[String], config: &Topology, nodes: &Nodes, is_dry_run:
         outcomes.into_iter().collect::<Result<()>>()?;
     }
     Ok(())
+}
+
+/// An excuse cannot be undone, so one that stops a shard takes names.
+fn absent_nodes(config: &Topology, survey: &Survey) -> Result<Vec<NodeId>> {
+    let answers = |&node: &NodeId| survey.answered.iter().any(|it| it.member.name == config.node(node).name);
+    let absent = Vec::from_iter(config.possible_witnesses().filter(|node| !answers(node)));
+    let stopped = shards_without_majority(&absent, config);
+    ensure!(
+        stopped.is_empty(),
+        "refused: that would leave {} without an intact majority. Start the leaders that you can, or name the nodes",
+        name_shards(&stopped)
+    );
+    Ok(absent)
+}
+
+fn shards_without_majority(gone: &[NodeId], config: &Topology) -> Vec<ShardId> {
+    let loses_majority = |&shard: &_| {
+        let voters = &config.group(shard).voters;
+        2 * voters.iter().filter(|voter| gone.contains(voter)).count() >= voters.len()
+    };
+    config.shards().filter(loses_majority).collect()
 }
 
 fn check_is_gone(absent: NodeId, config: &Topology, survey: &Survey) -> Result<()> {
@@ -51,11 +82,7 @@ fn warn(gone: &[NodeId], config: &Topology) {
     eprintln!(
         "warning: this trusts the other voters' disks to be up to date. If they have been rolled back, acknowledged writes will be lost"
     );
-    let loses_majority = |&shard: &_| {
-        let voters = &config.group(shard).voters;
-        2 * voters.iter().filter(|voter| gone.contains(voter)).count() >= voters.len()
-    };
-    let stopped: Vec<_> = config.shards().filter(loses_majority).collect();
+    let stopped = shards_without_majority(gone, config);
     if !stopped.is_empty() {
         eprintln!(
             "warning: this leaves {} without an intact majority, which only `liana recover` ends",

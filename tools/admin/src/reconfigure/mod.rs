@@ -69,7 +69,7 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     if let Request::File = args.request {
         return print_cluster_file(&mut session).await;
     }
-    if let Request::Excuse { nodes } = &args.request {
+    if let Request::Excuse { nodes, .. } = &args.request {
         let config = session.fetch().await?;
         return excuse::run(nodes, &config, &args.connect.nodes_of(config.spec())?, args.dry_run).await;
     }

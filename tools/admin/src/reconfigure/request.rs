@@ -23,8 +23,11 @@ pub enum Request {
     /// Say that nodes are gone for good, so that restarted voters stop waiting for them. If those voters' disks have been
     /// rolled back, acknowledged writes will be lost
     Excuse {
-        #[arg(required = true)]
+        #[arg(required_unless_present = "absent")]
         nodes: Vec<String>,
+        /// Excuse every node that restarted voters would wait for, and that does not answer now
+        #[arg(long, conflicts_with = "nodes")]
+        absent: bool,
     },
     /// Make a region the home of these shards, so that their primaries run there. LOCATE gives an id's shard
     Home {

@@ -228,7 +228,7 @@ eleven of them ran again at 430e1e8. None lost a write, and no read was wrong or
 | Pairs of regions, two of them with 30% packet loss between them | **1,062 of 161,677** | **409 of 162,438** | **449 of 159,215** |
 | The leader comes back with an old or empty disk, in half of the partitions | not run | **1,434 of 25,532** | not run |
 
-The fall in the fourth row overstates the gain, because refusals now come later, and those that come after the heal are not judged. Older connections and HTTP were still refused, [as the documents describe](../docs/reference/promises.md#known-limits).
+The fall in the fourth row overstates the gain, because refusals now come later, and those that come after the heal are not judged. Older connections and HTTP were still refused, [as the documents describe](../docs/reference/fault-model.md#survived).
 
 `liana verify --require-all` ran for 390 s at 430e1e8, beside 1,000 renders a second. Every check was kept, and no render was wrong.
 

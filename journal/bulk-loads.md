@@ -33,7 +33,7 @@ closed until then.
 **Closed, or serving.** To serve during the ingestion, every read would have to hide the load's rows until a moment that all
 shards and all caches agree on. Otherwise a client could see a link without its inverse. That would put a check on the path of
 every read, for an operation that is mostly run on a new cluster. So the cluster answers `UNAVAILABLE` from step 3 to step 6.
-A region that is cut off meanwhile stays closed until the heal. That [breaks promise 7](../docs/reference/promises.md#during-a-bulk-load), and is a known issue.
+A region that is cut off meanwhile stays closed until the heal. That [breaks promise 7](../docs/reference/fault-model.md#during-a-bulk-load), and is a known issue.
 
 **Adding, or merging.** A merge into an existing list needs a read for each link, which is the cost that a bulk load avoids. So
 a load only adds objects and lists that do not exist. The check makes that a refusal, before anything has changed.

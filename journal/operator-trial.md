@@ -50,7 +50,7 @@ No step lost data or gave a wrong answer. Every fault was in what the operator w
 | `liana upgrade finalize`, run with the old program after every node was upgraded, printed "Format 8 is finalised" and succeeded. That program's `upgrade status` had just advised the command. | It fails, and says to use the new program. |
 | After `drain --no-wait`, `liana status` said only "The cluster is healthy". An interrupted `survive region` would likewise have stayed half done, while `INFO` reported it as done. | The status warns of an unfinished change. |
 | A leader was started with an empty disk and its first cluster file, whose other leader had been retired. It refused all present leaders as strangers, and logged `ready`. The status called it healthy, and complained only of under-replicated shards. The runbook asked for a fresh file in one section, and left that out in two others. | The status names the node and the remedy, and the runbook agrees with itself. |
-| While a clock was 400 days ahead, another leader restarted, and could not connect to that node. This is [a known limit](../docs/reference/promises.md#with-wrong-clocks), but the status then stopped naming the clock, because it showed only the node's worst problem. | The status always names a wrong clock. The runbook says to correct the clock before any restart. |
+| While a clock was 400 days ahead, another leader restarted, and could not connect to that node. This is [a known limit](../docs/reference/fault-model.md#with-wrong-clocks), but the status then stopped naming the clock, because it showed only the node's worst problem. | The status always names a wrong clock. The runbook says to correct the clock before any restart. |
 | `liana keys node NAME`, as documented for a renewal, failed for every node that was added after `liana init`. | The error and the document say how to get a current cluster file. |
 | A leader that lacked the admin's new password made `liana reconfigure` begin its error with "cannot be changed without a working majority". | The error gives only the leader's refusal. |
 | A refused `survive node` advised surviving `nothing`, which is refused too. | The message says that only a new cluster may. |

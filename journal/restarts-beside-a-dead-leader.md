@@ -37,7 +37,7 @@ After a failed write the file is deleted, and the leader goes on. By itself, an 
 That restart used to cure it, and the proof now carried the amnesia across. But such a machine loses every connection. So a replica withdraws its state while no connection has lasted since it was last current, and both stories pass unchanged.
 To withdraw it whenever the replica is not current would have been simpler, and would fail in the very case that matters: beside a dead voter, the survivor of a restart is not current.
 
-What remains is a snapshot of memory that is taken while the leader is stopped, or a restart in the moment before the connections break. Any peer that has heard the leader since still notices. With none in reach, it is [the limit](../docs/reference/fault-model.md#not-detectable) that a running process already had.
+What remains is a snapshot of memory that is taken while the leader is stopped, or a restart in the moment before the connections break. Any peer that has heard the leader since still notices. With none in reach, it is [the limit](../docs/reference/fault-model.md#what-liana-cannot-prevent) that a running process already had.
 
 A third story showed that the logs stayed long for 20 s after a returning voter had caught up, because only an entry tells the others to truncate. Recovery had always supplied one. The primary now proposes it.
 

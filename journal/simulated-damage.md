@@ -93,7 +93,7 @@ Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stori
 
 ## What is left
 
-- [The promises](../docs/reference/promises.md#known-limits) name two limits: the evidence of a loss may not be reachable yet, and it may not exist.
+- [The promises](../docs/reference/fault-model.md#survived) name two limits: the evidence of a loss may not be reachable yet, and it may not exist.
 - While the other voters rejoin a recovered shard, the chosen node is the only old voter of a joint configuration. If it loses its disk in that fraction of a second, the shard is lost again, and needs a second recovery.
 - A run ends early if a catalog of an older format loses its link types, or after a fork that nothing shows. Such a fork is first given new links, which must have both sides.
 - After a recovery, only puts are sent again to the recovered shard, and only if its copy was intact. No seed puts old disks on a majority during a membership change.

@@ -10,8 +10,11 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 LIST = ROOT / "testing/known-issues.toml"
 PAGE = ROOT / "docs/known-issues.md"
+FAULT_MODEL = ROOT / "docs/reference/fault-model.md"
 
 KINDS = ["lost data", "wrong answer", "security", "refusal", "delay", "memory", "not built"]
+# These are no bugs to fix, so the fault model describes them, and the page only links there.
+UNPREVENTABLE = "cannot be prevented"
 LIKELIHOODS = {
     "common": "Over 30% in a year. These come with large imports, pipelines, restarts and moves.",
     "occasional": "From 3% to 30% in a year. Most need one partition, a slow disk, or unusual use.",
@@ -25,16 +28,17 @@ INTRODUCTION = """\
 
 These bugs are open, and the likeliest come first. The chances are estimates for one operator, and not measurements.
 `make test` runs [the tests of each](../testing/known-issues.toml) as expected failures.
-The journal lists [further suspicions that have no test](../journal/open-suspicions.md)."""  # noqa: E501
+The journal lists [further suspicions that have no test](../journal/open-suspicions.md).
+The fault model has [the losses and wrong answers that Liana cannot prevent](reference/fault-model.md#what-liana-cannot-prevent)."""  # noqa: E501
 
 
 @dataclass(frozen=True)
 class Issue:
     title: str
     kind: str
-    likelihood: str
-    when: str
-    then: str
+    likelihood: str = ""
+    when: str = ""
+    then: str = ""
     scripts: list[str] = field(default_factory=list)
     rust: list[str] = field(default_factory=list)
 
@@ -60,12 +64,22 @@ def ignored_functions() -> set[str]:
     return {name for source in sources for name in pattern.findall(source)}
 
 
+def description_problems(issue: Issue) -> Iterator[str]:
+    if issue.kind == UNPREVENTABLE:
+        if issue.likelihood or issue.when or issue.then or f"**{issue.title}" not in FAULT_MODEL.read_text():
+            yield f"'{issue.title}' must be described under that title in {FAULT_MODEL.name}, and only there"
+        return
+    if issue.kind not in KINDS:
+        yield f"the kind of '{issue.title}' must be one of {[*KINDS, UNPREVENTABLE]}"
+    if issue.likelihood not in LIKELIHOODS:
+        yield f"the likelihood of '{issue.title}' must be one of {list(LIKELIHOODS)}"
+    if not (issue.when and issue.then):
+        yield f"'{issue.title}' needs both `when` and `then`"
+
+
 def problems(issues: list[Issue]) -> Iterator[str]:
     for issue in issues:
-        if issue.kind not in KINDS:
-            yield f"the kind of '{issue.title}' must be one of {KINDS}"
-        if issue.likelihood not in LIKELIHOODS:
-            yield f"the likelihood of '{issue.title}' must be one of {list(LIKELIHOODS)}"
+        yield from description_problems(issue)
         if not (issue.scripts or issue.rust):
             yield f"'{issue.title}' has no test"
         for script in issue.scripts:

@@ -1,6 +1,6 @@
 # A recovery that was run again did not know which rows were lost
 
-Fixed from format 10 on. Until then it is open, and the test is `store::recover::tests::an_interrupted_recovery_of_an_older_format_still_knows_the_lost_ranges`.
+Fixed from format 10 on. No node [serves in an earlier one](../retired-formats.md) any more. The test of that case was `store::recover::tests::an_interrupted_recovery_of_an_older_format_still_knows_the_lost_ranges`.
 
 - **Symptom.** A node stopped during a recovery. The next attempt made an `IFVERSION 0` that a lost object had refused.
 - **Cause.** The first attempt had made [the lost ranges](recovery-forgets-lost-ranges.md) readable, and kept them only in memory.

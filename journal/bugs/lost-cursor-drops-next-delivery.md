@@ -1,9 +1,9 @@
 # A copy that has lost a cursor takes the next delivery for one behind a gap
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_copy_whose_cursor_is_lost_or_stale_makes_no_part_twice_and_lists_the_next` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: open.** The test is `state::tests::outbox_padding::a_copy_that_has_lost_a_cursor_keeps_the_next_part`. It was found in an attempt at [the repeated part](lost-outbox-rows-shift-numbers.md).
+Its test was `state::tests::outbox_padding::a_copy_that_has_lost_a_cursor_keeps_the_next_part`. It was found in an attempt at [the repeated part](lost-outbox-rows-shift-numbers.md).
 
 **How it shows.** The end of a copy's log has another shard's second row, which was sent before the first was confirmed. It had been applied, so its write may have been acknowledged. A recovery that has lost the cursor leaves it out.
 

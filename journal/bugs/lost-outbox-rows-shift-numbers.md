@@ -1,8 +1,8 @@
 # A copy that has lost rows of its outbox numbers the end of its log wrongly
 
-**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its tests, is that of d155d02d.
 
-Partly fixed: no row is applied twice on another shard. Such rows are still lost (`state::tests::outbox_padding::no_row_that_follows_a_lost_row_passes_for_a_duplicate`), and a lost cursor still repeats a part on the recovered shard (`state::tests::outbox_padding::a_copy_that_has_lost_a_cursor_makes_no_part_twice`).
+After a first fix, no row was applied twice on another shard. Such rows were still lost (`state::tests::outbox_padding::no_row_that_follows_a_lost_row_passes_for_a_duplicate`), and a lost cursor still repeated a part on the recovered shard (`state::tests::outbox_padding::a_copy_that_has_lost_a_cursor_makes_no_part_twice`).
 It was found by reading, as a sibling of [the undecided block's numbers](recovery-shifts-outbox-numbers.md).
 
 - **Symptom.** A backlog was unreadable, and the log went on with a block. After `liana recover`, a healthy shard made that block's part a second time. If only the backlog's last row was lost, a later link lacked its other side.

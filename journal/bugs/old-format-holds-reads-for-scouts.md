@@ -8,7 +8,7 @@ Seed 130001794 at a9dea504 is the same case, with only one leader left waiting f
 **Cause.** [A shard that waits for a scout's turn holds its reads](stale-until-a-scout-comes.md) while another region answers and no replica is current, since a leader that has not been asked may have newer writes.
 From format 10, the local replica's report of the others' positions ends that doubt. The older formats have no such report, so the hold lasts until every remote leader has had a turn of 2 s or more, eight at a time.
 
-**Why it is open.** The first of these ways was [tried and dropped](old-format-two-cut-regions-refuse.md), and the others were only considered.
+**Why it was not fixed.** The first of these ways was [tried and dropped](old-format-two-cut-regions-refuse.md), and the others were only considered.
 
 | Option | Why not |
 |---|---|

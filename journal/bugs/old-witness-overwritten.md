@@ -1,6 +1,6 @@
 # After 256 terms, the only witness of a loss was ignored and overwritten
 
-**Status: fixed from format 10 on.** [One case](old-format-forgets-terms.md) is open before that.
+**Status: fixed from format 10 on.** [One case](old-format-forgets-terms.md) remained before that, until [those formats were retired](../retired-formats.md).
 
 **How it showed.** A sole voter went back to an old disk while its learner was down, and restarted 260 times. The learner returned, and installed a snapshot over the only copy of the later writes
 (`old_witness_is_ignored_after_256_terms`).
@@ -18,7 +18,7 @@ From format 10 on, the log remembers 1,024 terms, and each term also leaves [a r
 now looks for the copy's last change in the rebuilt replica's feed, and the shard refuses if the feed reaches back that far and lacks it. That costs one read. The tests are `a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers`
 and `a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_shows_no_loss`.
 
-**Still open before format 10.** The feed has been trimmed past that change too (`old_format_ignores_witness_older_than_feed.py`), or the witness is a follower. A healthy replica that was away for 256 terms, and one with writes that the voters lost before
+**What remained before format 10.** The feed has been trimmed past that change too (`old_format_ignores_witness_older_than_feed.py`), or the witness is a follower. A healthy replica that was away for 256 terms, and one with writes that the voters lost before
 those terms, both have a nonce that the voters do not know and a version below all that they remember. If the items have been written again since, the voters' disks are the same in both. To refuse both would let one healthy replica stop its shard, which promise 1 forbids.
 Where the items have not been written again, a comparison of the two copies could tell, and is not made. The copy is kept. Notes beside the copy [were tried and undone](old-format-forgets-terms.md).
 

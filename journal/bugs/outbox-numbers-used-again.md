@@ -1,6 +1,6 @@
 # A shard used its outbox numbers again, and links were acknowledged with one side missing
 
-**Status: fixed from format 10 on.** [One case](old-format-restart-forgets-numbers.md) is open before that.
+**Status: fixed from format 10 on.** [One case](old-format-restart-forgets-numbers.md) remained before that, until [those formats were retired](../retired-formats.md).
 
 - **Symptom.** After all of a shard's voters went back to old disks, 55 of 100 new links had only one side. So had 45 of 100 after a second recovery that could not reach a cursor from a first one with a fast clock. `liana status` passed.
 - **Cause.** A destination knew a delivery only by its numbers, and skipped those below its cursor as duplicates. The source then cut the impossible confirmation down to its own last number, and acknowledged the write.
@@ -26,7 +26,7 @@ A cursor from a forgotten term [blocked its outbox](forgotten-term-blocks-outbox
 - **A cursor that the numbers have passed.** If the fork's numbers for other shards passed the cursor before it could be reached, the loss went unnoticed (`old_format_fork_passes_unreachable_cursor.py`). A replica now
   remembers for which shards it has numbered rows (`core/state/src/recent_destinations.rs` in d155d02d) since it was opened, and compares any other cursor with the number that it had then. That costs a bit for each shard, and stores nothing.
   The test is `a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it`.
-- **Still open.** The fork also restarts before it reaches the cursor (`old_format_restarted_fork_passes_cursor.py`). No write is dropped, but the loss goes unnoticed. These formats store only the cursor's number,
+- **What remained.** The fork also restarts before it reaches the cursor (`old_format_restarted_fork_passes_cursor.py`). No write is dropped, but the loss goes unnoticed. These formats store only the cursor's number,
   and the source's highest number for any destination. In one execution, the source delivers 1 to 3 to D, and 4 to 10 to E. In the other it delivers 1 to 3 to D, goes back to an old disk, and delivers 1 to 10 to E. After a further restart, it has the number 10 and D has 3 in
   both. Notes beside the copy [were tried and undone](old-format-restart-forgets-numbers.md).
 

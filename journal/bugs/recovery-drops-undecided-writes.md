@@ -1,6 +1,6 @@
 # A recovery leaves out acknowledged writes that it cannot decide
 
-**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its tests, is that of d155d02d.
 
 Open. The test is `state::tests::lost_rows::acknowledged_writes_are_kept_although_a_lost_range_might_have_refused_one`. It is the cost of [not making refused writes](recovery-forgets-lost-ranges.md), and was found in the review of that fix.
 

@@ -1,9 +1,9 @@
 # A recovery loses a conditional write that followed a refused write to a lost item
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_condition_that_held_behind_a_refused_write_to_a_lost_object_is_listed` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: open.** The test is `state::tests::lost_rows::a_condition_that_held_behind_a_refused_write_to_a_lost_object_still_holds`. It is the price of [another fix](recovery-shifts-versions.md), whose bug was worse.
+Its test was `state::tests::lost_rows::a_condition_that_held_behind_a_refused_write_to_a_lost_object_still_holds`. It is the price of [another fix](recovery-shifts-versions.md), whose bug was worse.
 
 **How it shows.** An entry tries to create an object with `IFVERSION 0`, is refused, and then puts an intact object. A later entry has an `IFVERSION` with that put's version, and is acknowledged.
 A copy that has lost the first object applies both entries, and leaves the conditional write out. `liana recover` [says that it may](recover-does-not-list-undecided-writes.md).

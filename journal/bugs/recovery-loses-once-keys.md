@@ -1,9 +1,9 @@
 # A recovery that loses a key or a placement lets a retry be made again
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_shard_that_has_lost_a_placement_serves_only_once_no_retry_can_come` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: open.** The test is `state::tests::once::a_retry_follows_its_first_attempt_after_a_recovery_that_has_lost_the_placement`.
+Its test was `state::tests::once::a_retry_follows_its_first_attempt_after_a_recovery_that_has_lost_the_placement`.
 
 **How it shows.** A key shard has [placed](keyed-add-homed-elsewhere.md) an add with `ONCE` on another shard, and is then recovered from a copy that lacks its keys. A retry is placed on a third shard, so both attempts can be made, although the first one lies on a healthy shard.
 

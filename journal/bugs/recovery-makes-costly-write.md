@@ -1,6 +1,6 @@
 # A recovery makes a write that was refused for its cost
 
-**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its tests, is that of d155d02d.
 
 Open. The test is `state::tests::lost_rows::a_merge_that_was_refused_for_a_lost_objects_cost_is_not_made`. It was found by reading, as a sibling of [the refused conditions](recovered-log-makes-refused-write.md).
 

@@ -1,6 +1,6 @@
 # After an undecided block, a recovered shard's row passed for a duplicate
 
-Fixed from format 10 on. Until then it is open, and the test is `state::tests::outbox_padding::no_row_of_an_older_format_that_follows_an_undecided_block_passes_for_a_duplicate`.
+Fixed from format 10 on. No node [serves in an earlier one](../retired-formats.md) any more. The test of that case was `state::tests::outbox_padding::no_row_of_an_older_format_that_follows_an_undecided_block_passes_for_a_duplicate`.
 
 - **Symptom.** A log ended with a conditional block, another block and a link. The destination had had the two blocks' parts. The recovery [could not decide the first block](undecided-block-misleads-recovery.md), and the link never got its other side (`state::tests::outbox_padding::no_row_that_follows_an_undecided_block_passes_for_a_duplicate`).
 - **Cause.** The end of the log numbers the outbox's rows again, and a refused block took no number. So the link's row got one that the destination's cursor had passed. A trim later in the log deleted such a row too.

@@ -1,6 +1,6 @@
 # A recovery decides the end of its log by a stale row
 
-**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its tests, is that of d155d02d.
 
 Open. The test is `state::tests::lost_rows::a_refused_write_is_not_made_although_a_lost_table_uncovers_the_version_that_it_names`. It was found by reading, in the review of [the lost ranges](recovery-forgets-lost-ranges.md).
 

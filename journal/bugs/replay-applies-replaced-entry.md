@@ -1,9 +1,9 @@
 # The replay of a salvaged log applied a write that had never been committed
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_replaced_entry_is_not_replayed_although_every_record_of_its_term_is_lost` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: partly fixed.** The case below is a known issue. No release had it.
+A first fix had left the case below. No release had it.
 
 **How it showed.** In a review of [the replay's guards](replay-discards-salvaged-rows.md). A new primary's first entry had replaced its predecessor's last write, and a salvage brought that write back. The replay applied it in the middle of the history,
 where it could also have changed the ids and the conditions of acknowledged writes.

@@ -1,6 +1,6 @@
 # The replay discarded a recovered shard's rows if its log had lost its header
 
-**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its tests, is that of d155d02d.
 
 **Status: fixed**, but for the case below. No release had it.
 

@@ -1,9 +1,9 @@
 # A stale cursor in an unverified copy makes a healthy shard repeat a row
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_copy_whose_cursor_is_lost_or_stale_makes_no_part_twice_and_lists_the_next` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: open, after one attempt.** The test is `state::tests::outbox_padding::no_row_that_follows_a_delivery_to_a_stale_cursor_is_applied_twice`.
+One attempt at a fix had failed. Its test was `state::tests::outbox_padding::no_row_that_follows_a_delivery_to_a_stale_cursor_is_applied_twice`.
 
 **How it shows.** A lost table uncovers an older row of a cursor, and leaves no unreadable range. The log ends with a repeated delivery and a block. After the recovery, a healthy shard makes that block's part a second time.
 

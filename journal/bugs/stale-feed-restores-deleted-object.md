@@ -1,9 +1,9 @@
 # A recovery restores a deleted object from a stale feed
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_stale_feed_does_not_restore_a_deleted_object_although_nothing_shows_that_it_is_stale` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: partly fixed.** It remains if nothing shows that the counters are stale. The test is `store::recover::tests::a_stale_feed_does_not_restore_a_deleted_object_although_nothing_shows_that_it_is_stale`. It was found in the review of [the fix that reads the feed](unverified-copy-makes-refused-write.md), which caused it.
+After a first fix, it remained if nothing shows that the counters are stale. Its test was `store::recover::tests::a_stale_feed_does_not_restore_a_deleted_object_although_nothing_shows_that_it_is_stale`. It was found in the review of [the fix that reads the feed](unverified-copy-makes-refused-write.md), which caused it.
 
 **How it shows.** Missing tables take a copy's counters and its feed back to the same entry, while the graph keeps a later deletion. The end of the log names the object, so the recovery restores it.
 The deletion is not made again if the log has lost it, or if it is in a block whose condition now fails on a row that the block itself had written.

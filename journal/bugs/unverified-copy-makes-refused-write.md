@@ -1,9 +1,9 @@
 # A recovery from an unverified copy makes a write that had been refused
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_its_feed` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: partly fixed.** It remains if the feed no longer has the object, or is itself incomplete or stale. The test is `store::recover::tests::a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_its_feed`.
+After a first fix, it remained if the feed no longer has the object, or is itself incomplete or stale. Its test was `store::recover::tests::a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_its_feed`.
 
 **How it shows.** The end of a log holds a put with `IFVERSION 0`, which was refused. A salvage has lost the table with that object, and the recovery makes the put.
 

@@ -1,9 +1,9 @@
 # In an unverified copy, a delivery stops at a move out of a missing list
 
 **Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** `the_rows_behind_moves_out_of_a_lost_list_are_listed` stages this case, and passes.
-The account below, with its status and its tests, is that of d155d02d.
+The account below, with its tests, is that of d155d02d.
 
-**Status: open, after one attempt.** The test is `state::tests::outbox_padding::moves_out_of_a_list_that_an_unverified_copy_lacks_do_not_cost_the_rows_behind_them`.
+One attempt at a fix had failed. Its test was `state::tests::outbox_padding::moves_out_of_a_list_that_an_unverified_copy_lacks_do_not_cost_the_rows_behind_them`.
 
 **How it shows.** A copy lacks a list, and has no unreadable range there. Its log ends with a delivery of a large link's retype and a block's part. The recovered shard lacks the block's object. The report says only that any row may be missing.
 

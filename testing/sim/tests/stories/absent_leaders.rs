@@ -136,13 +136,24 @@ fn a_follower_s_answer_does_not_cover_voters_that_restart_afterwards() -> Checke
 
 #[test]
 fn old_disks_serve_nothing_while_the_follower_that_alone_shows_their_loss_is_cut_off() -> Checked {
-    restore_voters_beside_cut_off_witness(Format::STRICT)
+    in_each_format(restore_voters_beside_cut_off_witness)
 }
 
 #[test]
 #[ignore = "a known issue"]
-fn in_format_11_old_disks_serve_nothing_while_their_only_witness_is_cut_off() -> Checked {
-    restore_voters_beside_cut_off_witness(Format::FLEET)
+fn old_disks_are_found_out_although_no_witness_survives() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.run_for(3 * SECOND)?;
+    let old = back_up(&cluster, &VOTERS);
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+    cluster.clients.allow_failures();
+    let followers = cluster.world.tier(Role::Follower);
+    followers.iter().for_each(|&follower| cluster.world.kill(follower));
+    restore_old_disks(&mut cluster, old)?;
+    followers.iter().try_for_each(|&follower| cluster.world.start(follower))?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(cluster.lost_shards(&VOTERS).contains(&SHARD), "the defect: the old disks serve");
+    Ok(())
 }
 
 fn restore_voters_beside_cut_off_witness(format: Format) -> Checked {

@@ -31,4 +31,17 @@ The asker waits 0.3 s more, because a result that goes round by a courier can be
 
 With 120 clients that send blocks, three regions 80 ms apart, and `survive = "node"`, each of six failovers had 2 to 16 blocks that took over 4 s. Now none of six has any.
 
+This is the longest time between two acknowledgments, in seconds, over 18 clients that each send puts, links or blocks one at a time. Each cell is one run on three cores of a busy machine, and the new build had no link-time optimization.
+
+| A leader | Before | After |
+|---|---|---|
+| Is killed | 2.04 | 2.05 |
+| Is killed, and returns empty | 5.41 | 2.09 |
+| Is paused | 4.92 | 3.02 |
+| Is isolated | 2.90 | 3.40 |
+| Cannot reach the clients' region | 3.06 | 3.08 |
+| Cannot be reached from there | 3.92 | 4.12, by a put |
+
+So few clients meet a lost result only by chance, which is why the first row did not change. The last row is the time that a one-way cut takes to be noticed, and this change does not touch it.
+
 **Tests.** The stories in `lost_results.rs`, with three planted defects: not to ask, to answer for a pending receipt, and to answer for a predecessor's. `blocks.rs` has a test of processes.

@@ -126,13 +126,12 @@ fn a_leader_with_a_full_disk_keeps_the_evidence_of_a_loss_after_its_only_witness
 }
 
 /// Two shards with one copy each, on two leaders. Returns the cluster, some ids of each shard, and the leader of the second.
-fn start_two_lone_shards<'a>(env: &'a TestEnv, flags: &str) -> (DevCluster<'a>, [Vec<u64>; 2], String) {
-    let dev = DevCluster::start(
-        env,
-        &["a"],
-        0,
-        &format!("--survive nothing --leaders 3 --shards 2 --followers 1 {flags}"),
-    );
+fn start_two_lone_shards<'a>(
+    env: &'a TestEnv,
+    environment: &[(&str, &str)],
+) -> (DevCluster<'a>, [Vec<u64>; 2], String) {
+    let flags = "--survive nothing --leaders 3 --shards 2 --followers 1";
+    let dev = DevCluster::start_with(env, &["a"], 0, flags, environment);
     let mut db = dev.client("a");
     db.call::<()>("LINK.DEFINE tag");
     let ids = [0, 1].map(|shard| ids_on(&mut db, shard));
@@ -158,10 +157,11 @@ fn lose_writes_since_snapshot(env: &TestEnv, dev: &DevCluster, leader: &str) {
 #[test]
 fn a_recovery_lists_exactly_the_blocks_that_it_leaves_in_part() {
     let env = TestEnv::new();
-    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, "");
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
     write_block(&dev, kept[0], format!("OBJ.PUT {} note whole", lost[0]));
     write_block(&dev, lost[1], format!("OBJ.PUT {} note whole", kept[1]));
     replace_disks(&dev, &[&leader], take_disk_snapshot);
+    dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[10]));
     write_block(&dev, lost[2], format!("LINK.ADD {} tag 7", kept[2]));
     write_block(&dev, kept[3], format!("OBJ.PUT {} note part", lost[3]));
     write_block(&dev, kept[4], format!("OBJ.PUT {} note whole", kept[5]));
@@ -198,8 +198,9 @@ fn a_recovery_lists_exactly_the_blocks_that_it_leaves_in_part() {
 #[test]
 fn a_recovery_says_that_it_cannot_tell_of_blocks_which_no_feed_has_kept() {
     let env = TestEnv::new();
-    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, "--feed-size 0");
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[("LIANA_FEED_AGE", "0")]);
     replace_disks(&dev, &[&leader], take_disk_snapshot);
+    dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[10]));
     write_block(&dev, kept[0], format!("OBJ.PUT {} note part", lost[0]));
     lose_writes_since_snapshot(&env, &dev, &leader);
 

@@ -495,7 +495,13 @@ fn a_voter_that_was_only_cut_off_while_another_was_replaced_counts_as_soon_as_it
     cluster.clients.allow_failures();
     cluster.world.isolate(&voters[..1]);
     let add = add_node(&config, config.region_of(voters[1]), Role::Leader);
-    reconfigure(&mut cluster, &[add, Edit::Remove(voters[1])], 30 * SECOND)?;
+    cluster.run_for(5 * SECOND)?;
+    reconfigure(&mut cluster, &[add, Edit::Remove(voters[1])], 300 * MS)?;
+    // The partition must cover the new leader too.
+    cluster.world.isolate(&voters[..1]);
+    reconfigure(&mut cluster, &[], 30 * SECOND)?;
+    let cut_off = cluster.world.store(voters[0]).and_then(|it| it.replica(SHARD)).unwrap();
+    assert!(cut_off.applied().term < TERMS_PER_ERA);
     assert!(cluster.world.topology().placement(SHARD).arrived.term >= TERMS_PER_ERA);
 
     voters[2..4].iter().for_each(|&voter| cluster.world.destroy(voter));

@@ -197,16 +197,25 @@ fn a_recovery_lists_exactly_the_blocks_that_it_leaves_in_part() {
 
 #[test]
 fn a_recovery_says_that_it_cannot_tell_of_blocks_which_no_feed_has_kept() {
-    let env = TestEnv::new();
-    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[("LIANA_FEED_AGE", "0")]);
-    replace_disks(&dev, &[&leader], take_disk_snapshot);
-    dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[10]));
-    write_block(&dev, kept[0], format!("OBJ.PUT {} note part", lost[0]));
-    lose_writes_since_snapshot(&env, &dev, &leader);
+    for (age, reason) in [("0", "keeps no change feed"), ("1", "shard 0: the feed reaches back only to")] {
+        let env = TestEnv::new();
+        let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[("LIANA_FEED_AGE", age)]);
+        replace_disks(&dev, &[&leader], take_disk_snapshot);
+        dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[10]));
+        write_block(&dev, kept[0], format!("OBJ.PUT {} note part", lost[0]));
+        lose_writes_since_snapshot(&env, &dev, &leader);
+        eventually("the block has left the feed", || {
+            dev.client("a").write_with_retries(&format!("OBJ.PUT {} note later", kept[1]));
+            let feed = dev.client("a").try_call::<redis::Value>("XRANGE changes:0 - + COUNT 1");
+            !format!("{feed:?}").contains(&kept[0].to_string())
+        });
 
-    let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
-    assert!(output.contains("cannot tell whether a block is left in part"), "{output}");
-    assert!(output.contains("shard 0: the feed reaches back only to"), "{output}");
+        let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
+        assert!(
+            output.contains("cannot tell whether a block is left in part") && output.contains(reason),
+            "{output}"
+        );
+    }
 }
 
 #[test]

@@ -16,7 +16,8 @@ image:
   pullSecrets: []
 
 keys:
-  # A Secret with the shared files below, and with every NODE.node. Never put ca.key in it.
+  # A Secret with the shared files below, and with the first 500 nodes' NODE.node. The next 500 are in SECRET-2, and so on.
+  # key-secrets.sh prints them all. Never put ca.key in one.
   secret: liana-keys
   # Every pod mounts these files of the Secret, and its own NODE.node.
   sharedFiles: [ca.pem, ca.crl, users.toml]
@@ -49,6 +50,8 @@ leader:
   seccompProfile: {type: RuntimeDefault}
   # Keep two leaders off one machine. Turn this off only to try the chart on a single machine.
   oneForEachMachine: true
+  # This many dead leaders block no drain, once their replicas have been rebuilt. It needs podMonitor.passwordSecret.
+  standIns: 2
   # More flags for `liana serve`.
   extraArgs: []
   tolerations: []
@@ -109,6 +112,20 @@ backup:
   resources:
     requests: {cpu: "1", memory: 512Mi}
     limits: {memory: 2Gi}
+
+# A Job that restores a backup; see docs/operate/install.md. It takes `connect`, `secret`, `serviceAccountName` and `nodeSelector`
+# from `backup`. Give these values to `helm template`, and never to a release.
+restore:
+  place: ""
+  # Such as --until=TIME.
+  extraArgs: []
+  # A volume that lasts as long as the pod. It holds the downloaded backup and the sorted rows.
+  scratch:
+    size: 500Gi
+    className: ""
+  resources:
+    requests: {cpu: "2", memory: 2Gi}
+    limits: {memory: 4Gi}
 
 # A PodMonitor for the Prometheus Operator.
 podMonitor:

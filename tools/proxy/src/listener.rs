@@ -118,6 +118,7 @@ async fn deal(
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let address = liana_http::usable_address(address);
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     let listener = socket.bind(address).and_then(|()| socket.listen(BACKLOG));

@@ -28,6 +28,11 @@ impl TestEnv {
         ))
     }
 
+    /// Creates an environment whose processes cannot use IPv6.
+    pub fn without_ipv6() -> TestEnv {
+        TestEnv::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/no_ipv6.c"))
+    }
+
     /// Creates an environment in which [`Self::fail_reads`] takes effect.
     pub fn with_read_errors() -> TestEnv {
         TestEnv::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/read_errors.c"))

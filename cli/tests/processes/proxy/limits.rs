@@ -1,6 +1,7 @@
 //! Greedy clients cost the proxy a bounded amount, and hold up nobody else.
 
 use std::io::{BufRead, Write};
+use std::net::TcpStream;
 
 use super::{Proxy, lines_until_closed, without_bulk_text};
 use crate::harness::{TestEnv, eventually, peak_mebibytes, reads};
@@ -161,4 +162,18 @@ fn a_deep_pipeline_is_not_refused_for_its_clients_own_pause_and_ends_at_quit() {
     let lines = lines_until_closed(replies);
     assert_eq!(without_bulk_text(&lines).iter().find(|line| line.starts_with('-')), None);
     assert_eq!((lines.last().unwrap().as_str(), db.data(3).as_deref()), ("+OK", Some("x")));
+}
+
+#[test]
+fn a_proxy_and_a_backup_listen_on_every_interface_of_a_machine_without_ipv6() {
+    let env = TestEnv::without_ipv6();
+    let _server = env.serve("--threads 1");
+    let [port, http, metrics] = [46, 47, 48].map(|offset| env.port + offset);
+    let connect = format!("--connect {}", env.address());
+    let _proxy = env.spawn(&format!("proxy {connect} --port {port} --http [::]:{http}")).await_ready();
+    let _backup =
+        env.spawn(&format!("backup place --continuous {connect} --metrics [::]:{metrics}")).await_ready();
+    for port in [http, metrics] {
+        assert!(TcpStream::connect(("127.0.0.1", port)).is_ok(), "nothing listens on {port}");
+    }
 }

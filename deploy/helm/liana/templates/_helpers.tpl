@@ -1,4 +1,4 @@
-{{/* The cluster file's nodes that this release runs, as a JSON array. */}}
+{{/* The cluster file's nodes that this release runs, as a JSON array. Each gains the name of the `secret` with its key, as in key-secrets.sh. */}}
 {{- define "liana.nodes" -}}
 {{- $nodes := list }}
 {{- if or .Values.clusterFile (not .Values.proxy.connect) }}
@@ -15,6 +15,7 @@
     {{- if not (regexMatch "^[a-z]([a-z0-9-]{0,50}[a-z0-9])?$" $node.name) }}
       {{- fail (printf "Kubernetes cannot name a Service and a StatefulSet %s; use up to 52 of a-z, 0-9 and -" $node.name) }}
     {{- end }}
+    {{- $_ := set $node "secret" (lt $id 500 | ternary "" (div $id 500 | add1 | printf "-%d") | print $.Values.keys.secret) }}
     {{- $nodes = append $nodes $node }}
   {{- end }}
 {{- end }}
@@ -24,7 +25,7 @@
 
 {{/*
 What needs a StatefulSet, as a JSON array: each node that is no seat, and for each region with seats the first of them,
-with the name REGION-seat and with the names of them all in `seats`.
+with the name REGION-seat and with the names of them all in `seats`, and by their Secrets in `secrets`.
 */}}
 {{- define "liana.workloads" -}}
 {{- $workloads := list }}
@@ -32,7 +33,7 @@ with the name REGION-seat and with the names of them all in `seats`.
 {{- range $node := include "liana.nodes" . | fromJsonArray }}
   {{- if $node.seat }}
     {{- $name := printf "%s-seat" $node.region }}
-    {{- $set := default (merge (dict "name" $name "seats" list) $node) (get $sets $name) }}
+    {{- $set := default (merge (dict "name" $name "seats" list "secrets" dict) $node) (get $sets $name) }}
     {{- if ne $node.name (printf "%s-%d" $name (add1 (len $set.seats))) }}
       {{- fail (printf "%s cannot be a pod of a StatefulSet; name the seats %s-1, %s-2 and so on" $node.name $name $name) }}
     {{- end }}
@@ -40,6 +41,7 @@ with the name REGION-seat and with the names of them all in `seats`.
       {{- fail (printf "%s must have the same ports as %s-1" $node.name $name) }}
     {{- end }}
     {{- $_ := set $set "seats" (append $set.seats $node.name) }}
+    {{- $_ := set $set.secrets $node.secret (append (dig $node.secret list $set.secrets) $node.name) }}
     {{- $_ := set $sets $name $set }}
   {{- else }}
     {{- $workloads = append $workloads $node }}

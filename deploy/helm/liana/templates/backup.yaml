@@ -24,55 +24,10 @@ spec:
     metadata:
       labels: *labels
     spec:
-      enableServiceLinks: false
-      {{- with $backup.serviceAccountName }}
-      serviceAccountName: {{ . }}
-      {{- else }}
-      automountServiceAccountToken: false
-      {{- end }}
-      imagePullSecrets: {{ toJson $.Values.image.pullSecrets }}
-      nodeSelector: {{ toJson $backup.nodeSelector }}
-      containers:
-        - name: backup
-          image: {{ include "liana.image" $ }}
-          imagePullPolicy: {{ $.Values.image.pullPolicy }}
-          args:
-            - backup
-            - {{ quote $backup.place }}
-            - --continuous
-            - {{ printf "--connect=%s" (required "name some followers in backup.connect" (join "," $backup.connect)) | quote }}
-            - --part={{ $part }}/{{ $backup.parts }}
-            - --full-every={{ $backup.fullEvery }}
-            - --keep={{ $backup.keep }}
-            - "--metrics=[::]:7391"
-          envFrom:
-            - secretRef: {name: {{ $backup.secret }}, optional: {{ $.Values.insecure }}}
-          {{- if not $.Values.insecure }}
-          env:
-            - {name: LIANA_CA, value: /etc/liana/ca.pem}
-          volumeMounts:
-            - {name: keys, mountPath: /etc/liana, readOnly: true}
-          {{- end }}
-          ports:
-            - {name: metrics, containerPort: 7391}
-          resources: {{- toYaml $backup.resources | nindent 12 }}
-          securityContext:
-            runAsNonRoot: true
-            runAsUser: 7379
-            allowPrivilegeEscalation: false
-            readOnlyRootFilesystem: true
-            capabilities: {drop: [ALL]}
-            seccompProfile: {type: RuntimeDefault}
-      {{- if not $.Values.insecure }}
-      volumes:
-        - name: keys
-          secret:
-            secretName: {{ $.Values.keys.secret }}
-            items:
-              {{- range without $.Values.keys.sharedFiles "users.toml" }}
-              - {key: {{ . }}, path: {{ . }}}
-              {{- end }}
-      {{- end }}
+      {{- $args := list "backup" $backup.place "--continuous" (printf "--part=%d/%v" $part $backup.parts) (print "--full-every=" $backup.fullEvery) (print "--keep=" $backup.keep) "--metrics=[::]:7391" }}
+      {{- $ports := list (dict "name" "metrics" "containerPort" 7391) }}
+      {{- /* `liana undo` needs the scratch volume, when it is run in this pod. */}}
+      {{- include "liana.toolPod" (dict "root" $ "name" "backup" "args" $args "ports" $ports "resources" $backup.resources "scratch" (dict "emptyDir" dict)) | nindent 6 }}
 {{- end }}
 {{- if .Values.podMonitor.enabled }}
 ---

@@ -142,20 +142,34 @@ spec:
               - secret:
                   name: {{ $.Values.keys.secret }}
                   items:
-                    {{- range append $.Values.keys.sharedFiles (printf "%s.node" $node.name) }}
+                    {{- range $.Values.keys.sharedFiles }}
                     - {key: {{ . }}, path: cluster.keys/{{ . }}}
                     {{- end }}
+              - secret:
+                  name: {{ $node.secret }}
+                  items:
+                    - {key: {{ $node.name }}.node, path: cluster.keys/{{ $node.name }}.node}
               {{- end }}
   {{- if $hasSeatKeys }}
         - name: keys
-          secret:
-            secretName: {{ $.Values.keys.secret }}
+          projected:
             defaultMode: 0440
-            items:
-              {{- range $seat := $node.seats }}
-              {{- range append $.Values.keys.sharedFiles (printf "%s.node" $seat) }}
-              - {key: {{ . }}, path: {{ $seat }}/{{ . }}}
-              {{- end }}
+            sources:
+              - secret:
+                  name: {{ $.Values.keys.secret }}
+                  items:
+                    {{- range $seat := $node.seats }}
+                    {{- range $.Values.keys.sharedFiles }}
+                    - {key: {{ . }}, path: {{ $seat }}/{{ . }}}
+                    {{- end }}
+                    {{- end }}
+              {{- range $secret, $seats := $node.secrets }}
+              - secret:
+                  name: {{ $secret }}
+                  items:
+                    {{- range $seats }}
+                    - {key: {{ . }}.node, path: {{ . }}/{{ . }}.node}
+                    {{- end }}
               {{- end }}
   {{- end }}
   {{- if not $isLeader }}

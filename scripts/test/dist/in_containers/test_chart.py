@@ -3,14 +3,18 @@
 No Kubernetes takes part, so these tests do not cover scheduling, disruption budgets or volume claims.
 """
 
+import base64
+import gzip
+import json
 import re
 import shlex
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 import yaml
-from harness import artifact, documented, eventually, inside, passwords, run, run_failing
+from harness import ROOT, artifact, documented, eventually, inside, passwords, run, run_failing
 
 CHART = f"{artifact('*-chart.tgz')} --set image.repository=localhost/liana"
 RELEASE = f"liana {CHART} --set-file clusterFile=cluster.toml"
@@ -36,6 +40,7 @@ def named(resources, kind):
     "",
     "--set insecure=true,leader.storage.className=fast,follower.extraArgs={--max-clients=9}",
     "--set service.type=LoadBalancer,nodeSelectors.oregon.zone=a,image.pullSecrets[0].name=registry",
+    "--set backup.place=s3://bucket/liana,backup.connect={a:1},backup.parts=2",
 ])
 def test_the_resources_are_valid(flags):
     run(f"helm lint --strict {CHART} --set-file clusterFile=cluster.toml {flags}")
@@ -66,9 +71,78 @@ def test_a_regions_seats_are_one_stateful_set_that_is_autoscaled_and_each_pod_ge
     assert named(resources, "Service")["eu-seat-2"]["spec"]["selector"]["statefulset.kubernetes.io/pod-name"] == "eu-seat-2"
     pod = named(resources, "StatefulSet")["eu-seat"]["spec"]["template"]["spec"]
     [mount] = [it for it in pod["containers"][0]["volumeMounts"] if it["name"] == "keys"]
-    [files] = [it["secret"]["items"] for it in pod["volumes"] if it["name"] == "keys"]
+    [files] = [it["projected"]["sources"] for it in pod["volumes"] if it["name"] == "keys"]
+    files = [file for source in files for file in source["secret"]["items"]]
     own = {it["key"] for it in files if it["path"].startswith(mount["subPathExpr"].replace("$(SEAT)", "eu-seat-2/"))}
     assert own == {"ca.pem", "ca.crl", "users.toml", "eu-seat-2.node"}
+
+
+def test_a_thousand_nodes_fit_and_each_finds_its_key_in_a_secret():
+    leaders, seats = "--leader=eu=eu-leader-{1..300}.liana.svc", "--seat=eu=eu-seat-{1..400}.liana.svc"
+    run(f"liana init --cluster big.toml --survive node {leaders} --follower=eu=eu-follower-{{1..300}}.liana.svc {seats}")
+    secrets = named(yaml.load_all(run(f"{ROOT}/deploy/helm/liana/key-secrets.sh big.toml"), yaml.CSafeLoader), "Secret")
+    files = {(name, key): base64.b64decode(text) for name, it in secrets.items() for key, text in it["data"].items()}
+    assert all(content == Path("big.keys", key).read_bytes() and key != "ca.key" for (_, key), content in files.items())
+    assert all(sum(len(content) for (name, _), content in files.items() if name == it) < 1 << 20 for it in secrets)
+
+    text = run(f"helm template {RELEASE} --set-file clusterFile=big.toml")
+    resources = [it for it in yaml.load_all(text, yaml.CSafeLoader) if it]
+    volumes = [it for each in named(resources, "StatefulSet").values() for it in each["spec"]["template"]["spec"]["volumes"]]
+    sources = [it["secret"] for volume in volumes for it in volume.get("projected", {}).get("sources", []) if "secret" in it]
+    assert {(it["name"], file["key"]) for it in sources for file in it["items"]} == files.keys()
+    assert max(len(json.dumps(it)) for it in resources) < 1 << 20
+    # Helm keeps the release in a Secret too.
+    assert len(base64.b64encode(gzip.compress(text.encode()))) < 1 << 19
+
+
+def test_a_stand_in_is_ready_only_while_a_dead_leaders_replicas_are_on_others():
+    leaders = " ".join(f"--leader a=a-leader-{number}" for number in range(1, 5))
+    run(f"liana init --cluster four.toml --survive node {leaders} --follower a=a-follower-1")
+    resources = render("--set-file clusterFile=four.toml")
+    Path("resources.yaml").write_text(yaml.safe_dump_all(resources))
+    assert "WARN" not in run("kubernetes-validate --strict resources.yaml")
+    budget = named(resources, "PodDisruptionBudget")["liana-leaders"]["spec"]
+    first, second = [it["spec"]["jobTemplate"]["spec"]["template"] for it in named(resources, "CronJob").values()]
+    assert budget["minAvailable"] == 3 and budget["selector"]["matchLabels"].items() <= first["metadata"]["labels"].items()
+
+    def in_pod(template, followers="127.0.0.1:1 127.0.0.1:7400"):
+        """Gives the pod's command and its probe's, for a cluster without keys."""
+        [container] = template["spec"]["containers"]
+        variables = [f"{it['name']}={it['value']}" for it in container["env"] if not it["name"].startswith("LIANA")]
+        commands = container["command"], container["readinessProbe"]["exec"]["command"]
+        return [shlex.join(["env", *variables, f"FOLLOWERS={followers}", *command]) for command in commands]
+
+    command, probe = in_pod(first)
+    flags = "--dir dev --port 7400 --regions a --survive node --leaders 4 --followers 1 --threads 1"
+    with subprocess.Popen(["liana", "dev", *flags.split()], stdout=subprocess.PIPE, text=True) as dev:
+        try:
+            next(line for line in dev.stdout if line.startswith("ready"))
+            run("liana reconfigure repair-after 5s --connect 127.0.0.1:7400")
+            run(command)
+            run_failing(in_pod(first, "127.0.0.1:1")[0])
+            run("liana fault --dir dev kill a-leader-4")
+            run_failing(probe)
+            eventually(probe)
+            run_failing(in_pod(second)[1])
+            run("liana fault --dir dev start a-leader-4")
+            eventually("liana status --nodes --connect 127.0.0.1:7400 | grep '^a-leader-4 *healthy' || [ ${PIPESTATUS[1]} = 0 ]")
+            run_failing(probe)
+        finally:
+            dev.terminate()
+
+
+def test_a_restore_is_a_job_with_room_to_work():
+    flags = documented("restore.yaml").partition("deploy/helm/liana")[2].partition("|")[0].replace("\\\n", " ")
+    job = yaml.safe_load(run(f"helm template {RELEASE} {flags} --set image.repository=localhost/liana"))
+    job["metadata"]["name"] = "restore"
+    Path("resources.yaml").write_text(yaml.safe_dump(job))
+    assert "WARN" not in run("kubernetes-validate --strict resources.yaml")
+    pod = job["spec"]["template"]["spec"]
+    [container] = pod["containers"]
+    [scratch] = [it["name"] for it in container["volumeMounts"] if it["mountPath"] == "/tmp"]
+    assert any(it["name"] == scratch and "ephemeral" in it for it in pod["volumes"])
+    run(f"liana {shlex.join(container['args'])} --help")
+    assert "Job" not in {it["kind"] for it in render()}
 
 
 def test_an_applications_chart_gets_the_proxy_as_a_sidecar_and_no_node():

@@ -38,7 +38,7 @@ struct Gauges {
 impl Metrics {
     pub async fn serve(address: Option<SocketAddr>, connect: &ConnectArgs) -> Result<Arc<Metrics>> {
         let metrics = Arc::new(Metrics::default());
-        if let Some(address) = address {
+        if let Some(address) = address.map(liana_http::usable_address) {
             let listener =
                 TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
             let shown = metrics.clone();

@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 . scripts/lib/server.sh
 
 port=${PORT:-7379}
-graph=(--address "127.0.0.1:$port" --users 2000)
+graph=(--address "127.0.0.1:$port" --users 300)
 user=2
 
 echo "Starting five regions, each with a leader and two followers."
@@ -19,15 +19,15 @@ printf '%s\n' id,name,city '2,Ada Moreno,Lisbon' '3,Bo Lindqvist,Malmo' '4,Chiar
 printf '%s\n' id,text '5,The lemon tree has made exactly one lemon.' '6,Seed swap on Saturday.' | import --objects post
 printf '%s\n' 2,3 2,4 3,2 | import --links knows --inverse known_by --no-header
 printf '%s\n' 2,5 2,6 | import --links wrote --inverse written_by --no-header
-echo "Watch it live at $console"
-"$liana" bench run "${graph[@]}" --rate 1000 --seconds 10
+echo "The caches warm up for ten seconds, and ten more are measured. Watch it live at $console"
+"$liana" bench run "${graph[@]}" --route --rate 1000 --warm-up 10 --seconds 10
 
 cat <<TEXT
 
 The cluster stays up until Ctrl-C. Its console is at $console, and one of its users at
 $console#explore/$user. In another terminal, give the console more to show:
 
-  $liana bench run ${graph[*]} --rate 1000 --seconds 300
+  $liana bench run ${graph[*]} --route --rate 1000 --seconds 300
 
 List that user's posts in Virginia:
 

@@ -4,7 +4,7 @@ These are the figures of the commits that led up to version 1 (6fd6d29). [The pr
 
 The runs used rented virtual machines, divided into five regions, with the round trips of `liana dev` (65 to 325 ms) and no TLS. The machines were joined by
 network tunnels, which ran on the same cores as Liana and used more CPU than it did. Their physical hosts were shared with other tenants. So take the cost of a render from
-[the benchmarks on one machine](../docs/benchmarks.md), and use this page only to see how a cluster scales and how it survives faults. [The glossary](../docs/reference/glossary.md#tests-and-benchmarks) explains *render* and *on time*. [The raw results](../docs/results/machines/version-1) and
+[the benchmarks on one machine](../docs/benchmarks.md), and use this page only to see how a cluster scales and how it survives faults. [The glossary](../docs/internals/terms.md#tests-and-benchmarks) explains *render* and *on time*. [The raw results](../docs/results/machines/version-1) and
 [the journal](real-machines.md) have the rest. Missed targets are in bold.
 
 ## Growth

@@ -8,6 +8,7 @@
 #   BUILDS      `earlier` to run only that one
 #   RUNS        of each build, shape and count, each on a new cluster                   1
 #   RATE        renders/s                                                               see rate_for_core
+#   SOCKETS     if set, the clients reach their proxies over Unix sockets
 #   HOST_RATE   the most renders/s through one proxy                                    7,500
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15
 #   PORT        the first of a thousand ports                                           15000
@@ -82,11 +83,12 @@ start_cluster() {
 
 # start_proxies PROGRAM COUNT sets $proxy to their pids, and $addresses to their addresses.
 start_proxies() {
-    local number pid
+    local number pid socket
     for ((number = 0; number < $2; number++)); do
-        addresses+=("127.0.0.1:$((port + 900 + number))")
+        socket=${SOCKETS:+$scratch/proxy-$number.sock}
+        addresses+=("${socket:-127.0.0.1:$((port + 900 + number))}")
         liana=$1 folded start_process pid "$scratch/proxy-$number" \
-            proxy --connect "127.0.0.1:$port" --port $((port + 900 + number)) ${PROXY_FLAGS:-} >/dev/null
+            proxy --connect "127.0.0.1:$port" --port $((port + 900 + number)) ${socket:+--socket "$socket"} ${PROXY_FLAGS:-} >/dev/null
         proxy+=" $pid"
     done
 }

@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::cli::{Measure, WorkloadArguments};
 use crate::drive::{Bench, Pace, Trial, unix_time};
 use crate::graph::Graph;
-use crate::net::resolve;
+use crate::net::{Address, resolve};
 use crate::report::Report;
 use crate::targets::{Fleet, Shape};
 
@@ -32,8 +32,8 @@ pub(crate) struct FleetRun {
     #[arg(long)]
     stock_cluster: bool,
     /// Each client is a plain Redis client of one of these proxies, and sends a round as one READ
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve, conflicts_with = "stock_cluster")]
-    proxy: Vec<SocketAddr>,
+    #[arg(long, value_name = "HOST:PORT|PATH", value_delimiter = ',', value_parser = Address::parse, conflicts_with = "stock_cluster")]
+    proxy: Vec<Address>,
     /// The threads among which the clients are divided
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     threads: usize,

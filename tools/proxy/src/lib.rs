@@ -33,6 +33,7 @@ mod metrics;
 mod port;
 mod relay;
 mod strangers;
+mod unix_socket;
 mod upstream;
 mod worker;
 
@@ -56,6 +57,9 @@ pub struct Args {
     /// Listen on this address. Beyond loopback, this needs --tls-cert or --insecure
     #[arg(long, value_name = "IP", default_value = "127.0.0.1")]
     bind: IpAddr,
+    /// Also take clients on a Unix socket at this path, which costs them and the proxy less CPU. It has no TLS
+    #[arg(long, value_name = "PATH")]
+    socket: Option<PathBuf>,
     /// Serve /metrics and /ready at this address, such as 0.0.0.0:7390. If the cluster has passwords, /metrics needs the one in LIANA_METRICS_PASSWORD
     #[arg(long, value_name = "IP:PORT")]
     http: Option<std::net::SocketAddr>,

@@ -1,7 +1,7 @@
 //! The process: it starts the threads, deals them the clients in turn, and stops them on a signal.
 
-use std::io::Write;
-use std::net::SocketAddr;
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +24,9 @@ use tokio_rustls::TlsAcceptor;
 use crate::Args;
 use crate::metrics::Metrics;
 use crate::strangers::Strangers;
+use crate::unix_socket::UnixSocket;
 use crate::upstream::LinkTypes;
-use crate::worker::{self, Accepted, Settings};
+use crate::worker::{self, Accepted, Settings, Socket};
 
 /// An application's pool opens all of its connections at once.
 const BACKLOG: u32 = 4096;
@@ -49,6 +50,11 @@ pub async fn serve(args: &Args, config: Config, credentials: Credentials) -> Res
         metrics: metrics.clone(),
     };
     let listener = listen(SocketAddr::new(args.bind, args.port))?;
+    let mut unix_socket = None;
+    if let Some(path) = &args.socket {
+        let listening = UnixSocket::listen(path, BACKLOG).await;
+        unix_socket = Some(listening.with_context(|| format!("cannot listen on {}", path.display()))?);
+    }
     if let Some(address) = args.http {
         tokio::spawn(
             axum::serve(listen(address)?, metrics.router(&args.connect.settings()?.1)).into_future(),
@@ -68,7 +74,7 @@ pub async fn serve(args: &Args, config: Config, credentials: Credentials) -> Res
     let strangers =
         (settings.tls.is_some() || settings.credentials.password.is_some()).then(Strangers::default);
     tokio::select! {
-        () = deal(listener, inboxes, args.max_clients, strangers, &metrics) => {}
+        () = deal(listener, unix_socket, inboxes, args.max_clients, strangers, &metrics) => {}
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -91,6 +97,7 @@ async fn watch_link_types(discovery: Discovery, latest: watch::Sender<Arc<LinkTy
 /// Dropping this closes the inboxes, which tells the threads to drain.
 async fn deal(
     listener: TcpListener,
+    unix_socket: Option<UnixSocket>,
     inboxes: Vec<UnboundedSender<Accepted>>,
     max_clients: u32,
     strangers: Option<Strangers>,
@@ -99,20 +106,31 @@ async fn deal(
     let finds_room =
         || metrics.clients.get() < max_clients.into() || strangers.as_ref().is_some_and(Strangers::evict);
     for inbox in inboxes.iter().cycle() {
-        match listener.accept().await.and_then(|(socket, from)| Ok((socket.into_std()?, from))) {
+        match accept(&listener, unix_socket.as_ref()).await {
             Ok((socket, from)) if finds_room() => {
                 metrics.clients.inc();
-                _ = inbox
-                    .send(Accepted { socket, stranger: strangers.as_ref().map(|all| all.add(from.ip())) });
+                _ = inbox.send(Accepted { socket, stranger: strangers.as_ref().map(|all| all.add(from)) });
             }
-            Ok((mut socket, _)) => {
+            Ok((socket, _)) => {
                 metrics.closed_clients.with_label_values(&["max_clients"]).inc();
-                _ = socket.write(b"-ERR max number of clients reached\r\n");
+                socket.refuse(b"-ERR max number of clients reached\r\n");
             }
             Err(error) => {
                 tracing::warn!("cannot accept a client: {error}");
                 sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
             }
+        }
+    }
+}
+
+async fn accept(listener: &TcpListener, unix_socket: Option<&UnixSocket>) -> io::Result<(Socket, IpAddr)> {
+    tokio::select! {
+        accepted = listener.accept() => {
+            let (socket, from) = accepted?;
+            Ok((Socket::Tcp(socket.into_std()?), from.ip()))
+        }
+        Some(accepted) = async { Some(unix_socket?.listener.accept().await) } => {
+            Ok((Socket::Unix(accepted?.0.into_std()?), Ipv4Addr::LOCALHOST.into()))
         }
     }
 }

@@ -5,6 +5,7 @@ mod fallback;
 mod feed;
 mod limits;
 mod reads;
+mod socket;
 mod writes;
 
 use std::io::{BufRead, BufReader, Write};

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use liana_security::{Credentials, Stream};
 use mio::event::Event;
-use mio::net::TcpStream;
-use mio::{Interest, Poll, Token};
+use mio::{Poll, Token};
+
+use super::socket::{Address, Socket};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(250);
 /// A server answers everything within five seconds, so a longer silence means that it has failed.
@@ -27,8 +27,8 @@ const OK: &[u8] = b"+OK\r\n";
 
 /// One connection, with a tag of type `T` for each request in flight.
 pub struct Connection<T> {
-    pub(super) address: SocketAddr,
-    stream: Option<Stream<TcpStream>>,
+    pub(super) address: Address,
+    stream: Option<Stream<Socket>>,
     connected: bool,
     /// Whether the socket may have more input.
     pub(super) readable: bool,
@@ -53,7 +53,7 @@ pub struct Connection<T> {
 
 impl<T> Connection<T> {
     /// Creates a closed connection, which [`Connection::maintain`] will open.
-    pub(super) fn new(address: SocketAddr, greeting: &'static [u8]) -> Connection<T> {
+    pub(super) fn new(address: Address, greeting: &'static [u8]) -> Connection<T> {
         Connection {
             address,
             stream: None,
@@ -179,9 +179,9 @@ impl<T> Connection<T> {
     }
 
     fn open(&mut self, poll: &Poll, token: Token) -> io::Result<()> {
-        let mut stream = TcpStream::connect(self.address)?;
-        stream.set_nodelay(true)?;
-        poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        let stream = Socket::connect(&self.address, poll, token)?;
+        // A Unix socket is connected at once, and no event says so.
+        self.readable = matches!(stream, Socket::Unix(_));
         let credentials = Credentials::from_environment()?;
         self.output.extend(credentials.auth_command().into_iter().flatten());
         self.output.extend(self.greeting);

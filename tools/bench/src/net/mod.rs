@@ -5,6 +5,7 @@ mod call;
 mod connection;
 mod pool;
 pub mod postgres;
+mod socket;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 
@@ -13,6 +14,7 @@ use anyhow::Context;
 pub use call::call;
 pub use connection::Connection;
 pub use pool::ConnectionPool;
+pub use socket::Address;
 
 pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
     let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());

@@ -8,6 +8,7 @@ use mio::{Events, Poll, Token};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::connection::{Connection, SILENCE_TIMEOUT};
+use super::socket::Address;
 
 /// Requests that are being gathered are sent early once they amount to this many bytes.
 const MAX_GATHERED_BYTES: usize = 4 << 10;
@@ -29,9 +30,9 @@ impl<T> ConnectionPool<T> {
     /// Connects to each address, and sends its greeting. Returns once every attempt has ended, and fails if all of
     /// them failed.
     pub fn open_with(
-        addresses: impl Iterator<Item = (SocketAddr, &'static [u8])>,
+        addresses: impl Iterator<Item = (impl Into<Address>, &'static [u8])>,
     ) -> anyhow::Result<ConnectionPool<T>> {
-        let all = addresses.map(|(address, greeting)| Connection::new(address, greeting)).collect();
+        let all = addresses.map(|(address, greeting)| Connection::new(address.into(), greeting)).collect();
         let events = Events::with_capacity(EVENTS_PER_POLL);
         let mut pool = ConnectionPool { all, poll: Poll::new()?, events };
         let began = Instant::now();

@@ -21,7 +21,7 @@ use liana_client::timeouts::{ANSWER_WITHIN, CONNECT_WITHIN};
 use liana_protocol::send_times::RECEIVE_BUFFER_BYTES;
 use liana_security::Credentials;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -29,6 +29,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use self::socket::ClientSocket;
+pub use self::socket::Socket;
 use crate::connection::ConnectionId;
 use crate::metrics::Metrics;
 use crate::relay::{Relay, UPKEEP_EVERY};
@@ -52,7 +53,7 @@ pub struct Settings {
 }
 
 pub struct Accepted {
-    pub socket: std::net::TcpStream,
+    pub socket: Socket,
     /// `None` if clients need neither TLS nor a password.
     pub stranger: Option<(Stranger, Eviction)>,
 }
@@ -177,9 +178,25 @@ impl Worker {
     }
 
     async fn welcome(self: Rc<Self>, Accepted { socket, stranger }: Accepted) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
-        let socket = TcpStream::from_std(socket)?;
+        match socket {
+            Socket::Tcp(socket) => {
+                socket.set_nodelay(true)?;
+                rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
+                let socket = TcpStream::from_std(socket)?;
+                self.admit(stranger, |id| self.serve_socket(id, socket)).await
+            }
+            Socket::Unix(socket) => {
+                let socket = UnixStream::from_std(socket)?;
+                self.admit(stranger, |id| self.serve_client(id, socket)).await
+            }
+        }
+    }
+
+    async fn admit<F: Future<Output = io::Result<()>>>(
+        &self,
+        stranger: Option<(Stranger, Eviction)>,
+        serve: impl FnOnce(ConnectionId) -> F,
+    ) -> io::Result<()> {
         let (stranger, eviction) = stranger.unzip();
         let id = self.relay().add_connection(stranger);
         tokio::select! {
@@ -188,7 +205,7 @@ impl Worker {
                 self.relay().evict(id, "no_login");
                 Ok(())
             }
-            outcome = self.serve_socket(id, socket) => outcome,
+            outcome = serve(id) => outcome,
         }
     }
 

@@ -1,12 +1,12 @@
-//! A client's socket, with or without TLS.
+//! A client's socket: TCP with or without TLS, or a Unix socket.
 
-use std::io;
+use std::io::{self, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, Join, Take, join};
-use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{Accept, TlsAcceptor};
 
@@ -17,6 +17,26 @@ const RECORD_BYTES: usize = 16 << 10;
 const MAX_UNDECRYPTED: u64 = 2 * RECORD_BYTES as u64;
 /// The keys and the least buffers of one connection.
 const TLS_STATE_BYTES: usize = 12 << 10;
+
+/// A socket that no thread serves yet.
+pub enum Socket {
+    Tcp(std::net::TcpStream),
+    Unix(std::os::unix::net::UnixStream),
+}
+
+impl Socket {
+    pub fn refuse(self, error: &[u8]) {
+        _ = match self {
+            Socket::Tcp(mut socket) => socket.write(error),
+            Socket::Unix(mut socket) => socket.write(error),
+        };
+    }
+}
+
+/// A socket without TLS.
+pub trait Plain: AsyncRead + AsyncWrite + Unpin {}
+impl Plain for TcpStream {}
+impl Plain for UnixStream {}
 
 /// What TLS runs on.
 type Metered = Join<Take<OwnedReadHalf>, OwnedWriteHalf>;
@@ -42,7 +62,7 @@ pub fn tls_bytes(socket: &Metered) -> usize {
     TLS_STATE_BYTES + (MAX_UNDECRYPTED - socket.reader().limit()) as usize
 }
 
-impl ClientSocket for TcpStream {
+impl<S: Plain> ClientSocket for S {
     fn receive(&mut self, port: &mut Port, context: &mut Context, scratch: &mut [u8]) -> io::Result<bool> {
         port.receive(self, context, scratch)
     }

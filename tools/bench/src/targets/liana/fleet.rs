@@ -15,7 +15,7 @@ use super::independent::{IndependentClients, Splitting};
 use super::stock::cluster_ports;
 use super::{Liana, text};
 use crate::graph::Payloads;
-use crate::net::call;
+use crate::net::{Address, call};
 use crate::op::{Read, Write};
 use crate::targets::{Client, ProcessMetrics, Replies, RequestId, Target, WriteSession};
 
@@ -23,7 +23,7 @@ use crate::targets::{Client, ProcessMetrics, Replies, RequestId, Target, WriteSe
 pub enum Shape {
     Own,
     StockCluster,
-    Proxied(Vec<SocketAddr>),
+    Proxied(Vec<Address>),
 }
 
 pub struct Fleet {
@@ -78,12 +78,15 @@ impl Target for Fleet {
         if !self.has_renders(region) {
             return Ok(FleetClient::Elsewhere(self.liana.connect(region, payloads)?.into()));
         }
+        let direct = |(followers, routes): (Vec<SocketAddr>, Routes)| {
+            (followers.into_iter().map(Address::Tcp).collect(), routes)
+        };
         let ((servers, routes), splitting) = match &self.shape {
             Shape::Own => (
-                (self.liana.followers(region)?, self.liana.routes(region)),
+                direct((self.liana.followers(region)?, self.liana.routes(region))),
                 Splitting::ByFollower { bulk_load: self.bulk_load },
             ),
-            Shape::StockCluster => (cluster_ports(self.liana.seed)?, Splitting::ById),
+            Shape::StockCluster => (direct(cluster_ports(self.liana.seed)?), Splitting::ById),
             Shape::Proxied(proxies) => ((proxies.clone(), Routes::new(&["proxy"], &[])), Splitting::Never),
         };
         let clients =

@@ -5,7 +5,6 @@
 //! counts as latency. The clients do not hedge, so this is for a cluster without faults.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -18,7 +17,7 @@ use super::protocol::{self, ReadOptions};
 use super::reply_parser::{self, ReplyParser};
 use super::rounds::{Part, ReadIndexes, Rounds};
 use crate::graph::{Id, Payloads};
-use crate::net::{Connection, ConnectionPool};
+use crate::net::{Address, Connection, ConnectionPool};
 use crate::op::{MAX_READS, Read, Write};
 use crate::targets::{Client, Failure, ReadReply, Replies, RequestId, WriteSession};
 
@@ -66,7 +65,7 @@ impl<'a> IndependentClients<'a> {
     /// Each client connects to all `servers`, or with [`Splitting::Never`] to one of them.
     pub fn connect(
         clients: usize,
-        servers: &[SocketAddr],
+        servers: &[Address],
         routes: Routes,
         splitting: Splitting,
         payloads: &'a Payloads,
@@ -75,7 +74,7 @@ impl<'a> IndependentClients<'a> {
         let takes_tickets = matches!(splitting, Splitting::ByFollower { .. });
         let greeting = if takes_tickets { protocol::TAKE_TICKETS } else { b"" };
         let addresses = servers.iter().cycle().take(clients * connections_each);
-        let pool = ConnectionPool::open_with(addresses.map(|&address| (address, greeting)))?;
+        let pool = ConnectionPool::open_with(addresses.map(|address| (address.clone(), greeting)))?;
         let down = pool.all.iter().filter(|connection| !connection.is_up()).count();
         ensure!(
             down == 0,

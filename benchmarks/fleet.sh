@@ -9,7 +9,7 @@
 #   RUNS        of each build, shape and count, each on a new cluster                   1
 #   RATE        renders/s                                                               see rate_for_core
 #   SOCKETS     if set, the clients reach their proxies over Unix sockets
-#   HOST_RATE   the most renders/s through one proxy                                    7,500
+#   HOST_RATE   the most renders/s through one proxy                                    6,000
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15
 #   PORT        the first of a thousand ports                                           15000
 #   DEV_FLAGS, PROXY_FLAGS   more flags for `liana dev` and `liana proxy`
@@ -21,15 +21,15 @@ port=${PORT:-15000}
 . benchmarks/lib/graph.sh
 
 # These rates keep the cores of d8c3579b's followers half busy. Every build gets the same, so that costs can be compared.
-declare -A rate_for_core=([proxy]=15000 [own]=3000 [cluster]=3000)
+declare -A rate_for_core=([proxy]=9000 [own]=2500 [cluster]=2500)
 # Of 32 cores, the followers may have this many. The other programs need the rest to keep them half busy.
 declare -A most_cores=([proxy]=4 [own]=14 [cluster]=14)
 # What one application host has: its renders/s, its processes, and the followers that its proxy sees.
-host_rate=${HOST_RATE:-7500} host_clients=512 fleet_followers=28
+host_rate=${HOST_RATE:-6000} host_clients=512 fleet_followers=28
 direct_clients=1024
 # A load generator keeps below the usual limit on open files, and each of its threads is under half busy.
 generator_connections=15000
-declare -A thread_rate=([proxy]=6000 [own]=3000 [cluster]=3000)
+declare -A thread_rate=([proxy]=4500 [own]=2500 [cluster]=2500)
 
 declare -A programs=([present]=$liana [earlier]=${EARLIER:-})
 warm_up=${WARM_UP:-8} length=${LENGTH:-15} region=virginia

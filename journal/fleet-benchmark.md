@@ -28,5 +28,6 @@ So the benchmark runs all five regions, sends each its writes, and counts one. H
 
 - **We expected to keep eight followers half busy through proxies.** They cost 22 to 26 µs a render there, which calls for 150,000 renders a second. The proxies and clients cost 115 to 140 µs, and would have needed 20 cores beside the other regions.
 - **We expected one thread of d8c3579b's proxy to carry 10,000 renders a second.** It was 64% to 77% busy, and with 400 clients it never worked off the backlog of a cold start: renders took 4 s.
-  The caches are now warmed first, and a proxy gets 7,500 a second, which is about the half load that its manual advises.
+  On another machine of the same kind it was 92% busy at 7,500 a second, and late whenever the host took a tenth of the cores. The caches are now warmed first, and a proxy gets 6,000 a second.
+- **We set the rates from a run in which the proxies had that backlog.** Their packets were fuller, and the followers cost 26 µs. Without it they cost 58, and their cores were 87% busy.
 - **We first kept 28 followers in every region.** The 104 that nothing used took over a core between them, and are now stopped.

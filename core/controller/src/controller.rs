@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use liana_health::{ControllerReport, Decision};
 use liana_model::cluster::{Edit, Topology};
+use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{AbsenceTimers, Survey, SurveyAnswer};
 
@@ -125,6 +126,8 @@ impl Controller {
         &mut self,
         Inputs { config, answers, excused, is_config_lost, has_heard_leaders, now }: Inputs,
     ) -> Orders {
+        // A config that names its history and is ahead of the catalog's has been carried over, and needs no skip.
+        let is_config_lost = is_config_lost && config.version().history == HistoryId::NONE;
         let has_lost_configs = config.aftermath().has_lost_configs || is_config_lost;
         self.seen.advance(&config, now);
         let clock = self.seen.clock;
@@ -188,7 +191,8 @@ impl Controller {
         else {
             return;
         };
-        if proposed.spec() == config.spec() {
+        let committed = config.catalog_position().and_then(|position| proposed.committed_at(position));
+        if committed.as_ref().unwrap_or(&proposed).spec() == config.spec() {
             tracing::info!(epoch = config.epoch(), "the controller has decided: {reason}");
             self.decisions.push_back(Decision { epoch: config.epoch(), at: now.wall_us / 1_000_000, reason });
             self.decisions.drain(..self.decisions.len().saturating_sub(DECISIONS_KEPT));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::Role;
+use liana_model::history::HistoryId;
 use liana_model::format::{Format, Formats};
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
@@ -50,6 +51,9 @@ pub struct Report {
     /// The epoch of the node's cluster config.
     #[serde(default)]
     pub epoch: u64,
+    /// The history of the catalog that this config belongs to, if it names one.
+    #[serde(default)]
+    pub config_history: HistoryId,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
     /// How long the process has run.
@@ -176,6 +180,9 @@ pub struct ReplicaReport {
     pub voters: Vec<Vec<String>>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
+    /// The history that the replica follows. The release of format 12 does not give it.
+    #[serde(default)]
+    pub history: HistoryId,
     /// An operator has recovered the shard at some time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recovered: bool,

@@ -21,6 +21,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             primary_term,
             voters: vec![["east", "west", "south"].map(|region| format!("{region}-leader")).into()],
             awaits_voters: false,
+            history: Default::default(),
             is_recovered: false,
             is_closed_for_load: false,
             load: None,

@@ -129,6 +129,7 @@ pub fn of_replica(
         primary_term,
         voters: if replica.is_primary() { voters_of(replica, topology) } else { Vec::new() },
         awaits_voters: replica.members().awaits_voters,
+        history: replica.history(),
         is_recovered: replica.is_recovered(),
         is_closed_for_load: replica.is_closed_for_load(),
         load: replica.is_closed_for_load().then(|| replica.load_status().number),

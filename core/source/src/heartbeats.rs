@@ -204,9 +204,8 @@ impl Source {
     /// Lets the replica detect that its history does not pass through the position that this follower has
     /// seen.
     pub(crate) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
-        if self.furthest().version > 0 && self.furthest().is_possible() {
-            connections
-                .send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest() });
+        for position in self.own_evidence() {
+            connections.send(replica, &Message::FurthestSeen { shard: self.shard, position });
         }
     }
 }

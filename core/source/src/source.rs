@@ -18,6 +18,9 @@ use crate::timers::{Timer, Timers};
 pub struct Source {
     pub(crate) shard: ShardId,
     pub(crate) is_catalog: bool,
+    /// For the catalog, where it has committed the follower's previous cluster config and its present one. A catalog that has
+    /// gone back in time may replace the config before it has heard from this follower.
+    pub(crate) config_positions: [Option<ShardPosition>; 2],
     /// How many regions the cluster has besides the follower's.
     pub(crate) other_regions: usize,
     /// In a small cluster, connections to remote leaders are kept open, so that a failover need not wait for
@@ -58,6 +61,7 @@ impl Source {
         let mut source = Source {
             shard,
             is_catalog: shard == topology.catalog_shard(),
+            config_positions: [None, topology.catalog_position().filter(|_| shard == topology.catalog_shard())],
             other_regions: topology.regions().len() - 1,
             keeps_remote_connections,
             stream: Stream::default(),
@@ -84,6 +88,9 @@ impl Source {
     pub fn reconfigure(&mut self, topology: &Topology, me: NodeId) {
         self.replicas = Replica::all(topology, self.shard, me, &self.replicas);
         self.other_regions = topology.regions().len() - 1;
+        if self.is_catalog {
+            self.config_positions = [self.config_positions[1], topology.catalog_position()];
+        }
     }
 
     /// Closes the stream, and starts afresh, if any replica has shown a position that the config reveals to be on a

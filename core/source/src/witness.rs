@@ -97,11 +97,17 @@ impl Source {
         }
     }
 
+    /// The positions that the follower's cache and its cluster configs come from.
+    pub fn own_evidence(&self) -> impl Iterator<Item = ShardPosition> {
+        let positions = self.config_positions.into_iter().flatten().chain([self.furthest()]);
+        positions.filter(|it| it.version > 0 && it.is_possible())
+    }
+
     /// The positions that restarted voters must have, unless their disks are old.
     pub fn evidence(&self, history: HistoryId) -> Vec<ShardPosition> {
         let reported = self.replicas.iter().map(|it| it.reported).filter(|it| it.history == history);
         let kept = self.replicas.iter().filter_map(|it| it.unsaved_evidence);
-        let mut positions = Vec::from_iter(reported.chain(kept).chain([self.furthest()]));
+        let mut positions = Vec::from_iter(reported.chain(kept).chain(self.own_evidence()));
         positions.retain(|it| it.version > 0 && it.is_possible());
         positions.dedup();
         positions

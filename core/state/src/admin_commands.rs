@@ -2,36 +2,41 @@
 
 use bytes::Bytes;
 use liana_engine::Result;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{LOST_CONFIG, Topology};
 use liana_model::command::{AdminCommand, InverseWrite, Outcome};
 use liana_model::format::Format;
+use liana_model::history::HistoryId;
 
 use super::applier::Applier;
 use super::entry::CommandResult;
 
 impl Applier<'_> {
-    /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two
+    /// On the catalog's shard, commits the next cluster config. It must have been made from the last, so that of two
     /// operators who change the same config, only one succeeds.
     pub fn reconfigure(&mut self, config: Bytes) -> Outcome {
-        let epoch = self.applied.config_epoch;
-        let may_have_lost = self.applied.outbox_start > 0 && self.applied.format >= Format::STRICT;
-        match Topology::decode(&config) {
-            Err(error) => Outcome::Invalid(error.to_string()),
+        let next = match Topology::decode(&config) {
+            Err(error) => return Outcome::Invalid(error.to_string()),
             Ok(next) if next.fingerprint() != self.topology.fingerprint() => {
-                Outcome::Invalid("the cluster config is another cluster's".into())
+                return Outcome::Invalid("the cluster config is another cluster's".into());
             }
-            Ok(next) if next.epoch() == epoch + 1 => self.commit_config(next.epoch(), config),
-            Ok(next) if may_have_lost && next.has_skipped_from(epoch) => {
-                self.commit_config(next.epoch(), config)
-            }
-            Ok(_) => Outcome::Conflict(epoch),
+            Ok(next) => next,
+        };
+        let (epoch, history) = (self.applied.config_epoch, self.applied.history);
+        if next.epoch() > epoch && ![HistoryId::NONE, history].contains(&next.version().history) {
+            return Outcome::Invalid(LOST_CONFIG.into());
         }
-    }
-
-    fn commit_config(&mut self, epoch: u64, config: Bytes) -> Outcome {
-        self.applied.config_epoch = epoch;
-        self.rows.put(self.prefix.cluster_config(), config);
-        Outcome::Done(self.receipt(epoch, 0))
+        let may_have_lost = self.applied.outbox_start > 0 && self.applied.format >= Format::STRICT;
+        let is_next = next.epoch() == epoch + 1
+            || (next.epoch() > epoch && next.is_carried_over())
+            || (may_have_lost && next.has_skipped_from(epoch));
+        if !is_next {
+            return Outcome::Conflict(epoch);
+        }
+        let committed =
+            (self.applied.format >= Format::EXACT).then(|| next.committed_at(self.applied.position())).flatten();
+        self.applied.config_epoch = next.epoch();
+        self.rows.put(self.prefix.cluster_config(), committed.map_or(config, |it| it.encode().into()));
+        Outcome::Done(self.receipt(next.epoch(), 0))
     }
 
     /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.

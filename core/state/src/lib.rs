@@ -154,6 +154,11 @@ struct AppliedState {
 }
 
 impl AppliedState {
+    fn position(&self) -> ShardPosition {
+        let AppliedState { history, nonce, term, index, watermark, .. } = *self;
+        ShardPosition { history, nonce, entry: LogPosition { term, index }, version: watermark.version }
+    }
+
     fn load(engine: &dyn Read, prefix: CopyPrefix) -> Result<AppliedState> {
         let Some(row) = engine.get(Space::Graph, &prefix.applied_state())? else {
             return Ok(Self::default());
@@ -271,8 +276,7 @@ impl StateMachine {
     }
 
     pub fn position(&self) -> ShardPosition {
-        let AppliedState { history, nonce, watermark, .. } = self.applied;
-        ShardPosition { history, nonce, entry: self.applied(), version: watermark.version }
+        self.applied.position()
     }
 
     /// The rows record their history too, so that a copy can be identified without its inventory.

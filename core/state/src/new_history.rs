@@ -89,9 +89,7 @@ impl StateMachine {
         self.restart_feed(format, batch);
         self.forget_earliest_deadline(batch);
         if self.prefix.shard == topology.catalog_shard() {
-            let is_adopted = self.applied.config_epoch <= topology.epoch();
-            let next = new.config.apply(topology).filter(|_| is_adopted);
-            self.keep_latest_config(next.as_ref().unwrap_or(topology), batch)?;
+            self.begin_configs(topology, &new.config, batch)?;
             self.reserve_type_numbers(new.highest_type, batch)?;
         }
         self.terms.clear(batch);
@@ -165,14 +163,19 @@ impl StateMachine {
         Ok(())
     }
 
-    /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must return to
-    /// it.
-    fn keep_latest_config(&mut self, topology: &Topology, batch: &mut WriteBatch) -> Result<()> {
-        if self.applied.config_epoch <= topology.epoch() || batch.get(self.prefix.cluster_config())?.is_none()
-        {
-            self.applied.config_epoch = topology.epoch();
-            batch.put(Space::Graph, self.prefix.cluster_config(), topology.encode());
-        }
+    /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must go on from
+    /// that one. The first config of the new history then supersedes all that have been lost.
+    fn begin_configs(&mut self, adopted: &Topology, remedies: &ConfigRemedies, batch: &mut WriteBatch) -> Result<()> {
+        let row = self.prefix.cluster_config();
+        let saved = if self.applied.config_epoch > adopted.epoch() { batch.get(row.clone())? } else { None };
+        let saved = saved.and_then(|bytes| Topology::decode(&bytes).ok());
+        let saved = saved.filter(|saved| saved.version().follows(adopted.version()));
+        let latest = saved.as_ref().unwrap_or(adopted);
+        let next = latest.begin_history(self.position());
+        let next = next.or_else(|| remedies.apply(adopted).filter(|_| saved.is_none()));
+        let first = next.as_ref().unwrap_or(latest);
+        self.applied.config_epoch = first.epoch();
+        batch.put(Space::Graph, row, first.encode());
         Ok(())
     }
 }

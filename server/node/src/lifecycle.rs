@@ -62,10 +62,10 @@ impl Lifecycle {
         }
     }
 
-    /// Passes a config to the main thread, unless the main thread already has that epoch.
+    /// Passes a config to the main thread, unless the main thread has one that is as late.
     pub fn observe_config(&self, config: &Arc<Topology>) {
         self.config.send_if_modified(|newest| {
-            let is_later = config.epoch() > newest.epoch();
+            let is_later = config.version().follows(newest.version());
             if is_later {
                 *newest = config.clone();
             }
@@ -101,11 +101,12 @@ impl Lifecycle {
         )));
     }
 
-    /// A leader's config has [stranded](Topology::is_stranded_by) this follower's.
+    /// Another node's config has left this one [stranded](liana_model::cluster::Succession::Stranded).
     pub fn note_stranded(&self) {
         self.fork.send_replace(Some(
-            "this follower's cluster config has added a node or finalised an upgrade, and a recovery has lost that. Start \
-             it with an empty data folder, and with a file from `liana reconfigure file`"
+            "this node's cluster config has a change that the node cannot take back, and a recovery has lost that. Start it \
+             with a new data folder, and with a file from `liana reconfigure file`. If it is a leader, remove its record of \
+             the config, and keep the old folder, which may have writes that the cluster lacks"
                 .into(),
         ));
     }

@@ -43,10 +43,13 @@ fn is_ready(context: &PartitionContext, view: &PartitionView, now: Now) -> bool 
 }
 
 fn seen(context: &PartitionContext, view: &PartitionView) -> Vec<SeenPosition> {
-    let seen = |shard| SeenPosition {
-        shard,
-        position: context.source(shard).furthest(),
-        wall_us: view.watermark(shard).wall_us,
+    let seen = |shard| {
+        let (position, wall_us) = (context.source(shard).furthest(), view.watermark(shard).wall_us);
+        match context.source(shard).own_evidence().max_by_key(|it| (it.history, it.version)) {
+            // A version is close to the primary's time.
+            Some(of_config) if of_config != position => SeenPosition { shard, position: of_config, wall_us: of_config.version },
+            _ => SeenPosition { shard, position, wall_us },
+        }
     };
     let shards = view.topology.shards().filter(|&shard| context.owns(shard));
     shards.map(seen).filter(|seen| seen.position.history != HistoryId::NONE).collect()

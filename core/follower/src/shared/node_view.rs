@@ -99,7 +99,7 @@ impl<'a> NodeView<'a> {
     pub(crate) fn working_owners(&self) -> &SlotOwners {
         self.working_owners.get_or_init(|| {
             let all = self.owners(self.topology().region_of(self.me()));
-            lock(&self.shared.directory).owners(all, self.topology().epoch(), self.me())
+            lock(&self.shared.directory).owners(all, self.topology().version(), self.me())
         })
     }
 

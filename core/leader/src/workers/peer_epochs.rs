@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
+use liana_model::cluster::ConfigVersion;
 use liana_protocol::peer::{Message, Multiplexer};
 
 use super::queues::Input;
 
 #[derive(Default)]
 pub struct PeerEpochs {
-    announced: BTreeMap<NodeId, u64>,
+    announced: BTreeMap<NodeId, ConfigVersion>,
     /// The leaders that the workers have been told of.
     not_ahead: BTreeSet<NodeId>,
 }
@@ -25,11 +26,16 @@ impl PeerEpochs {
 
     /// Must be called with each message from a leader.
     pub fn note(&mut self, leader: NodeId, message: &Message, mux: &mut Multiplexer<Input>) {
+        let own = mux.topology().version();
+        // A higher epoch of an earlier history is about to be carried over.
+        let is_ahead = |theirs: &ConfigVersion| theirs.epoch > own.epoch || theirs.follows(own);
         match *message {
             _ if self.not_ahead.contains(&leader) => {}
             Message::TokenKeys(_) => {}
-            Message::Epoch(epoch) => _ = self.announced.insert(leader, epoch),
-            _ if self.announced.get(&leader) > Some(&mux.topology().epoch()) => {}
+            Message::Epoch(_) | Message::ConfigVersion(_) => {
+                self.announced.extend(message.announced_config().map(|theirs| (leader, theirs)))
+            }
+            _ if self.announced.get(&leader).is_some_and(is_ahead) => {}
             _ => {
                 self.not_ahead.insert(leader);
                 (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::NotAhead(leader)));

@@ -68,13 +68,8 @@ impl Topology {
     }
 
     /// Whether a config of that epoch, lost or not, is from before such a raise.
-    pub fn supersedes(&self, epoch: u64) -> bool {
+    pub fn is_far_above(&self, epoch: u64) -> bool {
         self.epoch().saturating_sub(epoch) > SKIPPED_EPOCHS / 2
-    }
-
-    /// Whether `other` shows that this config is lost, and has added something that a running node cannot give up.
-    pub fn is_stranded_by(&self, other: &Topology) -> bool {
-        self.is_same_cluster(other) && other.supersedes(self.epoch()) && self.check_successor(other).is_err()
     }
 
     /// An unrepaired shard that would decide some write by its own side of a link, although the write names the other side.

@@ -10,6 +10,7 @@ use super::owners::SlotRun;
 use super::upkeep::{Upkeep, is_default};
 use super::voter_changes::{Arrival, VoterChanges};
 pub use crate::position::LogPosition;
+use crate::position::ShardPosition;
 use crate::{NodeId, RegionId, ShardId};
 
 /// The desired state of a cluster, beyond what its first cluster file says.
@@ -18,6 +19,10 @@ use crate::{NodeId, RegionId, ShardId};
 pub struct ConfigChanges {
     /// Numbers the configs. The first cluster file is epoch 0, and each change adds one.
     pub epoch: u64,
+    /// Where the catalog has committed this config, which gives it its [lineage](super::lineage). A config that has only been
+    /// proposed has the position of the one that it was made from. Formats before 13 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_at: Option<ShardPosition>,
     /// How many nodes the cluster was created with.
     pub first_nodes: usize,
     /// How many regions the cluster was created with.

@@ -140,7 +140,7 @@ impl Topology {
 
     /// Whether `other` is a later config of this cluster.
     pub fn is_succeeded_by(&self, other: &Topology) -> bool {
-        other.epoch() > self.epoch() && self.check_successor(other).is_ok()
+        other.version().follows(self.version()) && self.check_successor(other).is_ok()
     }
 
     pub(super) fn is_same_cluster(&self, other: &Topology) -> bool {

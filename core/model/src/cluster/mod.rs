@@ -7,7 +7,7 @@
 //! primary works towards that group by membership changes. A reconfiguration goes like this:
 //!
 //! 1. An [`Edit`], such as adding a leader, yields a config with the next *epoch*. The catalog's shard commits
-//!    configs in the order of their epochs, and the nodes then gossip them.
+//!    configs in the order of their epochs, and the nodes then gossip them. Each records its [lineage](ConfigVersion).
 //! 2. [`Topology::next_step`] yields a further config, in which a few shards have new target groups. Their old
 //!    replicas are kept for now.
 //! 3. When a shard's group matches its target, the shard has *arrived*. The next step records that, removes the old
@@ -24,6 +24,7 @@ mod changes;
 mod edit;
 mod failure_domains;
 mod group;
+mod lineage;
 mod machine;
 mod members;
 pub mod owners;
@@ -46,6 +47,7 @@ pub use balance::{Measure, Shares};
 pub use changes::{ConfigChanges, LogPosition, Placement};
 pub use edit::Edit;
 pub use group::Group;
+pub use lineage::{ConfigVersion, LOST_CONFIG, Succession};
 pub use machine::Machine;
 pub use members::Members;
 pub use spec::{ClusterSpec, NodeSpec, Role, Survive};

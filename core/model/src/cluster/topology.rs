@@ -91,7 +91,7 @@ impl Topology {
         Topology::new(spec.map_err(|error| InvalidCluster(format!("it is not a cluster config: {error}")))?)
     }
 
-    /// The config's number. Of two configs of one cluster, the one with the higher epoch is the later.
+    /// The config's number. It orders the configs of one history of the catalog. See [`Topology::version`].
     pub fn epoch(&self) -> u64 {
         self.changes.epoch
     }

@@ -7,6 +7,7 @@ use super::changes::{ConfigChanges, Placement};
 use super::failure_domains::FailureDomains;
 use super::owners::SlotRun;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
+use crate::format::Format;
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
@@ -173,7 +174,8 @@ impl ClusterSpec {
                 .all(|(region, runs)| self.are_owners(runs, region, changes))
             && changes.former_addresses.iter().all(|&(id, _)| usize::from(id) < self.nodes.len())
             && (changes.silent_seats.iter())
-                .all(|&id| usize::from(id) < self.nodes.len() && self.format >= crate::format::Format::EXACT)
+                .all(|&id| usize::from(id) < self.nodes.len() && self.format >= Format::EXACT)
+            && changes.committed_at.is_none_or(|it| self.format >= Format::EXACT && it.is_possible())
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)

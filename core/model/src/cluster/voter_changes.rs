@@ -46,6 +46,11 @@ impl VoterChanges {
         self.0.is_empty()
     }
 
+    /// Whether the latest of the other's changes is among these.
+    pub(super) fn includes_last_of(&self, other: &VoterChanges) -> bool {
+        other.0.last().is_none_or(|last| self.0.contains(last))
+    }
+
     /// Does nothing unless the move has taken the shard to a new era.
     pub(super) fn record(&mut self, arrival: Arrival, shards: usize) {
         let era = arrival.entry.term / TERMS_PER_ERA;

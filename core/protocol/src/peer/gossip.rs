@@ -1,6 +1,6 @@
 //! Spreads cluster configs from node to node.
 //!
-//! A node sends its epoch on each new connection, and on every connection when its epoch rises. Whichever end has the
+//! A node sends its config's version on each new connection, and on every connection when that changes. Whichever end has the
 //! later config then sends it. No node has to read the catalog, so a config spreads even while the catalog is down.
 //!
 //! A large cluster's config has hundreds of kilobytes, and all of a node's peers announce it at about the same moment. So
@@ -9,7 +9,7 @@
 //! Only a leader's config is trusted. A leader's dispatcher does not pass on a config that a follower has sent, unless the
 //! cluster has no keys and the leaders have lost the catalog with their disks.
 
-use std::cmp::Ordering;
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ const EARLIER_CONFIGS: usize = 4;
 /// Which peers have a later config than this node has.
 #[derive(Default)]
 pub struct Gossip {
-    /// The peers that have announced a later epoch and have not been asked yet.
+    /// The peers that have announced a later config and have not been asked yet.
     ahead: BTreeSet<NodeId>,
     /// The peers that have been asked for their config, and have not replied.
     asked: BTreeSet<NodeId>,
@@ -36,8 +36,6 @@ pub struct Gossip {
     earlier: BTreeMap<u64, Arc<Topology>>,
     /// The messages that bring a peer to the present config: by the epoch of the peer's, or 0 for the whole config.
     updates: BTreeMap<u64, Message>,
-    /// A peer's config has [stranded](Topology::is_stranded_by) this node's.
-    pub is_stranded: bool,
 }
 
 impl Gossip {
@@ -45,7 +43,7 @@ impl Gossip {
     pub fn connection_changed(&mut self, peer: NodeId, topology: &Topology, connections: &mut Connections) {
         self.ahead.remove(&peer);
         self.asked.remove(&peer);
-        announce_epoch(peer, topology, connections);
+        announce(peer, topology, connections);
         self.ask(topology, connections);
     }
 
@@ -64,11 +62,12 @@ impl Gossip {
         *self = Gossip { earlier: std::mem::take(&mut self.earlier), ..Gossip::default() };
         connections.grow(topology.nodes().len());
         for peer in 0..topology.nodes().len() as NodeId {
-            announce_epoch(peer, topology, connections);
+            announce(peer, topology, connections);
         }
     }
 
-    /// Replies to a peer's epoch. Returns the config in the message, if it is a valid successor of `topology`.
+    /// Replies to a peer's announcement. Returns the config in the message, if there is one. The caller must then adopt a
+    /// config, or else call [`Gossip::ask`].
     pub fn handle(
         &mut self,
         from: NodeId,
@@ -76,38 +75,36 @@ impl Gossip {
         topology: &Topology,
         connections: &mut Connections,
     ) -> Option<Topology> {
-        match message {
-            Message::Epoch(epoch) => match epoch.cmp(&topology.epoch()) {
-                Ordering::Greater => _ = self.ahead.insert(from),
-                Ordering::Less => _ = connections.send(from, self.update_from(*epoch, topology)),
-                Ordering::Equal => {}
-            },
-            Message::ClusterConfig(bytes) => {
-                self.asked.remove(&from);
-                if let Some(next) = self.later_config(bytes, topology) {
-                    return Some(next);
+        let bytes = match message {
+            Message::Epoch(_) | Message::ConfigVersion(_) => {
+                let theirs = message.announced_config()?;
+                if theirs.follows(topology.version()) {
+                    self.ahead.insert(from);
+                } else if topology.version().follows(theirs) {
+                    connections.send(from, self.update_from(theirs.epoch, topology));
                 }
+                None
             }
+            Message::ClusterConfig(bytes) => Some(Cow::from(&bytes[..])),
             Message::ConfigDelta(delta) if delta.base_epoch == topology.epoch() => {
-                match delta.apply(&topology.encode()).map(|bytes| self.later_config(&bytes, topology)) {
-                    Some(Some(next)) => return Some(next),
-                    Some(None) => _ = self.asked.remove(&from),
+                let bytes = delta.apply(&topology.encode());
+                if bytes.is_none() {
                     // The two nodes have different configs of that epoch. No delta starts from epoch 0.
-                    None => _ = connections.send(from, &Message::Epoch(0)),
+                    connections.send(from, &Message::Epoch(0));
                 }
+                bytes.map(Cow::from)
             }
             // A delta from another epoch is late. This node has announced its present one since, and so has asked again.
             _ => return None,
+        };
+        let offered = bytes.and_then(|bytes| {
+            self.asked.remove(&from);
+            Topology::decode(&bytes).ok()
+        });
+        if offered.is_none() {
+            self.ask(topology, connections);
         }
-        self.ask(topology, connections);
-        None
-    }
-
-    /// Decodes a config, and returns it if it is a valid successor of `topology`.
-    fn later_config(&mut self, bytes: &[u8], topology: &Topology) -> Option<Topology> {
-        let next = Topology::decode(bytes).ok()?;
-        self.is_stranded |= topology.is_stranded_by(&next);
-        topology.is_succeeded_by(&next).then_some(next)
+        offered
     }
 
     fn update_from(&mut self, epoch: u64, topology: &Topology) -> &Message {
@@ -120,21 +117,21 @@ impl Gossip {
         self.updates.entry(0).or_insert_with(|| Message::ClusterConfig(topology.encode().into()))
     }
 
-    /// A node asks for a config by sending its own, earlier epoch.
-    fn ask(&mut self, topology: &Topology, connections: &mut Connections) {
+    /// A node asks for a config by sending its own, earlier version.
+    pub fn ask(&mut self, topology: &Topology, connections: &mut Connections) {
         while self.asked.len() < MAX_PEERS_ASKED
             && let Some(peer) = self.ahead.pop_first()
         {
-            connections.send(peer, &Message::Epoch(topology.epoch()));
+            connections.send(peer, &Message::announcing(topology.version()));
             self.asked.insert(peer);
         }
     }
 }
 
-/// A node at epoch 0 stays silent, because a peer with a later config will announce its own epoch.
-fn announce_epoch(peer: NodeId, topology: &Topology, connections: &mut Connections) {
+/// A node at epoch 0 stays silent, because a peer with a later config will announce its own.
+fn announce(peer: NodeId, topology: &Topology, connections: &mut Connections) {
     if topology.epoch() > 0 && connections.is_up(peer) {
-        connections.send(peer, &Message::Epoch(topology.epoch()));
+        connections.send(peer, &Message::announcing(topology.version()));
     }
 }
 

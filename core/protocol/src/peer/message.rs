@@ -15,13 +15,14 @@
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd`, `FeedRows` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `FollowerQuestion`, `FollowerAnswer`, `Relay`, `DeliveryWatch`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
-//! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
+//! peer. Any node may send `Ping`, `Epoch`, `ConfigVersion`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
 use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery, PageStamps};
 use liana_model::format::Format;
+use liana_model::cluster::ConfigVersion;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::incarnation::Mark;
 use liana_model::list::List;
@@ -380,6 +381,8 @@ pub enum Message {
     Farewell,
     /// `SurveyAnswer`, with its [stopped seats](SurveyAnswer::stopped_seats).
     SurveyAnswerWithSeats(Box<SurveyAnswer>, Vec<NodeId>),
+    /// Takes the place of `Epoch` for a cluster config that names its history, which takes [`Format::EXACT`].
+    ConfigVersion(ConfigVersion),
 }
 
 impl From<SurveyAnswer> for Message {
@@ -392,19 +395,36 @@ impl From<SurveyAnswer> for Message {
 }
 
 impl Message {
+    /// The message by which a node announces this config, or asks for a later one.
+    pub fn announcing(version: ConfigVersion) -> Message {
+        match version.history {
+            HistoryId::NONE => Message::Epoch(version.epoch),
+            _ => Message::ConfigVersion(version),
+        }
+    }
+
+    /// The config that the message announces, if any.
+    pub fn announced_config(&self) -> Option<ConfigVersion> {
+        match *self {
+            Message::Epoch(epoch) => Some(ConfigVersion { history: HistoryId::NONE, epoch }),
+            Message::ConfigVersion(version) => Some(version),
+            _ => None,
+        }
+    }
+
     /// Whether the message is sent on every open connection, and so does not show that the connection is needed.
     pub fn is_periodic(&self) -> bool {
         use Message::*;
         matches!(
             self,
-            Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | FullDisks(_) | Contacts { .. }
+            Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | ConfigVersion(_) | FullDisks(_) | Contacts { .. }
         )
     }
 
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::Farewell | Message::SurveyAnswerWithSeats(..) => Format::EXACT,
+            Message::Farewell | Message::SurveyAnswerWithSeats(..) | Message::ConfigVersion(_) => Format::EXACT,
             _ => Format::STRICT,
         }
     }

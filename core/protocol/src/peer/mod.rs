@@ -48,4 +48,4 @@ pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
 pub use survey::{AbsenceTimers, PrimaryState, ReplicaLoad, Survey, SurveyAnswer};
 pub use validation::is_ahead_of_format;
-pub use visitor::Visitor;
+pub use visitor::{LostHistories, Visitor};

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::{Role, Succession, Topology};
 use liana_model::format::Format;
 use liana_model::token_keys::TokenKeys;
 use liana_model::{ClockBounds, Millis, NodeId, Now};
@@ -36,6 +36,7 @@ pub struct Multiplexer<Input> {
     topology: Arc<Topology>,
     connections: Connections,
     gossip: Gossip,
+    is_stranded: bool,
     /// The peers whose connections the workers have been told are congested.
     congested: BTreeSet<NodeId>,
     /// The inputs that each worker has yet to be given.
@@ -58,6 +59,7 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
             topology,
             connections,
             gossip: Gossip::default(),
+            is_stranded: false,
             congested: BTreeSet::new(),
             inputs,
             me,
@@ -204,19 +206,30 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
             keys.iter().for_each(|&key| self.token_keys.insert(key));
             self.announce_new_keys();
         }
-        if let Some(next) = self.gossip.handle(from, message, &self.topology, &mut self.connections) {
-            self.adopt(Arc::new(next));
+        if let Some(offered) = self.gossip.handle(from, message, &self.topology, &mut self.connections) {
+            self.offer(Arc::new(offered));
+            self.gossip.ask(&self.topology, &mut self.connections);
         }
     }
 
-    /// Whether a peer's config has [stranded](Topology::is_stranded_by) this node's.
+    /// Whether the node has been offered a config that leaves it [stranded](Succession::Stranded).
     pub fn is_stranded(&self) -> bool {
-        self.gossip.is_stranded
+        self.is_stranded
     }
 
-    /// Switches to a cluster config, and tells the peers and the workers, unless the node already has that epoch.
+    /// Takes a cluster config that another node has sent, if it succeeds the node's own.
+    pub fn offer(&mut self, offered: Arc<Topology>) {
+        match self.topology.succession(&offered, self.me) {
+            Succession::Keep => {}
+            Succession::Adopt => self.adopt(offered),
+            Succession::CarryOver(carried) => self.adopt(carried.into()),
+            Succession::Stranded => self.is_stranded = true,
+        }
+    }
+
+    /// Switches to a cluster config, and tells the peers and the workers, unless the node's own is as late.
     pub fn adopt(&mut self, topology: Arc<Topology>) {
-        if topology.epoch() <= self.topology.epoch() {
+        if !topology.version().follows(self.topology.version()) {
             return;
         }
         if self.is_leader(self.me) {

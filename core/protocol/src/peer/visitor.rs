@@ -7,12 +7,13 @@
 //! - A node that was removed is sent the config that removed it, and stops.
 //! - A *stranger*, which the config does not name, is asked for its later config, if it proves that it is a leader.
 //! - A stranger that a lost config has added is sent the present one. If it is a follower, it stops.
-//! - Any other stranger is told which shards are lost or were, so that a new follower does not serve them.
+//! - Every stranger is told which histories are lost, so that a new follower does not serve them.
 //!
 //! The visitor sees an ordinary connection and ordinary [gossip](super::gossip), so it may run any release. The
 //! leader's workers never hear of it.
 
 use liana_model::cluster::{Role, Topology};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{NodeId, ShardId};
 
 use super::message::{HeartbeatEntry, Message};
@@ -53,7 +54,7 @@ impl Visitor {
 
     /// The config in the visitor's message, if the leader should adopt it.
     pub fn later_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
-        self.fuller_config(message, topology).filter(|config| config.epoch() > topology.epoch())
+        self.fuller_config(message, topology).filter(|config| config.version().follows(topology.version()))
     }
 
     /// The shards that the message shows to have voters of which the leader would never learn. A config names every node of all
@@ -74,24 +75,49 @@ impl Visitor {
         (is_its_leader && topology.check_successor(&config).is_ok()).then_some(config)
     }
 
-    /// The reply to a stranger's epoch, if only a lost config can have added that node.
-    pub fn superseding_config(message: &Message, topology: &Topology) -> Option<Message> {
-        let is_superseded = matches!(*message, Message::Epoch(epoch) if topology.supersedes(epoch));
-        is_superseded.then(|| Message::ClusterConfig(topology.encode().into()))
+    /// The reply to an announcement of a config. If only a lost one can have added the visitor, it is sent the present one. A
+    /// leader may then carry its own over, and is asked for that.
+    pub fn reply_to_announcement(&self, message: &Message, topology: &Topology) -> Option<Message> {
+        let theirs = message.announced_config()?;
+        if topology.supersedes(theirs) {
+            return Some(Message::ClusterConfig(topology.encode().into()));
+        }
+        let may_be_carried = theirs.history != HistoryId::NONE && theirs.follows(topology.version());
+        (may_be_carried && self.is_asked_for_config()).then_some(Message::Epoch(0))
     }
 
     /// The reply to a request for a heartbeat, if it asks about any of the shards that `lost` lists.
-    pub fn notice_of_loss(message: &Message, lost: &[ShardId]) -> Option<Message> {
+    pub fn notice_of_loss(message: &Message, lost: &[LostHistories]) -> Option<Message> {
         let Message::HeartbeatRequest { stamp, shards } = message else { return None };
-        let entry = |shard| HeartbeatEntry {
+        let entry = |&LostHistories { shard, through }| HeartbeatEntry {
             shard,
-            position: Default::default(),
+            position: ShardPosition { history: through, ..ShardPosition::default() },
             health: Health::Lost,
             may_answer: false,
         };
-        let replicas: Vec<_> =
-            lost.iter().copied().filter(|shard| shards.contains(shard)).map(entry).collect();
+        let replicas: Vec<_> = lost.iter().filter(|it| shards.contains(&it.shard)).map(entry).collect();
         (!replicas.is_empty()).then_some(Message::Heartbeat { stamp: *stamp, replicas })
+    }
+}
+
+/// The histories of one shard that a follower must not serve.
+#[derive(Clone, Copy, Debug)]
+pub struct LostHistories {
+    shard: ShardId,
+    /// A follower ignores the loss of an earlier history than its own. [`HistoryId::NONE`] stands for all.
+    through: HistoryId,
+}
+
+impl LostHistories {
+    /// Those of which a replica knows. `recovered` is its history, if a recovery has begun that. A stranger gets no stream, and
+    /// so would never learn that the history in its cache has ended.
+    pub fn of(shard: ShardId, is_lost: bool, recovered: Option<HistoryId>) -> Option<LostHistories> {
+        fail::fail_point!("recovered-history-called-lost", recovered.is_some(), |_| Some(LostHistories {
+            shard,
+            through: HistoryId::NONE
+        }));
+        let through = if is_lost { HistoryId::NONE } else { HistoryId(recovered?.0.saturating_sub(1)) };
+        Some(LostHistories { shard, through })
     }
 }
 

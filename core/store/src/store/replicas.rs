@@ -6,7 +6,7 @@ use std::sync::Arc;
 use liana_consensus::LocalNode;
 use liana_engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use liana_model::ShardId;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{ConfigVersion, Succession, Topology};
 use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
@@ -24,7 +24,8 @@ impl Store {
     /// Call this after a flush.
     pub fn committed_config(&self) -> Result<Option<Topology>> {
         let catalog = self.replica(self.topology().catalog_shard());
-        let Some(catalog) = catalog.filter(|catalog| catalog.config_epoch() > self.topology().epoch()) else {
+        let ConfigVersion { history, epoch } = self.topology().version();
+        let Some(catalog) = catalog.filter(|it| it.config_epoch() > epoch && it.history() >= history) else {
             return Ok(None);
         };
         let bytes = match self.batch.get(catalog.prefix().cluster_config()) {
@@ -69,6 +70,9 @@ impl Store {
         }
         self.peers =
             self.replicas.keys().flat_map(|&shard| holders(shard)).filter(|&node| node != me).collect();
+        if let Some(position) = topology.catalog_position() {
+            self.observe_position(topology.catalog_shard(), position);
+        }
         Ok(())
     }
 
@@ -109,8 +113,11 @@ impl Store {
             saved => saved?,
         };
         let topology = match saved {
-            Some(saved) if saved.epoch() > given.epoch() => Arc::new(saved),
-            _ => given,
+            Some(saved) if saved.version().follows(given.version()) => Arc::new(saved),
+            saved => match saved.map(|saved| saved.succession(&given, self.node.id)) {
+                Some(Succession::CarryOver(carried)) => carried.into(),
+                _ => given,
+            },
         };
         let node = LocalNode { topology: topology.clone(), ..(*self.node).clone() };
         if let Some(key) = self.saved_seal_key()? {

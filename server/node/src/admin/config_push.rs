@@ -16,7 +16,7 @@ use liana_health::admin::CONFIG_PATH;
 use liana_health::{Condition, Report};
 use liana_http::survey::{NodeClient, REPORT_PATH};
 use liana_model::NodeId;
-use liana_model::cluster::{ClusterSpec, Role, Topology};
+use liana_model::cluster::{ClusterSpec, ConfigVersion, InvalidCluster, Role, Succession, Topology};
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 
@@ -31,28 +31,29 @@ const MAX_UNANSWERED: usize = 512;
 const POST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONFIG_BYTES: usize = 16 << 20;
 
-/// The route at which a node takes a config. The caller wraps it in the origin check and the login.
-pub fn config_route(lifecycle: Arc<Lifecycle>, has_leader: bool) -> Router {
+/// The route at which a node takes a config. The caller wraps it in the origin check and the login. If the process has
+/// both tiers, `me` is its leader.
+pub fn config_route(lifecycle: Arc<Lifecycle>, me: NodeId) -> Router {
     let route = post(take_config).layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES));
-    Router::new().route(CONFIG_PATH, route).with_state((lifecycle, has_leader))
+    Router::new().route(CONFIG_PATH, route).with_state((lifecycle, me))
 }
 
 async fn take_config(
-    State((lifecycle, has_leader)): State<(Arc<Lifecycle>, bool)>,
+    State((lifecycle, me)): State<(Arc<Lifecycle>, NodeId)>,
     Json(spec): Json<ClusterSpec>,
 ) -> Result<Json<u64>, (StatusCode, String)> {
     let own = lifecycle.config();
-    let offered = Topology::new(spec).and_then(|offered| {
-        if claims_server(&offered, &own) {
-            lifecycle.note_claim(offered.spec().id.clone());
-        }
-        if !has_leader && own.is_stranded_by(&offered) {
-            lifecycle.note_stranded();
-        }
-        own.check_successor(&offered).map(|()| offered)
-    });
-    let offered = offered.map_err(|invalid| (StatusCode::CONFLICT, format!("{invalid}\n")))?;
-    lifecycle.observe_config(&Arc::new(offered));
+    let conflict = |invalid: InvalidCluster| (StatusCode::CONFLICT, format!("{invalid}\n"));
+    let offered = Topology::new(spec).map_err(conflict)?;
+    if claims_server(&offered, &own) {
+        lifecycle.note_claim(offered.spec().id.clone());
+    }
+    match own.succession(&offered, me) {
+        Succession::Keep => own.check_successor(&offered).map_err(conflict)?,
+        Succession::Adopt => lifecycle.observe_config(&Arc::new(offered)),
+        Succession::CarryOver(carried) => lifecycle.observe_config(&carried.into()),
+        Succession::Stranded => lifecycle.note_stranded(),
+    }
     Ok(Json(lifecycle.config().epoch()))
 }
 
@@ -114,7 +115,8 @@ pub async fn push_configs(context: NodeContext) {
 async fn inform(id: NodeId, config: &Topology, client: &NodeClient) -> Option<NodeId> {
     let node = config.node(id);
     let reports: Vec<Report> = client.get(node, REPORT_PATH).await.ok()?;
-    if reports.iter().find(|report| report.node == node.name)?.epoch < config.epoch() {
+    let report = reports.iter().find(|report| report.node == node.name)?;
+    if config.version().follows(ConfigVersion { history: report.config_history, epoch: report.epoch }) {
         client.post_within::<u64>(POST_TIMEOUT, node, CONFIG_PATH, config.spec()).await.ok()?;
     }
     Some(id)

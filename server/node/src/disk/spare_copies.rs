@@ -137,6 +137,7 @@ mod tests {
             primary_term: None,
             voters: Vec::new(),
             awaits_voters: false,
+            history: Default::default(),
             is_recovered: false,
             is_closed_for_load: false,
             load: None,

@@ -139,7 +139,10 @@ impl<'a> Network<'a> {
             self.dispatcher.users = Some(identity.users.clone());
         }
         if let Some(config) = self.mesh.later_config.take() {
-            self.dispatcher.mux.adopt(config);
+            self.dispatcher.mux.offer(config);
+        }
+        if self.dispatcher.mux.is_stranded() {
+            self.node.context.lifecycle.note_stranded();
         }
         for (peer, event) in self.mesh.events.drain(..) {
             let Err(reason) = self.dispatcher.handle(peer, event) else { continue };

@@ -86,6 +86,7 @@ impl LatestReports {
             shards: topology.shards().len(),
             format: topology.format(),
             epoch: topology.epoch(),
+            config_history: topology.version().history,
             known_formats: Formats::KNOWN,
             clock_offset_ms: clock::offset_ms(),
             ..report

@@ -76,7 +76,7 @@ fn open_tier(topology: &Topology, id: NodeId, options: &Options) -> Result<Tier>
     Ok(Tier { node: id, ports: Ports { main, cluster }, keys })
 }
 
-/// Prefers a config that the node has saved, if that is a later epoch of the same cluster.
+/// Prefers a config that the node has saved, if that is a later config of the same cluster.
 fn newest_config(from_file: Topology, saved: impl Iterator<Item = Topology>) -> Topology {
     saved.fold(from_file, |newest, saved| if newest.is_succeeded_by(&saved) { saved } else { newest })
 }

@@ -152,8 +152,10 @@ impl LeaderProcess {
         environment: &mut Environment,
     ) -> Result<Vec<DiskWork>> {
         let lost = || {
-            let replicas = self.stores().replicas().filter(|replica| replica.loss(now).is_some());
-            replicas.map(|replica| replica.shard()).collect()
+            let lost = |it: &Replica| {
+                LostHistories::of(it.shard(), it.loss(now).is_some(), it.is_recovered().then(|| it.history()))
+            };
+            self.stores().replicas().filter_map(lost).collect()
         };
         transport.receive(self.dispatcher.mux.topology(), &lost, environment);
         self.dispatcher.note_time(uncorrected);
@@ -162,7 +164,7 @@ impl LeaderProcess {
             self.dispatcher.tick();
         }
         if let Some(config) = transport.later_config.take() {
-            self.dispatcher.mux.adopt(config);
+            self.dispatcher.mux.offer(config);
         }
         for (peer, event) in transport.events.drain(..) {
             self.dispatcher.handle(peer, event).expect("a follower sends only what followers may send");

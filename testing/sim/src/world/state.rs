@@ -105,7 +105,7 @@ impl World {
                 self.iterations += 1;
                 self.note_clock_error(node);
                 if let Some(config) = self.config_at(node)
-                    && config.epoch() > self.topology().epoch()
+                    && config.version().follows(self.topology().version())
                 {
                     self.trace(node, format_args!("has the cluster config {:?}", config.changes()));
                     self.adopt_config(config.clone());
@@ -158,7 +158,7 @@ impl World {
     /// If every node is running and all have forgotten the newest cluster config, goes back to the newest that survives.
     pub fn forget_lost_config(&mut self) {
         let configs: Option<Vec<_>> = self.machines.iter().map(Machine::config).collect();
-        if let Some(newest) = configs.into_iter().flatten().max_by_key(|config| config.epoch()) {
+        if let Some(newest) = configs.into_iter().flatten().reduce(|it, other| if other.version().follows(it.version()) { other } else { it }) {
             self.environment.topology = newest.clone();
         }
     }

@@ -10,7 +10,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
-use liana_protocol::peer::{self, ConnectionEvent, Connections, FailedDial, Message, Visitor};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, FailedDial, LostHistories, Message, Visitor};
 
 use super::environment::{ConnectionId, Environment, Packet, Payload};
 use crate::time::{MS, Micros};
@@ -97,7 +97,7 @@ impl Transport {
     pub fn receive(
         &mut self,
         topology: &Topology,
-        lost: &dyn Fn() -> Vec<ShardId>,
+        lost: &dyn Fn() -> Vec<LostHistories>,
         environment: &mut Environment,
     ) {
         self.endpoints.resize_with(environment.topology.nodes().len(), || None);
@@ -146,7 +146,7 @@ impl Transport {
         &mut self,
         packet: Packet,
         topology: &Topology,
-        lost: &dyn Fn() -> Vec<ShardId>,
+        lost: &dyn Fn() -> Vec<LostHistories>,
         environment: &mut Environment,
     ) {
         let Payload::Data(bytes) = packet.payload else {
@@ -160,7 +160,7 @@ impl Transport {
         while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
             if let Some(config) = visitor.later_config(&message, topology) {
                 self.later_config = Some(Arc::new(config));
-            } else if let Some(notice) = Visitor::notice_of_loss(&message, &lost()) {
+            } else if let Some(notice) = Visitor::notice_of_loss(&message, &lost()).or_else(|| visitor.reply_to_announcement(&message, topology)) {
                 peer::encode(&notice, &mut notices);
             }
         }

@@ -98,7 +98,10 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         return Ok(());
     }
     let recorded = session.record(change).await?;
-    args.request.write_cluster_file(&recorded)?;
+    if matches!(args.request, Request::Add(_) | Request::AddRegion(_)) {
+        // Only the committed config has its lineage.
+        args.request.write_cluster_file(session.fetch().await.as_ref().unwrap_or(&recorded))?;
+    }
     if recorded.staying_leaders().iter().any(|leader| !current.staying_leaders().contains(leader)) {
         println!("Start each new leader soon, because after a power cut the cluster waits for every leader.");
     }

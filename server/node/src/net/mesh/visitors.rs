@@ -6,10 +6,10 @@ use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
 
-use liana_health::Condition;
+use liana_health::{Condition, ReplicaReport};
 use liana_model::ShardId;
 use liana_protocol::buffer::discard;
-use liana_protocol::peer::{self, Visitor};
+use liana_protocol::peer::{self, LostHistories, Visitor};
 
 use super::Mesh;
 
@@ -52,10 +52,12 @@ impl Mesh {
     pub(super) fn hear_visitor(&mut self, key: usize) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let Some(visitor) = &connection.visitor else { return Ok(()) };
-        // A stranger gets no stream, so it would never learn that a recovery has ended the history in its cache.
-        let lost_shards = LazyCell::new(|| -> Vec<ShardId> {
+        let lost_shards = LazyCell::new(|| -> Vec<LostHistories> {
             let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
-            replicas.filter(|it| it.loss().is_some() || it.is_recovered).map(|it| it.shard).collect()
+            let lost = |it: ReplicaReport| {
+                LostHistories::of(it.shard, it.loss().is_some(), it.is_recovered.then_some(it.history))
+            };
+            replicas.filter_map(lost).collect()
         });
         // By a recovery, an operator has chosen this branch.
         let unrecovered = LazyCell::new(|| -> Vec<ShardId> {
@@ -82,7 +84,7 @@ impl Mesh {
                 self.lifecycle.note_fork(&visitor.name);
             } else if connection.greeting.len() < MAX_BUFFERED
                 && let Some(notice) = Visitor::notice_of_loss(&message, &lost_shards)
-                    .or_else(|| Visitor::superseding_config(&message, &self.topology))
+                    .or_else(|| visitor.reply_to_announcement(&message, &self.topology))
             {
                 peer::encode(&notice, &mut connection.greeting);
             }

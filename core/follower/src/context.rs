@@ -154,6 +154,7 @@ impl PartitionContext {
             is_cut_off: source.is_cut_off(self.now),
             source: source.node(),
             version: source.position().version,
+            history: source.position().history,
             age: self.watermarks[usize::from(shard)].age,
             wall_us: self.watermarks[usize::from(shard)].wall_us,
         }

@@ -5,13 +5,18 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
+use crate::format::Format;
 
 /// How many terms an era has.
 pub const TERMS_PER_ERA: u64 = 1_000_000_000;
 
 /// A history is recognized as a sibling if it lacks at most this many of the other's recoveries. The count wraps, and the ids from
-/// releases before [`Format::FLEET`](crate::format::Format::FLEET) have an arbitrary one, so distant counts say nothing.
+/// releases before [`Format::FLEET`] have an arbitrary one, so distant counts say nothing.
 const MAX_RECOVERIES_MISSED: u8 = 7;
+
+/// What an id has above its time, if it is [marked](HistoryId::is_marked). The clock comes this far in the year 2112, and the sum
+/// stays below 2^53, which every reader of JSON takes exactly.
+const MARK: u64 = 1 << 52;
 
 /// Identifies a committed Raft entry. A log holds the entry if its own last position is no lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +43,24 @@ impl HistoryId {
     pub fn successor(self, wall_us: u64) -> HistoryId {
         let id = HistoryId(wall_us.max(self.0.saturating_add(1)));
         if self == HistoryId::NONE { id } else { id.raised_to_count(self.count().wrapping_add(1)) }
+    }
+
+    /// The [successor](HistoryId::successor) with which a recovery begins in this format.
+    pub fn recovered(self, wall_us: u64, format: Format) -> HistoryId {
+        if format < Format::EXACT || self.is_marked() {
+            return self.successor(wall_us.saturating_add(self.0 - self.began_us()));
+        }
+        HistoryId(self.successor(wall_us).0 + MARK)
+    }
+
+    /// Whether a recovery began the history in [`Format::EXACT`] or later. Every message that names a history thus shows that.
+    pub fn is_marked(self) -> bool {
+        self.0 >= MARK
+    }
+
+    /// The Unix time, in microseconds, at which the history began.
+    pub fn began_us(self) -> u64 {
+        if self.is_marked() { self.0 - MARK } else { self.0 }
     }
 
     /// Whether the higher of two ids was started by a recovery that knew nothing of the lower, since it counts no more recoveries.

@@ -59,13 +59,6 @@ impl Session {
             self.reply().error(&WriteJob::has_no_room());
             return;
         }
-        if let Some(shard) = view.topology().doubtful_shard(&request.operation) {
-            thread.activity.wrote(0, Some(Code::Unavailable));
-            let reason =
-                format!("shard {shard} may have lost its side of this link; run `liana check --repair`");
-            self.reply().error(&Code::Unavailable.because(reason));
-            return;
-        }
         let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {
             Some(shards) => shards,
             None => (new_ids.place(request.place, request.once.map(|once| once.digest), view, thread), None),

@@ -59,6 +59,9 @@ pub struct ConfigChanges {
     /// What recoveries have left to do.
     #[serde(default, skip_serializing_if = "is_default")]
     pub aftermath: super::Aftermath,
+    /// The last repair of all links.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub repair: super::Repair,
     /// The [owners](super::owners) of each region's slots. Where there are none, its followers have even shares.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slots: Vec<Vec<SlotRun>>,

@@ -175,6 +175,7 @@ impl ClusterSpec {
             && changes.former_addresses.iter().all(|&(id, _)| usize::from(id) < self.nodes.len())
             && (changes.silent_seats.iter())
                 .all(|&id| usize::from(id) < self.nodes.len() && self.format >= Format::EXACT)
+            && (self.format >= Format::EXACT || changes.repair == Default::default())
             && changes.committed_at.is_none_or(|it| self.format >= Format::EXACT && it.is_possible())
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)

@@ -67,7 +67,7 @@ impl VoterChanges {
         fail::fail_point!("fork-taken-for-loss", |_| false);
         let mut later =
             self.0.iter().rev().take_while(|change| position.entry.term / TERMS_PER_ERA < change.era);
-        later.any(|change| position.version > change.version && position.history.0 <= change.version)
+        later.any(|change| position.version > change.version && position.history.began_us() <= change.version)
     }
 }
 

@@ -84,6 +84,12 @@ impl Catalog {
         self.by_name.values().any(|kind| earlier.entry(kind.id).is_some_and(|(name, _)| name.is_empty()))
     }
 
+    /// The type's name, if a recovery has reserved a higher number, so that the type may have been lost and defined again.
+    pub fn name_if_below_reserve(&self, id: TypeId) -> Option<&str> {
+        let mut higher = self.types.iter().skip(id.into());
+        self.name(id).filter(|_| higher.any(|(name, _)| name.is_empty()))
+    }
+
     /// Adds a type, and its inverse. Returns false if they are already defined in the same way, and an error message if
     /// either name is defined in another way. `number` is a reserved number for the type, in place of a new one.
     pub fn define(

@@ -118,7 +118,7 @@ pub struct Remedies {
     pub config: Option<ConfigRemedies>,
 }
 
-/// What the cluster config of a recovered catalog must allow for.
+/// What the cluster config of a recovered catalog must allow for, in format 12.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfigRemedies {
     /// The shards that lose writes in this recovery.

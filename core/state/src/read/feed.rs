@@ -113,7 +113,7 @@ impl FeedView {
     fn position_of_forgotten_term(&self, query: FeedQuery) -> Option<Version> {
         fail::fail_point!("old-stamps-forgotten", |_| None);
         let FeedQuery::Range { after, .. } = query else { return None };
-        let is_passed = (self.history.0..=self.watermark.version).contains(&after.version);
+        let is_passed = (self.history.began_us()..=self.watermark.version).contains(&after.version);
         (is_passed && after >= self.info.trimmed_through && !self.gaps.remembers(after.version))
             .then_some(after.version)
     }
@@ -186,7 +186,7 @@ impl FeedView {
         let is_known = after.version < trimmed_through.version
             || [trimmed_through, last].into_iter().any(|id| is_at_version_of(after, id))
             || after == FeedId::END;
-        let precedes_history = (EARLIEST_VERSION..self.history.0).contains(&after.version);
+        let precedes_history = (EARLIEST_VERSION..self.history.began_us()).contains(&after.version);
         let follows_restart = || self.gaps.has_restart_before(after.version) && !self.is_made_up(after);
         let may_be_lost = match after.stamp() {
             Some(stamp) if after.version <= self.watermark.version => {

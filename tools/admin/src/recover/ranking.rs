@@ -44,7 +44,7 @@ fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
     let seen = &witness.position;
     // A history's id is the time at which it began, and a sibling may lack all of its writes.
     if own.is_on_sibling_of(seen) {
-        return Some(TimeSpan { from_us: Some(seen.history.0.min(witness.wall_us)), to_us: witness.wall_us });
+        return Some(TimeSpan { from_us: Some(seen.history.began_us().min(witness.wall_us)), to_us: witness.wall_us });
     }
     // A copy that has lost all of its rows still knows its position, but has only what its log restores.
     if copy.last_entry < own.entry && seen.history == own.history && copy.last_entry < seen.entry {

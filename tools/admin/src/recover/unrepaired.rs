@@ -1,4 +1,4 @@
-//! Records in the cluster config which shards have lost writes, and when their links have been repaired.
+//! Records in the cluster config that the links have been repaired, and in format 12 also which shards have lost writes.
 //!
 //! In between, followers refuse the writes that such a shard [would misjudge](Topology::doubtful_shard).
 
@@ -9,7 +9,11 @@ use anyhow::{Context, Result, bail};
 use liana_client::Client;
 use liana_health::name_shards;
 use liana_model::ShardId;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{Repair, Topology};
+use liana_model::format::Format;
+use liana_model::history::HistoryId;
+use redis::{Value, cmd};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_model::recovery::ConfigRemedies;
 
 use super::assessment::Assessment;
@@ -19,30 +23,57 @@ use crate::nodes::Survey;
 use crate::reconfigure::session::Session;
 
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
+const CONCURRENT_QUESTIONS: usize = 64;
 
 /// A repair of all links that has begun.
-pub struct LinkRepair(Topology);
+pub struct LinkRepair {
+    config: Topology,
+    covers: Repair,
+}
 
 impl LinkRepair {
     /// Must be called before any link is read.
     pub async fn begin(client: &Client) -> Result<LinkRepair> {
-        Session::new(client).fetch_latest().await.map(LinkRepair)
+        let config = Session::new(client).fetch_latest().await?;
+        let histories = marked_histories(client, &config).await?;
+        LinkRepair::of(config, histories, client).await
     }
 
-    /// The same, but only if a loss is recorded. It does not need the catalog.
+    /// The same, but only if some shard needs it. It needs the catalog only then.
     pub async fn begin_if_due(client: &Client) -> Result<Option<LinkRepair>> {
         let config = Session::new(client).fetch().await?;
-        Ok((!config.aftermath().unrepaired.is_empty()).then_some(LinkRepair(config)))
+        let histories = marked_histories(client, &config).await?;
+        if config.aftermath().unrepaired.is_empty() && histories.is_subset(&config.last_repair().histories) {
+            return Ok(None);
+        }
+        LinkRepair::of(config, histories, client).await.map(Some)
+    }
+
+    async fn of(config: Topology, histories: BTreeSet<(ShardId, HistoryId)>, client: &Client) -> Result<LinkRepair> {
+        let catch_up = cmd("SHARD.RESERVE").arg(config.catalog_shard()).arg(0).take();
+        let types: Vec<(String, Option<String>)> = client.call_after(&catch_up, &cmd("LINK.TYPES")).await?;
+        let types = types.into_iter().filter_map(|(name, inverse)| inverse.and(Some(name))).collect();
+        Ok(LinkRepair { config, covers: Repair { histories, types } })
     }
 
     /// Must be called only once every link agrees with its inverse.
     pub async fn finish(self, client: &Client) -> Result<()> {
         let mut session = Session::new(client);
-        let recorded = session.record(|config| Ok(config.after_repair(&self.0))).await;
+        let recorded = session.record(|config| Ok(config.after_repair(&self.config, &self.covers))).await;
         recorded.context("the links agree, but that could not be recorded; run the command again")?;
         // The follower refuses until it has the new config.
         session.fetch().await.map(drop)
     }
+}
+
+async fn marked_histories(client: &Client, config: &Topology) -> Result<BTreeSet<(ShardId, HistoryId)>> {
+    let ask = async |shard| {
+        let (history, _, _): (u64, Value, Value) = client.call(cmd("SHARD.HISTORY").arg(shard)).await?;
+        anyhow::Ok((shard, HistoryId(history)))
+    };
+    let shards = (0..config.catalog_shard()).filter(|_| config.format() >= Format::EXACT);
+    let all: Vec<_> = stream::iter(shards).map(ask).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
+    Ok(all.into_iter().filter(|(_, history)| history.is_marked()).collect())
 }
 
 /// The shards that the steps may leave without their sides of some links. No copy is known to lack no write. A lost catalog
@@ -61,7 +92,7 @@ pub(super) fn shards_of(steps: &[Step], assessment: &Assessment, survey: &Survey
     Vec::from_iter(shards)
 }
 
-/// Records the shards, unless a recovered catalog will begin with that record. A recovery is the last resort, so it goes on
+/// In format 12, records the shards, unless a recovered catalog will begin with that record. A recovery is the last resort, so it goes on
 /// if neither is possible.
 pub(super) async fn record(config: &ConfigRemedies, steps: &[Step], assessment: &Assessment, follower: &str) {
     let (shards, catalog) = (&config.unrepaired, assessment.catalog_shard);
@@ -69,13 +100,16 @@ pub(super) async fn record(config: &ConfigRemedies, steps: &[Step], assessment: 
         return;
     }
     let attempt = async {
+        let client = ConnectArgs::from_environment(follower).connect_from(0).await?;
+        let mut session = Session::new(&client);
+        if session.fetch().await?.format() >= Format::EXACT {
+            return Ok(());
+        }
         if assessment.lost.iter().any(|lost| lost.shard == catalog) {
             bail!("the catalog is lost");
         }
-        let client = ConnectArgs::from_environment(follower).connect_from(0).await?;
-        let mut session = Session::new(&client);
         let recorded = session.record(|config| Ok(config.after_loss(shards, false)));
-        tokio::time::timeout(CATALOG_TIMEOUT, recorded).await.context("the catalog takes no writes")?
+        tokio::time::timeout(CATALOG_TIMEOUT, recorded).await.context("the catalog takes no writes")?.map(drop)
     };
     if let Err(error) = attempt.await {
         eprintln!(

@@ -7,7 +7,6 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Error, Result, ensure};
 use indicatif::{HumanCount, ProgressBar};
 use liana_admin::ConnectArgs;
-use liana_admin::recover::LinkRepair;
 use liana_model::command::AdminCommand;
 use liana_model::new_ids::IdClock;
 
@@ -83,19 +82,13 @@ pub fn run(Args { place, until, inexact, in_flight, sorting, confirm, connect }:
     })
 }
 
-/// An empty cluster has no link that lacks a side, so this also settles a recovery's record of such links.
 async fn check_empty(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
-    let repair = LinkRepair::begin_if_due(&cluster.client).await?;
     let refuse = |page: Page| {
         ensure!(page.rows() == 0, "the cluster is not empty");
         Ok(())
     };
     cluster.for_each_shard(cluster.shards.clone(), async |shard| cluster.scan(shard, refuse).await).await?;
-    bulk::check_link_types(&cluster.link_types().await?, &manifest.link_types)?;
-    if let Some(repair) = repair {
-        repair.finish(&cluster.client).await?;
-    }
-    Ok(())
+    bulk::check_link_types(&cluster.link_types().await?, &manifest.link_types)
 }
 
 /// Finishes the expiry of each object whose time had passed, by leaving it out with its lists. Returns what remains.

@@ -81,6 +81,7 @@ pub async fn load(
         statuses.unfinished().is_none(),
         "the cluster holds part of another backup or bulk import; try again once it has finished that"
     );
+    crate::check::settle_if_empty(cluster).await?;
     // The random part keeps two commands that start together from sharing a number.
     let number =
         statuses.latest().max(UNIX_EPOCH.elapsed()?.as_micros() as u64) + rand::random_range(2..1 << 20);

@@ -65,6 +65,24 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
+/// An empty cluster has no link that lacks a side, so it needs no repair after a recovery. This records that.
+pub(crate) async fn settle_if_empty(cluster: &Cluster) -> Result<()> {
+    let Some(repair) = LinkRepair::begin_if_due(&cluster.client).await? else { return Ok(()) };
+    let is_empty = async |shard| {
+        let mut scan = cluster.start_scan(shard).await?;
+        while let Some(page) = scan.next_page().await? {
+            if page.rows() > 0 {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    };
+    if cluster.for_each_shard(cluster.shards.clone(), is_empty).await?.contains(&false) {
+        return Ok(());
+    }
+    repair.finish(&cluster.client).await
+}
+
 /// Fails unless every link agrees with its inverse.
 pub(crate) async fn check_inverses(cluster: &Cluster) -> Result<()> {
     let progress = Progress::new(0);

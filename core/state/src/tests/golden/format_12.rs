@@ -120,7 +120,7 @@ fn former_addresses_returned_leaders_and_the_aftermath_of_a_recovery_are_frozen(
     let edited = edits.into_iter().fold(first, |config, edit| config.edited(&[edit]).unwrap().unwrap());
     let recovered = edited.after_loss(&[1, CATALOG], true).unwrap();
     let raised = recovered.above_lost_configs().unwrap();
-    let repaired = raised.after_repair(&recovered).unwrap();
+    let repaired = raised.after_repair(&recovered, &Default::default()).unwrap();
 
     let texts = [recovered, raised, repaired].map(|config| {
         assert_eq!(Topology::decode(&config.encode()).unwrap().spec(), config.spec());

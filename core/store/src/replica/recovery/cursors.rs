@@ -145,7 +145,7 @@ impl Replica {
         // A recovery that cannot reach the cursor, after the clocks were corrected, starts a history with a lower id. A
         // history delivers nothing until most of its voters have joined it, so a later one cannot have passed them by.
         let is_earlier = self.consensus.is_history_unbroken()
-            || position.history.0 > now.wall_us.saturating_add(MAX_HISTORY_LEAD_US);
+            || position.history.began_us() > now.wall_us.saturating_add(MAX_HISTORY_LEAD_US);
         let may_have_replaced_it =
             position.history > self.history() && is_earlier && self.state.has_had_earlier_history();
         let is_current_primary =

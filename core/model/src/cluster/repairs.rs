@@ -1,0 +1,87 @@
+//! Which shards may lack their sides of some links.
+//!
+//! A recovery can lose one side of a link, and the shard that orders the link judges `NX`, `LINK.RETYPE` and `LINK.CHECK` by its own
+//! side. So followers refuse those until `liana check --repair` has matched every link. The config records the repairs, and not
+//! the recoveries. So a recovery needs no catalog, and a config that is late or lost can only refuse too much.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Topology;
+use super::edit::Draft;
+use crate::block::BlockWrite;
+use crate::catalog::LinkType;
+use crate::command::{LinkEdit, Operation};
+use crate::format::Format;
+use crate::history::HistoryId;
+use crate::{Id, ShardId};
+
+/// What a repair of all links has covered. Formats before [`Format::EXACT`] record none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Repair {
+    /// The [marked](HistoryId::is_marked) histories that the shards had before the repair read any link.
+    pub histories: BTreeSet<(ShardId, HistoryId)>,
+    /// The link types with inverses that were defined then. The repair sees no lists of a type that the catalog has lost.
+    pub types: BTreeSet<String>,
+}
+
+impl Topology {
+    /// The last repair of all links.
+    pub fn last_repair(&self) -> &Repair {
+        &self.changes().repair
+    }
+
+    /// Returns the next config, after a repair that began under `earlier`, unless that has settled nothing.
+    pub fn after_repair(&self, earlier: &Topology, repair: &Repair) -> Option<Topology> {
+        let mut draft = Draft::of(self);
+        draft.changes.aftermath.note_repair(earlier.aftermath());
+        if self.format() >= Format::EXACT && !repair.histories.is_empty() {
+            draft.changes.repair = repair.clone();
+        }
+        self.successor(draft).ok()?
+    }
+
+    /// A shard that would decide some write by its own side of a link, although the write names the other side, and that may have
+    /// lost its side. `lost_type` gives a type's name, if the type may have been lost and defined again.
+    pub fn doubtful_shard(
+        &self,
+        operation: &Operation,
+        history_of: impl Fn(ShardId) -> HistoryId,
+        lost_type: impl Fn(LinkType) -> Option<String>,
+    ) -> Option<ShardId> {
+        let is_doubtful = |shard: ShardId, kind: LinkType| {
+            fail::fail_point!("unrepaired-history-trusted", |_| false);
+            let (history, repair) = (history_of(shard), self.last_repair());
+            let is_repaired = || {
+                repair.histories.contains(&(shard, history))
+                    && lost_type(kind).is_none_or(|name| repair.types.contains(&name))
+            };
+            (history.is_marked() && !is_repaired()) || self.aftermath().unrepaired.contains(&shard)
+        };
+        let of_link = |&id1: &Id, &kind: &LinkType, &id2: &Id, edit: &LinkEdit| {
+            let (shard, _) = goes_by_one_side(edit).then(|| self.shards_for_link(id1, kind, id2))?;
+            (shard != self.shard_of(id1) && is_doubtful(shard, kind)).then_some(shard)
+        };
+        let of_write = |write: &BlockWrite| match write {
+            BlockWrite::Link { id1, kind, id2, edit } => of_link(id1, kind, id2, edit),
+            _ => None,
+        };
+        match operation {
+            Operation::Link { id1, kind, id2, edit } => of_link(id1, kind, id2, edit),
+            Operation::Block(block) => block.0.iter().find_map(of_write),
+            Operation::Fenced { write, .. } | Operation::Watched { write, .. } => of_write(write),
+            _ => None,
+        }
+    }
+}
+
+/// A delete and a repair look at both sides, and an increment's type has only one.
+fn goes_by_one_side(edit: &LinkEdit) -> bool {
+    match *edit {
+        LinkEdit::AddWith { if_absent, .. } => if_absent,
+        LinkEdit::Retype(_) | LinkEdit::Check { .. } => true,
+        LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Delete | LinkEdit::Increment(_) => false,
+    }
+}

@@ -8,6 +8,7 @@
 //!               shard copy Members
 //!               shard copy FailoverLog
 //!               shard copy FailoverLog   "g"                     the versions that each primary handed out
+//!               shard copy FailoverLog   "s"                     the histories that this one supersedes
 //!               shard copy FailoverLog   "t" version term        how a term ended
 //!               shard copy ClusterConfig                         only on the catalog's shard
 //!               shard copy ClusterConfig "c"                     the latest cut of a backup
@@ -171,6 +172,10 @@ impl CopyPrefix {
 
     pub fn failover_log(self) -> RawKey {
         self.table_key(Table::FailoverLog, &[])
+    }
+
+    pub fn superseded_histories(self) -> RawKey {
+        self.table_key(Table::FailoverLog, &[b"s"])
     }
 
     pub fn version_gaps(self) -> RawKey {

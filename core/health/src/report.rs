@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::Role;
-use liana_model::history::HistoryId;
 use liana_model::format::{Format, Formats};
+use liana_model::history::HistoryId;
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};

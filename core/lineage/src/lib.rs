@@ -6,7 +6,9 @@
 #![expect(missing_docs, reason = "only the store uses this crate, and many names say all")]
 
 mod evidence;
+mod superseded;
 mod terms;
 
 pub use self::evidence::{CursorAhead, LossEvidence};
+pub use self::superseded::{read_superseded, save_superseded};
 pub use self::terms::{EndedTerm, ProposedEntry, TermTable, ended_nonce_at};

@@ -32,8 +32,9 @@ impl Applier<'_> {
         if !is_next {
             return Outcome::Conflict(epoch);
         }
-        let committed =
-            (self.applied.format >= Format::EXACT).then(|| next.committed_at(self.applied.position())).flatten();
+        let committed = (self.applied.format >= Format::EXACT)
+            .then(|| next.committed_at(self.applied.position()))
+            .flatten();
         self.applied.config_epoch = next.epoch();
         self.rows.put(self.prefix.cluster_config(), committed.map_or(config, |it| it.encode().into()));
         Outcome::Done(self.receipt(next.epoch(), 0))

@@ -165,7 +165,12 @@ impl StateMachine {
 
     /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must go on from
     /// that one. The first config of the new history then supersedes all that have been lost.
-    fn begin_configs(&mut self, adopted: &Topology, remedies: &ConfigRemedies, batch: &mut WriteBatch) -> Result<()> {
+    fn begin_configs(
+        &mut self,
+        adopted: &Topology,
+        remedies: &ConfigRemedies,
+        batch: &mut WriteBatch,
+    ) -> Result<()> {
         let row = self.prefix.cluster_config();
         let saved = if self.applied.config_epoch > adopted.epoch() { batch.get(row.clone())? } else { None };
         let saved = saved.and_then(|bytes| Topology::decode(&bytes).ok());

@@ -254,6 +254,7 @@ mod tests {
                 unreadable: Vec::new(),
                 doubt: Default::default(),
                 set_aside: 0,
+                supersedes: None,
             });
             node
         };

@@ -47,7 +47,9 @@ fn seen(context: &PartitionContext, view: &PartitionView) -> Vec<SeenPosition> {
         let (position, wall_us) = (context.source(shard).furthest(), view.watermark(shard).wall_us);
         match context.source(shard).own_evidence().max_by_key(|it| (it.history, it.version)) {
             // A version is close to the primary's time.
-            Some(of_config) if of_config != position => SeenPosition { shard, position: of_config, wall_us: of_config.version },
+            Some(of_config) if of_config != position => {
+                SeenPosition { shard, position: of_config, wall_us: of_config.version }
+            }
             _ => SeenPosition { shard, position, wall_us },
         }
     };

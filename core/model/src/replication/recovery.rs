@@ -77,6 +77,9 @@ pub struct CopyReport {
     /// How many more entries with writes its log holds, which a recovery would list and not apply.
     #[serde(default)]
     pub set_aside: u64,
+    /// The histories that the copy's own supersedes, if it [lists](HistoryId::is_marked) them.
+    #[serde(default)]
+    pub supersedes: Option<BTreeSet<HistoryId>>,
 }
 
 /// What a copy had when a new history began from it.
@@ -114,8 +117,23 @@ pub struct Remedies {
     pub allows_duplicates: bool,
     /// What the other shards hold for this one. It may have been applied already, so the new history's cursors start behind it.
     pub skipped: Vec<BacklogEnd>,
+    /// The histories that the new one supersedes. The command of format 12's release sends none. See [`histories_seen`].
+    pub seen: Option<BTreeSet<HistoryId>>,
     /// It concerns only the catalog. The previous release's command sends none, and records no loss in the config.
     pub config: Option<ConfigRemedies>,
+}
+
+/// The histories of these copies and positions, which an operator is shown, and those that an earlier operator has given up for one
+/// of the copies. Only the latest are kept. A replica of any other stops its shard, until a recovery has seen it.
+pub fn histories_seen<'a>(
+    copies: impl Iterator<Item = &'a CopyReport>,
+    positions: impl Iterator<Item = ShardPosition>,
+) -> BTreeSet<HistoryId> {
+    const KEPT: usize = 1000;
+    let of_copy =
+        |copy: &'a CopyReport| copy.supersedes.iter().flatten().copied().chain([copy.position.history]);
+    let all = BTreeSet::from_iter(copies.flat_map(of_copy).chain(positions.map(|it| it.history)));
+    all.into_iter().rev().take(KEPT).collect()
 }
 
 /// What the cluster config of a recovered catalog must allow for, in format 12.

@@ -19,10 +19,10 @@
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
 use bytes::Bytes;
+use liana_model::cluster::ConfigVersion;
 use liana_model::command::{Command, Outcome};
 use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery, PageStamps};
 use liana_model::format::Format;
-use liana_model::cluster::ConfigVersion;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::incarnation::Mark;
 use liana_model::list::List;
@@ -417,7 +417,12 @@ impl Message {
         use Message::*;
         matches!(
             self,
-            Ping | ClockRequest { .. } | ClockReading { .. } | Epoch(_) | ConfigVersion(_) | FullDisks(_) | Contacts { .. }
+            Ping | ClockRequest { .. }
+                | ClockReading { .. }
+                | Epoch(_)
+                | ConfigVersion(_)
+                | FullDisks(_)
+                | Contacts { .. }
         )
     }
 
@@ -425,6 +430,9 @@ impl Message {
     pub fn first_format(&self) -> Format {
         match self {
             Message::Farewell | Message::SurveyAnswerWithSeats(..) | Message::ConfigVersion(_) => Format::EXACT,
+            Message::Group {
+                message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
+            } => Format::EXACT,
             _ => Format::STRICT,
         }
     }

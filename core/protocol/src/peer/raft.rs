@@ -65,6 +65,19 @@ pub enum GroupMessage {
         /// The voter that is about to be elected, with its term, or `None` if the handover has been given up.
         successor: Option<Primary>,
     },
+    /// Asks whether the receiver's history supersedes the sender's. Only a peer that knows [`Format::EXACT`] is sent this.
+    AskSuperseded(HistoryPair),
+    /// The answer.
+    Superseded(HistoryPair, bool),
+}
+
+/// Two histories of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPair {
+    /// The one with the lower id.
+    pub earlier: HistoryId,
+    /// A [marked](HistoryId::is_marked) one.
+    pub later: HistoryId,
 }
 
 /// The commands of one entry that came through one replica.
@@ -155,6 +168,8 @@ impl GroupMessage {
             | GroupMessage::CompareProposals(_)
             | GroupMessage::ProposalsCompared { .. }
             | GroupMessage::HistoryRefused(_)
+            | GroupMessage::AskSuperseded(_)
+            | GroupMessage::Superseded(..)
             | GroupMessage::Received { .. }
             | GroupMessage::SnapshotProgress(..) => None,
         }

@@ -68,6 +68,7 @@ fn describe(
         unreadable: unreadable_parts(rows, (prefix, is_unverified))?,
         doubt,
         set_aside: count_entries_with_writes(rows, prefix, last_entry.index)?,
+        supersedes: liana_lineage::read_superseded(rows, prefix, history)?,
     })
 }
 

@@ -2,10 +2,11 @@
 
 use liana_engine::Result;
 use liana_model::cluster::Role;
+use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
-use liana_protocol::peer::raft::GroupMessage;
+use liana_protocol::peer::raft::{GroupMessage, HistoryPair};
 
 use super::Store;
 use crate::replica::recovery::siblings::HistoryVerdict;
@@ -29,6 +30,14 @@ impl Store {
             match self.hear_of_history(shard, history, term)? {
                 HistoryVerdict::Accept => {}
                 HistoryVerdict::Wait => return Ok(()),
+                HistoryVerdict::Ask => {
+                    let replica = &self.replicas[&shard];
+                    let pair = HistoryPair { earlier: replica.history(), later: history };
+                    if connections.knows(from, Format::EXACT) {
+                        replica.consensus().send(from, GroupMessage::AskSuperseded(pair), connections);
+                    }
+                    return Ok(());
+                }
                 HistoryVerdict::Refuse => {
                     self.replicas[&shard].consensus().send(
                         from,
@@ -38,6 +47,13 @@ impl Store {
                     return Ok(());
                 }
             }
+        }
+        match (&message, self.replicas.get_mut(&shard)) {
+            (&GroupMessage::AskSuperseded(pair), Some(replica)) => {
+                replica.answer_superseded(from, pair, connections)
+            }
+            (&GroupMessage::Superseded(pair, answer), Some(replica)) => replica.note_superseded(pair, answer),
+            _ => {}
         }
         self.share_append_window(from, shard, now);
         if self.is_writable()
@@ -62,7 +78,7 @@ impl Store {
             self.replica(shard).map_or(HistoryVerdict::Accept, |it| it.judge_history(history, term));
         match verdict {
             HistoryVerdict::Accept => self.follow_history(shard, history)?,
-            HistoryVerdict::Wait => {}
+            HistoryVerdict::Wait | HistoryVerdict::Ask => {}
             HistoryVerdict::Refuse => {
                 self.replicas.entry(shard).and_modify(Replica::mark_diverged);
                 if self.is_writable() {

@@ -4,7 +4,7 @@ use liana_health::{ShardState, ShardStatus, Status};
 use liana_model::ShardId;
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
-use liana_model::recovery::{CopyReport, CopyState, Loss, Recovery, Remedies, Unreadable};
+use liana_model::recovery::{CopyReport, CopyState, Loss, Recovery, Remedies, Unreadable, histories_seen};
 use serde::Serialize;
 
 use super::copy::{ShardCopy, Witness};
@@ -107,7 +107,7 @@ impl LostShard {
 
     /// The order that recovers the shard from this copy.
     pub fn recovery_from(&self, copy: &CopyReport, allows_duplicates: bool) -> Recovery {
-        let remedies = Remedies { accepted: copy.doubt, allows_duplicates, ..Remedies::default() };
+        let remedies = Remedies { accepted: copy.doubt, allows_duplicates, ..self.template.remedies.clone() };
         Recovery {
             copy: copy.number,
             accepted_damage: Unreadable::digest(&copy.unreadable),
@@ -168,7 +168,10 @@ fn recovery_template(
         shard,
         copy: 0,
         accepted_damage: 0,
-        remedies: Remedies::default(),
+        remedies: Remedies {
+            seen: Some(histories_seen(copies.iter().map(|it| &it.report), positions())),
+            ..Remedies::default()
+        },
         above_history: HistoryId::covering(positions().map(|it| it.history)),
         above_term: terms.max().unwrap_or(0),
         above_version: positions().map(|it| it.version).max().unwrap_or(0),

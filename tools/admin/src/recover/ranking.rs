@@ -4,7 +4,9 @@
 //! history. Choosing a copy loses whatever a witness has seen and the copy lacks. That is only a lower bound: writes
 //! that were acknowledged after the last witness saw the shard leave no trace, and are lost in any case.
 
-use liana_model::history::Relation;
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::history::{HistoryId, Relation, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Loss, Unreadable};
 
 use super::copy::{ShardCopy, TimeSpan, Witness};
@@ -13,14 +15,37 @@ use super::copy::{ShardCopy, TimeSpan, Witness};
 /// further behind than this.
 const INTACT_COPY_MAY_LAG_US: u64 = 60_000_000;
 
+/// What each history supersedes, as far as its copies say.
+struct Histories(BTreeMap<HistoryId, BTreeSet<HistoryId>>);
+
+impl Histories {
+    fn of(copies: &[ShardCopy]) -> Histories {
+        let list = |ShardCopy { report, .. }: &ShardCopy| {
+            Some((report.position.history, report.supersedes.clone()?))
+        };
+        Histories(copies.iter().filter_map(list).collect())
+    }
+
+    /// Whether the later of the two histories was started without knowledge of the other.
+    fn are_siblings(&self, one: &ShardPosition, other: &ShardPosition) -> bool {
+        let (earlier, later) = (one.history.min(other.history), one.history.max(other.history));
+        let is_unseen = self.0.get(&later).is_some_and(|seen| !seen.contains(&earlier));
+        one.is_on_sibling_of(other) || (is_unseen && HistoryId::UNKNOWN < earlier && earlier < later)
+    }
+}
+
 pub fn find_missing_writes(copies: &mut [ShardCopy], witnesses: &[Witness], loss: Loss) {
+    let histories = &Histories::of(copies);
     // If the follower that proved a divergence has restarted since, the loss is certain and its extent unknown.
-    let is_extent_unknown = loss == Loss::Divergence && !shows_divergence(copies, witnesses);
+    let is_extent_unknown = loss == Loss::Divergence && !shows_divergence(copies, witnesses, histories);
     for copy in copies {
         copy.missing_writes = if is_extent_unknown {
             Some(TimeSpan { from_us: None, to_us: copy.report.wall_us })
         } else {
-            witnesses.iter().filter_map(|witness| missing_writes(&copy.report, witness)).reduce(union)
+            witnesses
+                .iter()
+                .filter_map(|witness| missing_writes(&copy.report, witness, histories))
+                .reduce(union)
         };
     }
 }
@@ -29,22 +54,25 @@ fn union(one: TimeSpan, other: TimeSpan) -> TimeSpan {
     TimeSpan { from_us: one.from_us.min(other.from_us), to_us: one.to_us.max(other.to_us) }
 }
 
-fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
+fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness], histories: &Histories) -> bool {
     copies.iter().any(|ShardCopy { report, .. }| {
         witnesses.iter().any(|seen| {
-            report.position.is_on_sibling_of(&seen.position)
+            histories.are_siblings(&report.position, &seen.position)
                 || report.failovers.relation(&report.position, &seen.position) == Relation::Diverged
         })
     })
 }
 
 /// The writes that the witness has seen, and that a recovery from the copy would not have.
-fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
+fn missing_writes(copy: &CopyReport, witness: &Witness, histories: &Histories) -> Option<TimeSpan> {
     let own = &copy.position;
     let seen = &witness.position;
     // A history's id is the time at which it began, and a sibling may lack all of its writes.
-    if own.is_on_sibling_of(seen) {
-        return Some(TimeSpan { from_us: Some(seen.history.began_us().min(witness.wall_us)), to_us: witness.wall_us });
+    if histories.are_siblings(own, seen) {
+        return Some(TimeSpan {
+            from_us: Some(seen.history.began_us().min(witness.wall_us)),
+            to_us: witness.wall_us,
+        });
     }
     // A copy that has lost all of its rows still knows its position, but has only what its log restores.
     if copy.last_entry < own.entry && seen.history == own.history && copy.last_entry < seen.entry {
@@ -82,8 +110,9 @@ pub fn put_best_first(copies: &mut [ShardCopy], loss: Loss) {
     // No date chooses between siblings, so one that has refused to give way ranks with the latest history.
     let positions = copies.iter().map(|copy| copy.report.position);
     let latest = positions.max_by_key(|it| (it.history, it.entry)).unwrap_or_default();
+    let histories = Histories::of(copies);
     let history_rank = |copy: &CopyReport| {
-        let has_refused = copy.state == CopyState::Live && copy.position.is_on_sibling_of(&latest);
+        let has_refused = copy.state == CopyState::Live && histories.are_siblings(&copy.position, &latest);
         if has_refused { latest.history } else { copy.position.history }
     };
     let progress = |copy: &ShardCopy| {

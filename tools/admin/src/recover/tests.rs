@@ -36,6 +36,7 @@ fn copy(position: ShardPosition) -> CopyReport {
         unreadable: Vec::new(),
         doubt: Default::default(),
         set_aside: 0,
+        supersedes: None,
     }
 }
 

@@ -6,15 +6,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
 use liana_health::name_shards;
 use liana_model::ShardId;
 use liana_model::cluster::{Repair, Topology};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
-use redis::{Value, cmd};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_model::recovery::ConfigRemedies;
+use redis::{Value, cmd};
 
 use super::assessment::Assessment;
 use super::plan::Step;
@@ -49,7 +49,11 @@ impl LinkRepair {
         LinkRepair::of(config, histories, client).await.map(Some)
     }
 
-    async fn of(config: Topology, histories: BTreeSet<(ShardId, HistoryId)>, client: &Client) -> Result<LinkRepair> {
+    async fn of(
+        config: Topology,
+        histories: BTreeSet<(ShardId, HistoryId)>,
+        client: &Client,
+    ) -> Result<LinkRepair> {
         let catch_up = cmd("SHARD.RESERVE").arg(config.catalog_shard()).arg(0).take();
         let types: Vec<(String, Option<String>)> = client.call_after(&catch_up, &cmd("LINK.TYPES")).await?;
         let types = types.into_iter().filter_map(|(name, inverse)| inverse.and(Some(name))).collect();
@@ -72,7 +76,8 @@ async fn marked_histories(client: &Client, config: &Topology) -> Result<BTreeSet
         anyhow::Ok((shard, HistoryId(history)))
     };
     let shards = (0..config.catalog_shard()).filter(|_| config.format() >= Format::EXACT);
-    let all: Vec<_> = stream::iter(shards).map(ask).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
+    let all: Vec<_> =
+        stream::iter(shards).map(ask).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
     Ok(all.into_iter().filter(|(_, history)| history.is_marked()).collect())
 }
 
@@ -109,7 +114,10 @@ pub(super) async fn record(config: &ConfigRemedies, steps: &[Step], assessment: 
             bail!("the catalog is lost");
         }
         let recorded = session.record(|config| Ok(config.after_loss(shards, false)));
-        tokio::time::timeout(CATALOG_TIMEOUT, recorded).await.context("the catalog takes no writes")?.map(drop)
+        tokio::time::timeout(CATALOG_TIMEOUT, recorded)
+            .await
+            .context("the catalog takes no writes")?
+            .map(drop)
     };
     if let Err(error) = attempt.await {
         eprintln!(

@@ -34,6 +34,7 @@ use liana_engine::{Engine, Result};
 use liana_lineage::LossEvidence;
 use liana_model::Millis;
 use liana_model::cluster::LogPosition;
+use liana_model::history::HistoryId;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::CopyNumber;
 
@@ -58,6 +59,8 @@ pub struct Recovery {
     doubtful_cursors: Vec<SeenCursor>,
     /// The quarantined copies that have yet to be [compared](quarantined) with the live one.
     unreviewed_copies: BTreeMap<CopyNumber, Traces>,
+    /// Whether each of these histories [supersedes](siblings) the replica's.
+    later_histories: BTreeMap<HistoryId, bool>,
 }
 
 impl Recovery {

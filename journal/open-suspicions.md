@@ -5,7 +5,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Refusals and delays
 
 - An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.
-- By reading, a bulk import after `recover --all --empty` leaves `NX` refused until `liana check --repair`.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
 - A running follower whose cell's leaders are all excused may be neither heard nor excusable. A story with 54 nodes does not show it.

@@ -27,7 +27,7 @@ A follower has no copy. It remembers the highest version that it has written to 
 |---|---|
 | A node declines an order unless it reaches every leader | No shard could be recovered while a leader was away. Two stories failed. |
 | Decide recoveries in the catalog | Not built. The catalog is often lost with the same disks. |
-| Each history lists those that its operator saw | Not built. It is exact, but every message that names a history would have to carry the list. |
+| Each history lists those that its operator saw | Not built then. It is exact, but we thought that every message would have to carry the list. [Format 13 has it](config-lineage.md#siblings). |
 | **The lowest byte of a history's id counts its recoveries** | Chosen. The id moves by under 256 µs, so it is still a date. |
 
 A later history that counts no more recoveries is a *sibling*. A replica [refuses it](../core/store/src/replica/recovery/siblings.rs) if most voters may have joined its own. Refusing was not enough:
@@ -50,6 +50,5 @@ the present voters now refuse a history whose terms are of an era before their o
 ## What is left
 
 - A fork without a write still stops the shard if its clocks were from before the move, since the config then does not take it for a fork.
-- A branch that is joined, lost and recovered more often than its sibling, each time while the sibling's leaders do not answer, counts more recoveries, and supersedes it. [A mere repetition no longer counts](bugs/repeated-recovery-supersedes-sibling.md). The sibling's copies stay in quarantine. So does one that lags by more than seven recoveries.
 - A leader of format 10's release [neither counts recoveries nor refuses a sibling](unfinalised-safety.md).
 - A fork's change of the cluster config is no client's write, so its copy counts as idle. A purge that had deleted nothing yet did too, since the feed does not show it. The copy's unfinished purges are now read as well, and so are [its link types](bugs/forked-catalog-drops-link-type.md).

@@ -1,10 +1,10 @@
 # `NX` and `LINK.RETYPE` misjudge a link that has one side
 
-**Status: fixed from format 12 on, unless the recovery cannot write to the catalog.**
+**Status: fixed.** Format 12 fixed it unless the recovery could not write to the catalog, and format 13 [needs no catalog](#in-format-13).
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** In `nx_replaces_one_sided_link.py`, a recovery gives up a disk. `NX` then adds 207 of 800 links that `FRESH` has just shown. In another run, `NX` answered 0 and left the named list without the link, and `LINK.RETYPE` moved a link that the named list lacked.
+**How it shows.** In [a reproduction](../../testing/defects/tools/nx_refuses_one_sided_link.py), a recovery gives up a disk. `NX` then adds 207 of 800 links that `FRESH` has just shown. In another run, `NX` answered 0 and left the named list without the link, and `LINK.RETYPE` moved a link that the named list lacked.
 
 **Cause.** The shard that orders a link [decides from its own side](../../core/state/src/links.rs), which need not be the list that the command names. The sides differ only after a recovery that has lost writes, until `liana check --repair`.
 `FRESH` reads of the two lists then contradict each other, so any result contradicts one of them. But the named list's is the one that a client expects.
@@ -18,7 +18,7 @@ A first version left out a copy that had all that any node had seen. An independ
 
 **Cost.** Between a recovery and the end of the repair, which scans the whole graph, about half of these commands are refused where the inverse is on such a shard. Nearly all of them would have been judged rightly. `liana check --repair` now needs the catalog to take writes.
 
-**What is left.** A config of format 11 has no room for the record. And a recovery must work while the catalog is down or the follower is cut off, so it then goes on with a warning. A later recovery of the catalog makes the record after all. A follower that has not yet got the config does not refuse.
+**What that left.** A config of format 11 has no room for the record. And a recovery must work while the catalog is down or the follower is cut off, so it then goes on with a warning. A later recovery of the catalog makes the record after all. A follower that has not yet got the config does not refuse.
 That test also showed that the record can take the epoch of a silent leader's config, and strand that leader, so a catalog that is recovered beside one makes none. And the repair sees no lists of a lost type, but clears the record.
 
 | Considered, and not built | Why |
@@ -27,3 +27,9 @@ That test also showed that the record can take the epoch of a silent leader's co
 | The ordering shard asks the other side first. | Every such write would take another round trip, and hold up its link meanwhile. |
 | It adds the link, and takes that back if the other side has one. | Its own list would show data that no write ever stored. |
 | `liana recover` repairs by itself. | The repair can bring back a deleted link, and must follow the unapplied writes. The answers would still be wrong while it ran. |
+
+## In format 13
+
+The config [records the repairs](../config-lineage.md#repairs) instead, with the link types that each has seen. A bulk import into an empty cluster records one too, as a restore does. Before, it left these commands refused after `liana recover --all --empty`.
+
+**Tests.** The story and the three tests of real processes in `one_sided_links`, `a_bulk_import_into_an_emptied_cluster_leaves_no_link_to_repair`, and the planted defect `unrepaired-history-trusted`. The seeds with `--damage` demand the refusal until their operator has recorded a repair.

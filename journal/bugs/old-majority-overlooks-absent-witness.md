@@ -30,7 +30,7 @@ Format 12 adds two messages. A cold start sends one question for each shard and 
 
 A review found the roll call's first model narrower than the one that it replaced, since it covered only the moves that a follower had seen. It now has the move's destination, and covers every move. It has shown two things:
 
-- [The catalog can go on without a follower's config](old-catalog-overlooks-followers-config.md).
+- Before format 13, [the catalog could go on without a follower's config](old-catalog-overlooks-followers-config.md).
 - A leader's epoch is judged [only once on each connection](../../core/leader/src/workers/peer_epochs.rs). So the voters fork if one of them keeps its connections through a whole move and the others' restores, and yet gets no config on them. A connection is closed after 2 s of silence, so the model assumes that this does not happen, and its test shows the fork without that assumption.
 
 ## With no witness

@@ -1,6 +1,6 @@
 # A recovered catalog used the epochs of lost configs again
 
-**It is fixed, unless a leader was silent during a recovery in format 11.** An independent test of the operator's tools found it, on real processes.
+**It is fixed.** The skip that is described here belongs to format 12, and format 13 [does without it](#in-format-13). An independent test of the operator's tools found it, on real processes.
 
 **How it showed.** The catalog's region was cut off, changed the config, and lost its leaders. One of its followers returned after the recovery, with the later epoch. It ignored every config up to that epoch, so it ran on after its removal and served stale data. It also held up the next cold start.
 
@@ -24,10 +24,16 @@ A follower whose lost config has added a node or finalised an upgrade cannot tak
 
 **Cost.** One more field in format 12's config. A leader that neither returns nor is excused or removed holds up the skip.
 
-**What is left.** In format 11 the config has no room for the record, and the previous release's replicas take no other epoch than the next.
+**What that left.** In format 11 the config has no room for the record, and the previous release's replicas take no other epoch than the next.
 
 In any format, a silent leader's lost config can have added a node, and the recovered one can reach its epoch before it returns. That leader then takes no later config, and after a reboot it waits for a node that the cluster does not know.
-The expected failure is `a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recovered_one`. A leader that holds the catalog did take the config, from its replica.
+The test is `a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recovered_one`. A leader that holds the catalog did take the config, from its replica.
 We did not let a leader stop as a follower does. With no skip, it cannot tell a recovered config from that of [restored first leaders](former-voters-elect.md#the-first-leaders-cannot-be-stopped), and it may have a shard's only copy.
 
 The same disks, restored and recovered twice, skip to the same epoch, so a follower that was away keeps a config from in between. An independent test of this fix showed that.
+
+## In format 13
+
+A config [names the catalog's history](../config-lineage.md#configs), which ends both of those cases.
+
+**Tests.** The stories in `config_lineage`, the planted defects `configs-compared-by-epoch` and `overlooked-config-not-carried-over`, and on real processes the test above and `a_follower_takes_the_recovered_config_although_the_same_disks_were_recovered_before`. Both were expected failures.

@@ -48,6 +48,7 @@ mod limits;
 mod lost_majority;
 mod machines;
 mod neighbours;
+mod one_sided_links;
 mod outdated_configs;
 mod peer_connections;
 mod pipelines;

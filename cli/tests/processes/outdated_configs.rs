@@ -252,20 +252,16 @@ fn no_shard_is_recovered_while_the_followers_have_a_later_config_than_the_leader
 
 #[test]
 fn a_follower_that_returns_with_a_lost_config_takes_the_recovered_one() {
-    remove_follower_that_has_lost_config(12, false);
-    remove_follower_that_has_lost_config(13, false);
+    FORMATS.into_iter().for_each(|format| remove_follower_that_has_lost_config(format, false));
 }
 
 #[test]
 fn a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_recovery() {
-    remove_follower_that_has_lost_config(12, true);
+    FORMATS.into_iter().for_each(|format| remove_follower_that_has_lost_config(format, true));
 }
 
-#[test]
-#[ignore = "a known issue"]
-fn in_format_11_a_follower_takes_the_recovered_config_although_a_leader_was_silent() {
-    remove_follower_that_has_lost_config(11, true);
-}
+/// In the first a recovery skips epochs, and in the second configs have a lineage.
+const FORMATS: [u32; 2] = [12, 13];
 
 /// Every machine goes back to before `change`, except `a-follower-2`, which stays down.
 fn lose_config(env: &TestEnv, format: u32, change: impl FnOnce(&mut Cluster)) -> Cluster<'_> {
@@ -298,72 +294,77 @@ fn recover_without_third_leader(cluster: &mut Cluster, its_file: &str) {
 
 #[test]
 fn the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_spread_a_lost_one() {
-    let env = TestEnv::new();
-    let mut cluster = lose_config(&env, 12, |cluster| {
-        change_config(cluster, 10..20);
-        cluster.save_config_as("lost.toml");
-        change_config(cluster, 20..30);
-    });
-    recover_without_third_leader(&mut cluster, "lost.toml");
-    eventually("the config changes", || cluster.attempt("reconfigure repair-after 40m").is_ok());
-    remove_returning_follower(&mut cluster);
+    for format in FORMATS {
+        let env = TestEnv::new();
+        let mut cluster = lose_config(&env, format, |cluster| {
+            change_config(cluster, 10..20);
+            cluster.save_config_as("lost.toml");
+            change_config(cluster, 20..30);
+        });
+        recover_without_third_leader(&mut cluster, "lost.toml");
+        eventually("the config changes", || cluster.attempt("reconfigure repair-after 40m").is_ok());
+        remove_returning_follower(&mut cluster);
+    }
 }
 
 #[test]
 fn followers_stop_if_their_lost_config_has_added_a_node() {
-    let env = TestEnv::new();
-    let mut cluster = lose_config(&env, 12, |cluster| {
-        cluster.add("a-follower-3", "");
+    for format in FORMATS {
+        let env = TestEnv::new();
+        let mut cluster = lose_config(&env, format, |cluster| {
+            cluster.add("a-follower-3", "");
+            cluster.await_health();
+            cluster.kill("a-follower-3");
+        });
+        cluster.attempt(RECOVER_RESTORED).unwrap();
+        for name in ["a-follower-2", "a-follower-3"] {
+            cluster.serve(name, "a-follower-3.toml");
+            let follower = cluster.running.get_mut(name).unwrap();
+            eventually("the follower stops", || follower.output().contains("a recovery has lost that"));
+            assert!(!follower.wait().success());
+        }
+        fs::remove_dir_all(env.path("a-follower-2")).unwrap();
+        cluster.save_config_as("present.toml");
+        cluster.serve("a-follower-2", "present.toml");
         cluster.await_health();
-        cluster.kill("a-follower-3");
-    });
-    cluster.attempt(RECOVER_RESTORED).unwrap();
-    for name in ["a-follower-2", "a-follower-3"] {
-        cluster.serve(name, "a-follower-3.toml");
-        let follower = cluster.running.get_mut(name).unwrap();
-        eventually("the follower stops", || follower.output().contains("a recovery has lost that"));
-        assert!(!follower.wait().success());
     }
-    fs::remove_dir_all(env.path("a-follower-2")).unwrap();
-    cluster.save_config_as("present.toml");
-    cluster.serve("a-follower-2", "present.toml");
-    cluster.await_health();
 }
 
 #[test]
 fn a_follower_of_which_the_recovery_knew_nothing_serves_no_lost_data() {
-    let env = TestEnv::new();
-    let mut client = None;
-    let mut cluster = lose_config(&env, 12, |cluster| {
-        cluster.add("a-follower-3", "");
-        let client = client.insert(cluster.client("a-follower-3"));
-        client.write_with_retries("OBJ.PUT 1 note lost");
-        assert_eq!(client.data(1).unwrap(), "lost");
-        cluster.signal("a-follower-3", Signal::STOP);
-    });
-    restore_second_follower(&mut cluster);
-    cluster.attempt(RECOVER_RESTORED).unwrap();
-    cluster.signal("a-follower-3", Signal::CONT);
-    let mut client = client.unwrap();
-    eventually("the follower refuses", || client.try_call::<()>("OBJ.GET 1").is_err());
-    for _ in 0..25 {
-        std::thread::sleep(Duration::from_millis(200));
-        assert!(client.try_call::<()>("OBJ.GET 1").is_err());
+    for format in FORMATS {
+        let env = TestEnv::new();
+        let mut client = None;
+        let mut cluster = lose_config(&env, format, |cluster| {
+            cluster.add("a-follower-3", "");
+            let client = client.insert(cluster.client("a-follower-3"));
+            client.write_with_retries("OBJ.PUT 1 note lost");
+            assert_eq!(client.data(1).unwrap(), "lost");
+            cluster.signal("a-follower-3", Signal::STOP);
+        });
+        restore_second_follower(&mut cluster);
+        cluster.attempt(RECOVER_RESTORED).unwrap();
+        cluster.signal("a-follower-3", Signal::CONT);
+        let mut client = client.unwrap();
+        eventually("the follower refuses", || client.try_call::<()>("OBJ.GET 1").is_err());
+        for _ in 0..25 {
+            std::thread::sleep(Duration::from_millis(200));
+            assert!(client.try_call::<()>("OBJ.GET 1").is_err());
+        }
     }
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_follower_takes_the_recovered_config_although_the_same_disks_were_recovered_before() {
     let env = TestEnv::new();
-    let mut cluster = lose_recovered_config(&env);
+    let mut cluster = lose_recovered_config(&env, 13);
     cluster.attempt(RECOVER_RESTORED).unwrap();
     remove_returning_follower(&mut cluster);
 }
 
-/// The lost config, which is also in `lost.toml`, has skipped epochs.
-fn lose_recovered_config(env: &TestEnv) -> Cluster<'_> {
-    lose_config(env, 12, |cluster| {
+/// The lost config, which is also in `lost.toml`, follows a recovery.
+fn lose_recovered_config(env: &TestEnv, format: u32) -> Cluster<'_> {
+    lose_config(env, format, |cluster| {
         cluster.kill("a-follower-2");
         cluster.attempt(RECOVER_RESTORED).unwrap();
         cluster.serve("a-follower-2", "cluster.toml");
@@ -383,7 +384,7 @@ fn restore_second_follower(cluster: &mut Cluster) {
 #[test]
 fn a_command_does_not_commit_a_followers_lost_config_that_has_skipped_epochs() {
     let env = TestEnv::new();
-    let mut cluster = lose_recovered_config(&env);
+    let mut cluster = lose_recovered_config(&env, 12);
     restore_second_follower(&mut cluster);
     cluster.attempt(RECOVER_RESTORED).unwrap();
     ["a-follower-1", "a-follower-2"].into_iter().for_each(|name| cluster.kill(name));
@@ -397,7 +398,6 @@ fn a_command_does_not_commit_a_followers_lost_config_that_has_skipped_epochs() {
 
 /// A leader that holds the catalog would take the config from its replica.
 #[test]
-#[ignore = "a known issue"]
 fn a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recovered_one() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env, 4, "node");
@@ -424,11 +424,10 @@ fn a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recover
         let log = cluster.running[silent].output();
         log.contains("the cluster config has changed") || log.contains("a recovery has lost that")
     });
-    assert!(settles, "the defect: the leader runs on with its lost config");
+    assert!(settles, "the leader runs on with its lost config");
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_leader_that_has_missed_a_new_follower_does_not_call_its_recovered_shards_lost() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env, 3, "node");
@@ -446,7 +445,7 @@ fn a_leader_that_has_missed_a_new_follower_does_not_call_its_recovered_shards_lo
         std::thread::sleep(Duration::from_millis(200));
         client.try_call::<()>("OBJ.GET 1").is_err_and(|error| error.to_string().contains("is lost"))
     });
-    assert!(!is_called_lost, "the defect: the follower refuses a shard that is not lost");
+    assert!(!is_called_lost, "the follower refuses a shard that is not lost");
 }
 
 #[test]
@@ -484,10 +483,78 @@ fn a_restore_into_an_emptied_cluster_leaves_no_link_to_repair() {
 }
 
 #[test]
-#[ignore = "a known issue"]
+fn a_bulk_import_into_an_emptied_cluster_leaves_no_link_to_repair() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.await_health();
+    cluster.replace_machine("a-leader-1");
+    eventually("every shard is recovered", || {
+        cluster.attempt("recover --all --empty --accept-loss --allow-duplicates").is_ok()
+            && cluster.attempt("status").is_ok()
+    });
+    let mut client = cluster.client("a-follower-1");
+    eventually("the type is defined", || client.try_call::<()>("LINK.DEFINE likes INVERSE liked_by").is_ok());
+    fs::write(env.path("likes.csv"), "id1,id2\n1,2\n").unwrap();
+    cluster.attempt("import --bulk --links likes --inverse liked_by likes.csv").unwrap();
+    for user in 10..50 {
+        let add = format!("LINK.ADD {user} likes {} NX", 1000 + user * 7 / 3);
+        eventually("the link is added", || client.try_call::<()>(&add).is_ok());
+    }
+}
+
+/// The second branch is recovered twice, and so counts more recoveries than the first, of which none of its operators knew.
+#[test]
+fn a_branch_that_is_recovered_twice_does_not_supersede_a_sibling_that_no_operator_has_seen() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 3, "node");
+    let recover_and_write = |cluster: &Cluster, data: &str| {
+        eventually("the shards are recovered", || {
+            cluster.attempt(&format!("{RECOVER_RESTORED} --ignore-unreachable")).is_ok()
+        });
+        cluster.client("a-follower-1").write_with_retries(&format!("OBJ.PUT 1 note {data}"));
+    };
+    cluster.await_health();
+    ["a-leader-3", "a-follower-2"].into_iter().for_each(|name| cluster.kill(name));
+    recover_and_write(&cluster, "unseen");
+
+    ["a-leader-1", "a-follower-1"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.replace_machine("a-leader-2");
+    fs::remove_dir_all(env.path("a-follower-1")).unwrap();
+    ["a-leader-3", "a-follower-1", "a-follower-2"]
+        .into_iter()
+        .for_each(|name| cluster.serve(name, "a-leader-2.first"));
+    ["first", "second"].into_iter().for_each(|data| recover_and_write(&cluster, data));
+
+    cluster.serve("a-leader-1", "cluster.toml");
+    let mut client = cluster.client("a-follower-1");
+    eventually("the shard refuses", || {
+        client.try_call::<()>("OBJ.GET 1").is_err_and(|it| it.to_string().contains("is lost"))
+    });
+    let (shard, ..): (u64, String, Option<String>) = client.call("LOCATE 1");
+    let accept = "--accept-loss --allow-duplicates";
+    let listing = cluster.attempt("recover --json").unwrap();
+    let listing: serde_json::Value = serde_json::from_str(&listing).unwrap();
+    let lost = listing["lost"].as_array().unwrap().iter().find(|it| it["shard"] == shard).unwrap();
+    let copies = lost["copies"].as_array().unwrap();
+    assert!(
+        copies.iter().all(|copy| !copy["missing_writes"].is_null()),
+        "each branch lacks the other's write: {lost}"
+    );
+    let unseen = copies.iter().find(|it| it["node"] == "a-leader-1" && it["state"] == "live").unwrap();
+    cluster
+        .attempt(&format!("recover --shard {shard} --from a-leader-1 --copy {} {accept}", unseen["number"]))
+        .unwrap();
+    eventually("the other shards are recovered", || {
+        cluster.attempt(&format!("recover --all {accept}")).is_ok() && cluster.attempt("status").is_ok()
+    });
+    client.await_data(1, "unseen");
+    change_config(&cluster, 10..12);
+}
+
+#[test]
 fn a_catalog_on_old_disks_does_not_use_the_epoch_of_a_followers_config_again() {
     let env = TestEnv::new();
-    let mut cluster = lose_config(&env, 12, |cluster| {
+    let mut cluster = lose_config(&env, 13, |cluster| {
         change_config(cluster, 10..15);
         cluster.save_config_as("lost.toml");
     });
@@ -500,7 +567,11 @@ fn a_catalog_on_old_disks_does_not_use_the_epoch_of_a_followers_config_again() {
     // The command would otherwise read its config from either follower.
     cluster.kill("a-follower-2");
     let is_changed = goes_on && (0..3).any(|_| cluster.attempt("reconfigure repair-after 40m").is_ok());
-    assert!(!is_changed, "the defect: the catalog has gone on without the follower's config");
+    assert!(!is_changed, "the catalog has gone on without the follower's config");
+    assert!(cluster.attempt("status").unwrap_err().contains("lost"));
+
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    remove_returning_follower(&mut cluster);
 }
 
 fn remove_follower_that_has_lost_config(format: u32, is_a_leader_silent: bool) {
@@ -522,7 +593,7 @@ fn remove_returning_follower(cluster: &mut Cluster) {
         std::thread::sleep(Duration::from_millis(200));
         TcpStream::connect(("127.0.0.1", cluster.ports["a-follower-2"])).is_err()
     });
-    assert!(stops, "the defect: the removed follower runs on");
+    assert!(stops, "the removed follower runs on");
 }
 
 #[test]

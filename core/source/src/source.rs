@@ -61,7 +61,10 @@ impl Source {
         let mut source = Source {
             shard,
             is_catalog: shard == topology.catalog_shard(),
-            config_positions: [None, topology.catalog_position().filter(|_| shard == topology.catalog_shard())],
+            config_positions: [
+                None,
+                topology.catalog_position().filter(|_| shard == topology.catalog_shard()),
+            ],
             other_regions: topology.regions().len() - 1,
             keeps_remote_connections,
             stream: Stream::default(),

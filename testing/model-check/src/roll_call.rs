@@ -17,7 +17,7 @@ const FOLLOWERS: usize = 2;
 
 /// The voters do not go on after any move, nor without a write that a follower has seen.
 pub const NO_FORK: &str = "no fork";
-/// Nor do they without a config that a follower has. The catalog breaks this, which is a known issue.
+/// Nor do they without a config that a follower has.
 pub const NO_LOST_CONFIG: &str = "no lost config";
 /// An example, which shows why the catalog does not compare epochs.
 pub const LOGGED_CONFIG_IS_APPLIED: &str = "a logged config is applied";
@@ -39,6 +39,8 @@ pub struct RollCall {
     pub compares_epochs: bool,
     /// A position that the asker lacks stops the shard.
     pub judges_positions: bool,
+    /// A follower's config is such a position of the catalog.
+    pub judges_configs: bool,
     /// The destination must be connected, and have had its turn to announce an epoch.
     pub hears_destination: bool,
     /// It does not count if that epoch is later than the asker's.
@@ -218,6 +220,7 @@ impl Model for RollCall {
             Step::Receive(follower) => {
                 let (round, seen) = next.answers[follower].take()?;
                 next.is_stopped |= self.judges_positions && seen == Some(Change::Write);
+                next.is_stopped |= self.is_catalog && self.judges_configs && seen == Some(Change::Config);
                 let is_ahead =
                     self.compares_epochs && !self.is_catalog && seen.is_some_and(|it| it != Change::Write);
                 next.heard[follower] |= !is_ahead && (round == Round::Present || !self.compares_rounds);
@@ -260,6 +263,7 @@ mod tests {
         compares_rounds: true,
         compares_epochs: true,
         judges_positions: true,
+        judges_configs: true,
         hears_destination: true,
         compares_destinations_epoch: true,
         stalled_connection_closes: true,
@@ -294,8 +298,8 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "a known issue"]
     fn the_catalog_does_not_go_on_without_a_config_that_a_follower_has() {
-        assert_eq!(CATALOG.find(NO_LOST_CONFIG), None, "the defect: its epoch will be used again");
+        assert_eq!(CATALOG.find(NO_LOST_CONFIG), None);
+        assert!(RollCall { judges_configs: false, ..CATALOG }.find(NO_LOST_CONFIG).is_some());
     }
 }

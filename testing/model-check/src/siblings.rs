@@ -1,7 +1,8 @@
 //! A fifth model: several operators recover one lost shard, and some of their orders arrive late.
 //!
 //! A late order was planned before any recovery, and a node obeys it unless it has heard of one. Joining a history, and a
-//! write, is one step here, since [the main model](crate::cluster) has explored their messages.
+//! write, is one step here, since [the main model](crate::cluster) has explored their messages. One disk may be wiped, so that
+//! two siblings can both get a majority.
 
 use stateright::{Checker, Model, Property};
 
@@ -14,6 +15,8 @@ const NO_UNLISTED_LOSS: &str = "no unlisted loss";
 const NO_ANSWER_WITHOUT_WRITE: &str = "no answer without the write";
 /// No replica refuses a recovery whose operator was shown that replica's history.
 const INFORMED_RECOVERY_IS_FOLLOWED: &str = "an informed recovery is followed";
+/// No replica gives up a write for a history whose operators have never been shown that write's history.
+const NO_UNSEEN_HISTORY_SUPERSEDED: &str = "no unseen history is superseded";
 
 /// The rules.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +25,8 @@ pub struct Siblings {
     pub refuses_siblings: bool,
     /// Without this, a history answers before a majority has joined it.
     pub awaits_voters: bool,
+    /// A history lists those that its operator saw. Without this, it supersedes every one that counts fewer recoveries.
+    pub lists_seen: bool,
     /// Without this, a recovery counts on from the latest history that it sees, and not from the highest count.
     pub covers_counts: bool,
 }
@@ -30,7 +35,7 @@ pub struct Siblings {
 struct History {
     recoveries: u8,
     has_write: bool,
-    /// The histories that its operator was shown.
+    /// The histories that its operator was shown, and those that they list.
     listed: [bool; MAX_HISTORIES],
 }
 
@@ -47,6 +52,8 @@ pub struct State {
     /// In the order of their dates. The first is the lost one.
     histories: Vec<History>,
     replicas: [Replica; VOTERS],
+    has_wiped: bool,
+    has_superseded_unseen: bool,
 }
 
 /// One step of the model.
@@ -56,6 +63,10 @@ pub enum Step {
     LateOrder(usize),
     /// The node obeys an order that knows every node's present history.
     InformedOrder(usize),
+    /// The first node obeys an order that knows only the history which it has joined with the second.
+    OrderWithin(usize, usize),
+    /// The node loses its disk.
+    Wipe(usize),
     /// The first node hears of the second's history.
     Hear(usize, usize),
     /// Two nodes of one history become its voters.
@@ -66,7 +77,9 @@ pub enum Step {
 
 impl State {
     fn recover(&mut self, node: usize, recoveries: u8, seen: &[usize]) {
-        let listed = std::array::from_fn(|history| seen.contains(&history));
+        let listed = std::array::from_fn(|history| {
+            seen.iter().any(|&it| it == history || self.histories[it].listed[history])
+        });
         self.replicas[node] = Replica { history: self.histories.len(), ..Replica::default() };
         self.histories.push(History { recoveries: recoveries + 1, has_write: false, listed });
     }
@@ -85,7 +98,10 @@ impl Siblings {
     }
 
     fn refuses(&self, state: &State, replica: Replica, later: usize) -> bool {
-        let is_sibling = state.histories[later].recoveries <= state.histories[replica.history].recoveries;
+        let is_sibling = match self.lists_seen {
+            true => !state.histories[later].listed[replica.history],
+            false => state.histories[later].recoveries <= state.histories[replica.history].recoveries,
+        };
         self.refuses_siblings && is_sibling && replica.has_joined
     }
 }
@@ -96,7 +112,12 @@ impl Model for Siblings {
 
     fn init_states(&self) -> Vec<State> {
         let lost = Replica { is_stopped: true, ..Replica::default() };
-        vec![State { histories: vec![History::default()], replicas: [lost; VOTERS] }]
+        vec![State {
+            histories: vec![History::default()],
+            replicas: [lost; VOTERS],
+            has_wiped: false,
+            has_superseded_unseen: false,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -105,7 +126,12 @@ impl Model for Siblings {
                 steps.extend((ours.history == 0).then_some(Step::LateOrder(node)));
                 steps.push(Step::InformedOrder(node));
             }
+            steps.extend((!state.has_wiped).then_some(Step::Wipe(node)));
             for (peer, theirs) in state.replicas.iter().enumerate() {
+                if node != peer && ours == theirs && ours.has_joined && state.histories.len() < MAX_HISTORIES
+                {
+                    steps.push(Step::OrderWithin(node, peer));
+                }
                 steps.extend((theirs.history > ours.history).then_some(Step::Hear(node, peer)));
                 if node < peer && ours.history == theirs.history && !ours.is_stopped && !theirs.is_stopped {
                     let have_joined = ours.has_joined && theirs.has_joined;
@@ -129,11 +155,27 @@ impl Model for Siblings {
                 };
                 next.recover(node, recoveries?, &seen);
             }
+            Step::OrderWithin(node, _) => {
+                let history = state.replicas[node].history;
+                next.recover(node, state.histories[history].recoveries, &[history]);
+            }
+            Step::Wipe(node) => {
+                next.replicas[node] = Replica { is_stopped: true, ..Replica::default() };
+                next.has_wiped = true;
+            }
             Step::Hear(node, peer) => match state.replicas[peer].history {
                 later if self.refuses(state, state.replicas[node], later) => {
                     [node, peer].into_iter().for_each(|it| next.replicas[it].is_stopped = true)
                 }
-                history => next.replicas[node] = Replica { history, ..Replica::default() },
+                history => {
+                    let own = std::mem::replace(
+                        &mut next.replicas[node],
+                        Replica { history, ..Replica::default() },
+                    );
+                    next.has_superseded_unseen |= own.has_joined
+                        && state.histories[own.history].has_write
+                        && !state.histories[history].listed[own.history];
+                }
             },
             Step::Join(node, peer) => {
                 [node, peer].into_iter().for_each(|it| next.replicas[it].has_joined = true)
@@ -147,14 +189,16 @@ impl Model for Siblings {
         vec![
             Property::always(NO_UNLISTED_LOSS, |_, state: &State| {
                 let holders = |history| state.replicas.iter().filter(|it| it.history == history).count();
-                state.unlisted_writes().all(|history| 2 * holders(history) > VOTERS)
+                state.has_wiped || state.unlisted_writes().all(|history| 2 * holders(history) > VOTERS)
             }),
             Property::always(NO_ANSWER_WITHOUT_WRITE, |rules: &Siblings, state: &State| {
                 let answers = |it: &&Replica| !it.is_stopped && (it.has_joined || !rules.awaits_voters);
-                state
-                    .unlisted_writes()
-                    .all(|history| state.replicas.iter().filter(answers).all(|it| it.history <= history))
+                state.has_wiped
+                    || state
+                        .unlisted_writes()
+                        .all(|history| state.replicas.iter().filter(answers).all(|it| it.history <= history))
             }),
+            Property::always(NO_UNSEEN_HISTORY_SUPERSEDED, |_, state: &State| !state.has_superseded_unseen),
             Property::always(INFORMED_RECOVERY_IS_FOLLOWED, |rules: &Siblings, state: &State| {
                 state.histories.iter().enumerate().all(|(later, History { listed, .. })| {
                     state.replicas.iter().all(|&it| !listed[it.history] || !rules.refuses(state, it, later))
@@ -170,10 +214,15 @@ mod tests {
 
     #[test]
     fn no_late_order_loses_a_write_and_each_rule_is_needed() {
-        let all = Siblings { refuses_siblings: true, awaits_voters: true, covers_counts: true };
+        let all =
+            Siblings { refuses_siblings: true, awaits_voters: true, lists_seen: true, covers_counts: true };
         assert_eq!(all.violated(), [""; 0]);
         assert!(Siblings { refuses_siblings: false, ..all }.violated().contains(&NO_UNLISTED_LOSS));
         assert!(Siblings { awaits_voters: false, ..all }.violated().contains(&NO_ANSWER_WITHOUT_WRITE));
-        assert!(Siblings { covers_counts: false, ..all }.violated().contains(&INFORMED_RECOVERY_IS_FOLLOWED));
+        let by_count = Siblings { lists_seen: false, ..all };
+        assert_eq!(by_count.violated(), [NO_UNSEEN_HISTORY_SUPERSEDED]);
+        assert!(
+            Siblings { covers_counts: false, ..by_count }.violated().contains(&INFORMED_RECOVERY_IS_FOLLOWED)
+        );
     }
 }

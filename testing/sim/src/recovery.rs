@@ -1,19 +1,21 @@
 //! Does what an operator does about a lost shard, and checks the outcome.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_health::ShardState;
 use liana_model::catalog::Catalog;
+use liana_model::cluster::{Repair, Role};
 use liana_model::command::Operation;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{
-    CopyNumber, CopyReport, Declined, Recovery, Remedies, UnappliedWrite, Unreadable,
+    CopyNumber, CopyReport, Declined, Recovery, Remedies, UnappliedWrite, Unreadable, histories_seen,
 };
 use liana_model::{Key, NodeId, ShardId};
 use liana_store::Replica;
 use liana_store::Store;
 
-use crate::clients::lost_definitions;
+use crate::clients::{Reply, lost_definitions};
 use crate::cluster::Cluster;
 use crate::time::SECOND;
 use crate::violation::{Checked, Promise, check, violated};
@@ -73,8 +75,9 @@ impl Cluster {
         let report = loop {
             let report = self.find_copy(node, shard, copy)?;
             order.accepted_damage = Unreadable::digest(&report.unreadable);
+            let seen = order.remedies.seen.take();
             order.remedies =
-                Remedies { allows_duplicates, ..self.remedies_for(&report, reachable, &mut listed)? };
+                Remedies { allows_duplicates, seen, ..self.remedies_for(&report, reachable, &mut listed)? };
             match self.world.recover(node, &order, &mut listed)? {
                 Ok(()) => break report,
                 Err(Declined::MoreDamage) if self.find_copy(node, shard, copy)? != report => {}
@@ -91,6 +94,9 @@ impl Cluster {
         self.world.disk(node).ignoring_damage(|| {
             self.replica_checker.begin_history((&report, true_position), store, &mut self.model, now)
         })?;
+        if store.replica(shard).is_some_and(|replica| replica.history().is_marked()) {
+            self.model.unrepaired.insert(shard);
+        }
         self.clients.disconnect_all(&mut self.world);
         self.clients.observations.forget(|key| self.model.shard_of(key) == shard);
         Ok(Some(listed))
@@ -114,7 +120,35 @@ impl Cluster {
             above_type: 0,
             above_cursor: cursors.max().unwrap_or(0),
             accepted_damage: 0,
-            remedies: Remedies::default(),
+            remedies: Remedies {
+                seen: Some(histories_seen(copies.iter(), positions.iter().copied())),
+                ..Remedies::default()
+            },
+        })
+    }
+
+    /// Records a repair of all links, as `liana check --repair` does at its end. No link is repaired, since the model knows
+    /// what each side has. Returns whether the cluster config has the record.
+    pub fn record_repair(&mut self) -> Checked<bool> {
+        let follower = self.world.tier(Role::Follower).into_iter().find(|&it| self.world.is_running(it));
+        let Some(follower) = follower else { return Ok(false) };
+        let config = self.world.config_at(follower).expect("it runs").clone();
+        let history =
+            |shard| Some((shard, self.world.store(self.world.primary_of(shard)?)?.replica(shard)?.history()));
+        let histories = (0..config.catalog_shard()).map(history).collect::<Option<BTreeSet<_>>>();
+        let Some((mut histories, catalog)) = histories.zip(self.catalog()) else { return Ok(false) };
+        histories.retain(|(_, history)| history.is_marked());
+        let types = catalog.names().map(|(_, name, _)| name.into()).collect();
+        self.model.unrepaired.clear();
+        let Some(next) = config.after_repair(&config, &Repair { histories, types }) else { return Ok(true) };
+        let is_recorded = self.admin(follower, &[b"CONFIG.SET", &next.encode()])?.code().is_none();
+        self.run_for(SECOND).map(|()| is_recorded)
+    }
+
+    /// Sends an operator's command, and waits for the reply.
+    pub fn admin(&mut self, follower: NodeId, words: &[&[u8]]) -> Checked<Reply> {
+        self.call(follower, |cluster, client| {
+            cluster.clients.admin_command(client, words, &mut cluster.world)
         })
     }
 

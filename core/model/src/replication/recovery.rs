@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::LogPosition;
 use crate::cluster::Topology;
 use crate::command::{Command, OutboxWrite};
+use crate::format::Format;
 use crate::history::{FailoverLog, HistoryId, ShardPosition};
 use crate::{Id, Millis, ShardId, TypeId, Version};
 
@@ -121,6 +122,13 @@ pub struct Remedies {
     pub seen: Option<BTreeSet<HistoryId>>,
     /// It concerns only the catalog. The previous release's command sends none, and records no loss in the config.
     pub config: Option<ConfigRemedies>,
+}
+
+impl Remedies {
+    /// Whether they come from the command of an earlier release, which leaves out something that this format relies on.
+    pub fn predate(&self, format: Format) -> bool {
+        self.config.is_none() || (self.seen.is_none() && format >= Format::EXACT)
+    }
 }
 
 /// The histories of these copies and positions, which an operator is shown, and those that an earlier operator has given up for one

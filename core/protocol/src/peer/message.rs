@@ -429,7 +429,9 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::Farewell | Message::SurveyAnswerWithSeats(..) | Message::ConfigVersion(_) => Format::EXACT,
+            Message::Farewell | Message::SurveyAnswerWithSeats(..) | Message::ConfigVersion(_) => {
+                Format::EXACT
+            }
             Message::Group {
                 message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
             } => Format::EXACT,

@@ -84,7 +84,7 @@ impl<'a> OrderHandler<'a> {
             Action::Bootstrap(history) => {
                 node.with_all_workers(|workers| operator::bootstrap(workers, history))
             }
-            Action::Recover(recovery) if recovery.remedies.config.is_none() => {
+            Action::Recover(recovery) if recovery.remedies.predate(node.topology().format()) => {
                 Ok(Err(Declined::OlderCommand))
             }
             Action::Recover(recovery) => self.recover(recovery),

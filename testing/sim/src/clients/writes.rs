@@ -172,11 +172,30 @@ impl SentWrite {
             Promise::NoSilentLoss,
             "write {id} needs a shard that is lost, but got {reply:?}"
         );
+        check!(
+            reply.code().is_some() || !self.is_judged_by_unrepaired_shard(topology, model),
+            Promise::NoSilentLoss,
+            "write {id} is judged by a shard that may have lost its side of the link, but got {reply:?}"
+        );
         let has_met_fork = data_loss.forked.keys().any(|shard| may_need_any || shards.contains(shard));
         if has_met_fork && reply.code().is_none() {
             self.check_inverse_from_fork(topology, model)?;
         }
         Ok(has_met_fork || reply.code().is_none() && self.was_coordinated_by_fork(model))
+    }
+
+    /// Whether the write or one of its members goes by the side of a link that it does not name, on a shard that has been recovered.
+    fn is_judged_by_unrepaired_shard(&self, topology: &Topology, model: &Model) -> bool {
+        let writes = &model.registry.writes;
+        writes[self.id].members.iter().chain([&self.id]).any(|&write| {
+            let Operation::Link { id1, kind, id2, ref edit } = writes[write].operation else { return false };
+            let (shard, _) = topology.shards_for_link(id1, kind, id2);
+            matches!(
+                edit,
+                LinkEdit::AddWith { if_absent: true, .. } | LinkEdit::Retype(_) | LinkEdit::Check { .. }
+            ) && shard != topology.shard_of(id1)
+                && model.unrepaired.contains(&shard)
+        })
     }
 
     /// Whether a block followed an earlier one to a coordinator that has forked. The model does not follow that log, so it

@@ -56,6 +56,8 @@ pub struct Model {
     pub registry: WriteRegistry,
     /// The shards for which the checks have changed, because they have lost data.
     pub data_loss: DataLoss,
+    /// The shards that have been recovered since the last repair of the links.
+    pub unrepaired: BTreeSet<ShardId>,
     /// The items of each history that a recovery has replaced.
     pub former: BTreeMap<(ShardId, HistoryId), Items>,
     pub(super) topology: Arc<Topology>,
@@ -98,6 +100,7 @@ impl Model {
             items: Items::default(),
             registry: WriteRegistry::default(),
             data_loss: DataLoss::default(),
+            unrepaired: BTreeSet::new(),
             former: BTreeMap::new(),
             shards: vec![ShardCounters::default(); topology.shards().len()],
             feeds: vec![vec![Feed::default()]; topology.shards().len()],

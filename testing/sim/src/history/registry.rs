@@ -76,7 +76,7 @@ impl WriteRegistry {
     }
 
     /// Lets an operation be registered again, as another write. No attempt of the first may be on its way.
-    pub(crate) fn forget(&mut self, operation: &Operation) {
+    pub fn forget(&mut self, operation: &Operation) {
         self.by_operation.remove(&encode(operation));
     }
 

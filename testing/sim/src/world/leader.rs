@@ -11,7 +11,7 @@ use liana_model::cluster::Topology;
 use liana_model::seal::SealKey;
 use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now, ShardId};
-use liana_protocol::peer::{ConnectionEvent, FollowerAnswer, Message};
+use liana_protocol::peer::{ConnectionEvent, FollowerAnswer, LostHistories, Message};
 use liana_store::engine::{MemoryEngine, Result};
 use liana_store::{NodeReadWaits, Replica, Store, WorkerAssignment};
 

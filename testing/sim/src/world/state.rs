@@ -155,10 +155,23 @@ impl World {
         self.machine(node).config()
     }
 
+    /// Whether the node has been offered a config for which a real process would stop.
+    pub fn is_stranded(&self, node: NodeId) -> bool {
+        match &self.machine(node).process {
+            Some(Process::Leader(process)) => process.dispatcher.mux.is_stranded(),
+            Some(Process::Follower(process)) => process.dispatcher.mux.is_stranded(),
+            None => false,
+        }
+    }
+
     /// If every node is running and all have forgotten the newest cluster config, goes back to the newest that survives.
     pub fn forget_lost_config(&mut self) {
         let configs: Option<Vec<_>> = self.machines.iter().map(Machine::config).collect();
-        if let Some(newest) = configs.into_iter().flatten().reduce(|it, other| if other.version().follows(it.version()) { other } else { it }) {
+        if let Some(newest) = configs
+            .into_iter()
+            .flatten()
+            .reduce(|it, other| if other.version().follows(it.version()) { other } else { it })
+        {
             self.environment.topology = newest.clone();
         }
     }

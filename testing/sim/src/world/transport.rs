@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
-use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
 use liana_protocol::peer::{self, ConnectionEvent, Connections, FailedDial, LostHistories, Message, Visitor};
 
@@ -160,7 +160,9 @@ impl Transport {
         while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
             if let Some(config) = visitor.later_config(&message, topology) {
                 self.later_config = Some(Arc::new(config));
-            } else if let Some(notice) = Visitor::notice_of_loss(&message, &lost()).or_else(|| visitor.reply_to_announcement(&message, topology)) {
+            } else if let Some(notice) = Visitor::notice_of_loss(&message, &lost())
+                .or_else(|| visitor.reply_to_announcement(&message, topology))
+            {
                 peer::encode(&notice, &mut notices);
             }
         }

@@ -80,6 +80,12 @@ fn check_recovered(scenario: &mut Scenario) -> Checked {
     if has_reconfigured {
         reconfiguration::finish(scenario)?;
     }
+    // Another change of the config may come first.
+    let mut attempts = 0..10;
+    while !scenario.cluster.record_repair()? {
+        check!(attempts.next().is_some(), Promise::WritesResume, "the repair cannot be recorded");
+        scenario.cluster.run_for(SECOND)?;
+    }
     scenario.check_convergence()?;
     discard_superseded(scenario)?;
     discard_left_behind(&mut scenario.cluster)?;

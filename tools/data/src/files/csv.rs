@@ -166,10 +166,6 @@ impl ColumnMap {
         let mut names = names.context("the header is not UTF-8; save the file in that encoding")?;
         let find =
             |column: &Option<String>| column.as_deref().map(|column| locate(column, &names)).transpose();
-        let find_or = |column: &Option<String>, default: &str| match column {
-            None if !columns_called(default, &names).is_empty() => locate(default, &names).map(Some),
-            _ => find(column),
-        };
         let has_hashed_keys = columns.has_hashed_keys();
         if is_header && has_hashed_keys {
             check_header_of_keys(&names, is_links, columns)?;
@@ -177,9 +173,9 @@ impl ColumnMap {
         let (id, id2, time, ttl, data);
         if is_links {
             ensure!(names.len() >= 2, "there is only one column, '{}'; is --delimiter right?", names[0]);
-            time = find_or(&columns.time, "time")?;
+            time = find_or(&columns.time, "time", &names)?;
             ttl = None;
-            data = find_or(&columns.data, "data")?;
+            data = find_or(&columns.data, "data", &names)?;
             let flagged = [("id1", find(&columns.id1)?), ("id2", find(&columns.id2)?)];
             let ids = id_columns::choose(&names, flagged, &[time, data])?;
             (id, id2) = (ids[0], Some(ids[1]));
@@ -187,14 +183,7 @@ impl ColumnMap {
         } else {
             id2 = None;
             time = None;
-            let may_be_ttl = find_or(&columns.ttl, TTL)?;
-            let named = names.iter().filter(|name| !name.is_empty()).count();
-            let is_export = may_be_ttl.is_some() && named == 3;
-            let may_be_raw = (names.len() == 2 || is_export) && columns.types.is_empty();
-            data = if may_be_raw { find_or(&columns.data, "data")? } else { find(&columns.data)? };
-            // Beside other columns than `data`, a `ttl_ms` is an application's own.
-            let is_exported = data.is_some_and(|index| names[index].eq_ignore_ascii_case("data"));
-            ttl = may_be_ttl.filter(|_| is_exported || columns.ttl.is_some());
+            (data, ttl) = locate_data_and_ttl(&names, columns)?;
             [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data, ttl])?;
             let repeated = names
                 .iter()
@@ -319,6 +308,31 @@ impl ColumnMap {
         }
         serde_json::to_vec(&fields).map_err(|error| error.to_string())
     }
+}
+
+/// The column that the flag gives, or else the one with the usual name, if there is one.
+fn find_or(flag: &Option<String>, usual: &str, names: &[String]) -> Result<Option<usize>> {
+    let column = flag.as_deref().or((!columns_called(usual, names).is_empty()).then_some(usual));
+    column.map(|column| locate(column, names)).transpose()
+}
+
+/// The columns of an object's whole data and of its TTL, if it has such.
+fn locate_data_and_ttl(names: &[String], columns: &Columns) -> Result<(Option<usize>, Option<usize>)> {
+    let may_be_ttl = find_or(&columns.ttl, TTL, names)?;
+    let named = names.iter().filter(|name| !name.is_empty()).count();
+    let is_export = may_be_ttl.is_some() && named == 3;
+    let may_be_raw = (names.len() == 2 || is_export) && columns.types.is_empty();
+    let data =
+        if may_be_raw || columns.data.is_some() { find_or(&columns.data, "data", names)? } else { None };
+    // Beside other columns than `data`, a `ttl_ms` is an application's own.
+    let is_exported = data.is_some_and(|index| names[index].eq_ignore_ascii_case("data"));
+    let is_told = data.is_some() || columns.ttl.is_some() || !columns.types.is_empty();
+    ensure!(
+        is_told || may_be_ttl.is_none() || columns_called("data", names).is_empty(),
+        "it looks like an export with further columns; add --data data to leave those out, or --types {TTL}=text to make \
+                 all of them the data"
+    );
+    Ok((data, may_be_ttl.filter(|_| is_exported || columns.ttl.is_some())))
 }
 
 /// NumPy and others write the header as a comment, as in `# time,id1,id2`.

@@ -159,6 +159,13 @@ impl<'l> Fields<'l> {
                 Some(name) => name == "data",
                 None => self.content().eq(["data"]) || self.content().eq([BASE64]),
             };
+            let has_exports_version =
+                self.version().is_ok_and(|version| version >= 10u64.pow(VERSION_DIGITS as u32 - 1));
+            let has_data = ["data", BASE64].iter().any(|name| self.0.contains_key(*name));
+            if !is_exported && columns.data.is_none() && has_data && has_exports_version {
+                return Err("it looks like an exported object with further fields; add --data data to leave those out, or remove \
+                    'version' to make all of them its data".into());
+            }
             let ttl = named_ttl.unwrap_or_else(|| if is_exported { self.take(TTL) } else { None });
             let ttl = ttl.map_or(Ok(None), |text| time_left(&text?))?;
             let data = if is_exported || columns.data.is_some() {

@@ -466,6 +466,22 @@ mod tests {
     }
 
     #[test]
+    fn an_export_that_has_gained_a_field_is_refused_until_a_flag_says_what_its_data_is() {
+        let json = r#"{"id":"7","version":"1798776000000001","ttl_ms":500,"data":"x","note":1}"#;
+        let csv = "id,data,ttl_ms,note\n7,x,500,1";
+        assert!(read("-", false, json).unwrap()[0].1.as_ref().is_err_and(|it| it.contains("--data data")));
+        assert!(format!("{:#}", read("-", false, csv).unwrap_err()).contains("--data data"));
+        let mut columns = Columns::default();
+        columns.data = Some("data".into());
+        for text in [json, csv] {
+            let lines = Lines::new("-", text.as_bytes()).unwrap();
+            let row =
+                Reader::new(lines, &Dialect::default(), false, &columns).unwrap().next().unwrap().unwrap().1;
+            assert_eq!(row, Ok(Row::Object { id: 7, data: "x".into(), ttl: Some(500) }), "{text}");
+        }
+    }
+
+    #[test]
     fn a_flag_takes_the_ttl_from_any_column() {
         let mut columns = Columns::default();
         columns.ttl = Some("left".into());

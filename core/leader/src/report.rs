@@ -23,6 +23,8 @@ pub struct Stats {
     pub replicas: usize,
     /// How many replicas have lately confirmed that they lack no committed write.
     pub replicas_current: usize,
+    /// How many others are of shards that have moved away, and so get no more entries.
+    pub replicas_left: usize,
     /// How many replicas are their shard's primary.
     pub replicas_primary: usize,
     /// How many of those a bulk load or a restore has closed to clients.
@@ -59,6 +61,7 @@ impl Stats {
             Health::Lost => self.replicas_lost += 1,
             Health::Behind | Health::Recovering | Health::ReadOnly => {}
         }
+        self.replicas_left += usize::from(has_left(replica, (me, topology), now));
         if replica.is_primary() {
             self.replicas_primary += 1;
             self.shards_closed_for_load += usize::from(replica.is_closed_for_load());
@@ -77,6 +80,11 @@ impl Stats {
     }
 }
 
+/// Such a replica is kept for as long as its quarantined copies are.
+fn has_left(replica: &Replica, (me, topology): (NodeId, &Topology), now: Now) -> bool {
+    replica.health(now) != Health::Current && topology.placement(replica.shard()).holders().all(|it| it != me)
+}
+
 impl std::iter::Sum for Stats {
     fn sum<I: Iterator<Item = Stats>>(workers: I) -> Stats {
         workers.fold(Stats::default(), |total, worker| Stats {
@@ -87,6 +95,7 @@ impl std::iter::Sum for Stats {
             cache_entries: total.cache_entries + worker.cache_entries,
             replicas: total.replicas + worker.replicas,
             replicas_current: total.replicas_current + worker.replicas_current,
+            replicas_left: total.replicas_left + worker.replicas_left,
             replicas_primary: total.replicas_primary + worker.replicas_primary,
             shards_closed_for_load: total.shards_closed_for_load + worker.shards_closed_for_load,
             replicas_lost: total.replicas_lost + worker.replicas_lost,
@@ -134,8 +143,7 @@ pub fn of_replica(
         is_closed_for_load: replica.is_closed_for_load(),
         load: replica.is_closed_for_load().then(|| replica.load_status().number),
         is_leaving: !topology.group(shard).has(me),
-        has_left: replica.health(now) != Health::Current
-            && topology.placement(shard).holders().all(|it| it != me),
+        has_left: has_left(replica, (me, topology), now),
         lag_ms: lag_meter.lag(&replica.watermark(), now),
         purges: if replica.is_primary() { purges_of(replica) } else { None },
     }

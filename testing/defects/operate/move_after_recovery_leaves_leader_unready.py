@@ -1,7 +1,6 @@
 """A cluster has been recovered and repaired, is healthy, and still has its superseded copies. A leader
 is added. The leader that gives up shards keeps their replicas, which get no more entries and count
-as not current. From then on its /ready gives 503. CONTROL=1 leaves out the recovery. FORMAT=11 also
-tries `upgrade finalize`.
+as not current. From then on its /ready gives 503. CONTROL=1 leaves out the recovery.
 """
 
 import http.client
@@ -12,7 +11,7 @@ import time
 from harness import PORT, verdict
 from operator_tools import Nodes, healthy, must, put, tool
 
-nodes = Nodes("abc", 1, "--shards", 6, "--format", os.environ.get("FORMAT", 12)).boot()
+nodes = Nodes("abc", 1, "--shards", 6).boot()
 put(PORT, range(60), "value")
 if not os.environ.get("CONTROL"):
     must(tool("recover", "--restored", "--all", "--accept-loss"))
@@ -34,8 +33,6 @@ def readiness(name):
 
 unready = [name for name in nodes.port if readiness(name) != 200]
 code, status = tool("status")
-if os.environ.get("FORMAT") == "11":
-    print("finalize:", tool("upgrade", "finalize", "--timeout", 15))
 print("--may-stop a-leader-1 exits with", tool("status", "--may-stop", "a-leader-1")[0])
 tool("recover", "--discard", "--accept-loss")
 print("healthy once the superseded copies are discarded:", healthy(10))

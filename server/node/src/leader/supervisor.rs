@@ -182,7 +182,7 @@ impl<'a> Supervisor<'a> {
         let tier = metrics.tier(Role::Leader);
         tier.cache_bytes.set(stats.cache_bytes as i64);
         tier.cache_entries.set(stats.cache_entries as i64);
-        tier.ready.set((stats.replicas_current == stats.replicas).into());
+        tier.ready.set((stats.replicas_current + stats.replicas_left == stats.replicas).into());
         let replica_states =
             |stats: Stats| (stats.replicas_current, stats.replicas_primary, stats.replicas_lost);
         if self.report_ticker.fires(now) || replica_states(stats) != replica_states(before) {

@@ -11,9 +11,9 @@
 //! [`Relay`](relay::Relay), so a command takes no lock. Commands and replies are copied as bytes, and never decoded
 //! into values.
 //!
-//! The grammar is [the followers' own](liana_protocol::resp::Outline). Discovery, [routing, batching](liana_client::routing),
-//! [hedging](liana_client::hedging) and their timeouts are the Rust client's. This crate adds what makes many followers
-//! look like one connection:
+//! The grammar is [the followers' own](liana_protocol::resp::Outline). Discovery, [routing](liana_client::routing),
+//! [hedging](liana_client::hedging) and their timeouts are the Rust client's. This crate adds [gathering](upstream::gathering), and
+//! what makes many followers look like one connection:
 //!
 //! | What a connection is promised | Where |
 //! |---|---|
@@ -72,9 +72,13 @@ pub struct Args {
     /// Allow listening beyond loopback without TLS, or for a cluster that needs no password
     #[arg(long)]
     insecure: bool,
-    /// The number of serving threads. Each batches by itself, so use no more than the load needs
+    /// The number of serving threads. Each gathers by itself, so use no more than the load needs
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: u16,
+    /// Under load, reads wait for a common tick, which comes this many milliseconds apart. 0 turns that off [default: 0.15 for each
+    /// follower, from 1 to 4]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(0..=8))]
+    gather_ms: Option<u8>,
     /// The memory for commands and replies. Above it, the largest connections are closed [default: 512MiB for each thread]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,

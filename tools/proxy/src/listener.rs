@@ -47,6 +47,7 @@ pub async fn serve(args: &Args, config: Config, credentials: Credentials) -> Res
         credentials,
         tls: args.tls_cert.as_deref().zip(args.tls_key.as_deref()).map(acceptor).transpose()?,
         memory: args.memory_of_thread().as_u64().try_into()?,
+        tick: args.gather_ms.map(|ms| Duration::from_millis(ms.into())),
         metrics: metrics.clone(),
     };
     let listener = listen(SocketAddr::new(args.bind, args.port))?;

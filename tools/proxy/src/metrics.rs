@@ -22,6 +22,7 @@ pub struct Metrics {
     pub errors: IntCounterVec,
     pub closed_clients: IntCounterVec,
     pub memory: IntGaugeVec,
+    pub gathering: IntGaugeVec,
     pub followers: IntGaugeVec,
 }
 
@@ -48,6 +49,7 @@ impl Metrics {
             errors: counters("errors_total", "Commands that were answered with an error", "code")?,
             closed_clients: counters("closed_clients_total", "Clients that the proxy closed", "reason")?,
             memory: gauges("memory_bytes", "The memory that counts against --memory", &["thread"])?,
+            gathering: gauges("gathering", "Whether reads wait for a common tick", &["thread"])?,
             followers: gauges("followers", "The region's followers", &["thread", "state"])?,
             registry,
         })

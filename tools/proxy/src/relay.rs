@@ -6,6 +6,7 @@ use std::sync::Arc;
 use liana_client::Directory;
 use liana_model::Millis;
 use liana_protocol::resp::ReadRequest;
+use prometheus::IntGauge;
 use slotmap::SlotMap;
 
 use crate::connection::{Connection, ConnectionId};
@@ -26,6 +27,7 @@ pub struct Relay {
     pub read: ReadRequest,
     /// The thread's label in the metrics.
     thread: String,
+    is_gathering: IntGauge,
     memory: usize,
     received_since_check: usize,
     is_draining: bool,
@@ -35,6 +37,7 @@ impl Relay {
     pub fn new(thread: u16, upstream: Upstream, memory: usize) -> Relay {
         Relay {
             connections: SlotMap::default(),
+            is_gathering: upstream.metrics.gathering.with_label_values(&[thread.to_string()]),
             upstream,
             read: ReadRequest::default(),
             thread: thread.to_string(),
@@ -153,6 +156,8 @@ impl Relay {
             self.evict(id, reason);
         }
         self.limit_memory();
+        self.upstream.gathering.keep_up(self.upstream.now);
+        self.is_gathering.set(self.upstream.gathering.is_on().into());
         for (state, count) in self.upstream.followers.census() {
             self.upstream
                 .metrics

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::process::{Signal, kill_process};
 
 use super::{connect_through, ids_of, lines_until_closed, start};
-use crate::harness::{TestEnv, Written, eventually};
+use crate::harness::{TIMEOUT, TestEnv, Written, eventually};
 
 type Object = Option<(u64, String, String)>;
 
@@ -166,7 +166,7 @@ fn a_fresh_read_goes_to_another_follower_before_a_cut_off_one_has_refused_it() {
     cluster.fault("isolate a-follower-1");
     // This read reaches the follower first, so it is refused no later than the proxy's.
     let mut direct = std::net::TcpStream::connect(env.address()).unwrap();
-    direct.write_all(format!("OBJ.GET {id} FRESH\r\n").as_bytes()).unwrap();
+    direct.write_all(format!("OBJ.GET {id}\r\n").as_bytes()).unwrap();
     assert_eq!(client.call::<(u64, String, String)>(&format!("OBJ.GET {id} FRESH")).2, "x");
     direct.set_nonblocking(true).unwrap();
     assert!(direct.peek(&mut [0]).is_err(), "the proxy has waited for the refusal");
@@ -199,4 +199,34 @@ fn a_pipeline_of_large_objects_is_served_in_full_after_many_small_ones() {
     let replies = proxy.send(&format!("{}{}QUIT\n", "OBJ.GET 2\n".repeat(3000), "OBJ.GET 1\n".repeat(300)));
     std::thread::sleep(std::time::Duration::from_secs(6));
     assert_eq!(replies.lines().map(Result::unwrap).find(|line| line.starts_with('-')), None, "the defect");
+}
+
+#[test]
+fn many_busy_connections_are_gathered_and_each_gets_its_own_answers() {
+    let env = TestEnv::new();
+    let (_cluster, proxy) = start(&env);
+    let mut writer = proxy.client();
+    writer.write_all((0..20).map(|id| format!("OBJ.PUT {id} post own-{id}")));
+    // No later read through this proxy goes back behind these.
+    writer.pipeline::<Object>((0..20).map(|id| format!("OBJ.GET {id}")));
+    let is_gathering = || proxy.metric("gathering{thread=\"0\"}") == 1;
+    let mut clients = Vec::from_iter((0..20).map(|_| proxy.send("")));
+    let mut read_everywhere = || {
+        for (id, client) in clients.iter_mut().enumerate() {
+            client.get_mut().write_all(format!("OBJ.GET {id} FRESH\n").repeat(100).as_bytes()).unwrap();
+        }
+        for (id, client) in clients.iter_mut().enumerate() {
+            let data = client.lines().take(600).skip(5).step_by(6).map(Result::unwrap);
+            assert_eq!(Vec::from_iter(data), vec![format!("own-{id}"); 100]);
+        }
+    };
+    // Between the two looks at the gauge, reads have waited for ticks.
+    let began = std::time::Instant::now();
+    let mut was_gathering = false;
+    while !(std::mem::replace(&mut was_gathering, is_gathering()) && was_gathering) {
+        assert!(began.elapsed() < TIMEOUT, "the proxy never gathered");
+        read_everywhere();
+    }
+    eventually("gathering ends with the load", || !is_gathering());
+    read_everywhere();
 }

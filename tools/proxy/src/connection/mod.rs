@@ -38,6 +38,7 @@ use self::reads::ReadWindow;
 use crate::port::Port;
 use crate::relay::UPKEEP_EVERY;
 use crate::strangers::Stranger;
+use crate::upstream::gathering::Counted;
 use crate::upstream::{Account, Answer, Failure, Lane, LinkId, Upstream, Waiter};
 
 const LOG_IN_WITHIN: Millis = 10_000;
@@ -57,6 +58,7 @@ pub struct Connection {
     intake: Intake,
     queue: Queue,
     window: ReadWindow,
+    counted: Counted,
     pacing: Pacing,
     order: Order,
     own_writes: OwnWrites,
@@ -94,6 +96,7 @@ impl Connection {
             intake: Intake::default(),
             queue: Queue::default(),
             window: ReadWindow::default(),
+            counted: Counted::default(),
             pacing: Pacing::default(),
             order: Order::default(),
             own_writes: OwnWrites::default(),
@@ -118,7 +121,6 @@ impl Connection {
 
     pub fn close(mut self, upstream: &mut Upstream) {
         self.close_private_link(upstream);
-        upstream.readers -= usize::from(self.window.is_in_use());
         self.port.wake();
     }
 

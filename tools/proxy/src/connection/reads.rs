@@ -43,10 +43,6 @@ impl ReadWindow {
             || self.in_flight >= self.limit
             || self.option_bytes > MAX_OPTION_BYTES
     }
-
-    pub fn is_in_use(&self) -> bool {
-        self.in_flight > 0
-    }
 }
 
 /// The read and the index of the waiter's part, unless that has been answered.
@@ -105,7 +101,7 @@ impl Connection {
     pub(super) fn start_read(&mut self, number: u64, upstream: &mut Upstream) {
         let Some(State::Read(read)) = self.queue.get(number) else { return };
         read.is_started = true;
-        upstream.readers += usize::from(!self.window.is_in_use());
+        upstream.gathering.note_read(&mut self.counted);
         self.window.in_flight += 1;
         self.window.option_bytes += read.parts.len() * read.option_bytes();
         self.send_parts(number, upstream);
@@ -121,7 +117,7 @@ impl Connection {
 
     pub(super) fn send_first_attempt(&mut self, number: u64, at: usize, upstream: &mut Upstream) {
         // A thread that is not busy cannot overload the owner of a hot id.
-        let spreads = !upstream.gathering_period().is_zero();
+        let spreads = upstream.gathering.is_busy();
         let (part, followers) = (&read_of(&mut self.queue, number).parts[at], &upstream.followers);
         let first = match spreads {
             true => followers.routes.for_read(part.id, rand::random::<u32>() as usize),
@@ -348,7 +344,6 @@ impl Connection {
             self.window.option_bytes -= read.parts.len() * read.option_bytes();
             self.window.in_flight -= 1;
             self.window.limit = (self.window.limit + 1).min(MAX_BYTES / read.bytes()).clamp(1, MAX_WINDOW);
-            upstream.readers -= usize::from(!self.window.is_in_use());
         }
         if error.is_none() && self.queue.has_load(number) {
             return self.release_replies(upstream);

@@ -3,6 +3,7 @@
 mod doubt;
 pub mod floors;
 mod followers;
+pub mod gathering;
 mod link;
 mod max_request;
 mod tickets;
@@ -24,6 +25,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use self::floors::Floors;
 use self::followers::Followers;
 pub use self::followers::Tried;
+use self::gathering::Gathering;
 pub use self::link::{Answer, Lane, Link, Waiter};
 pub use self::max_request::Fit;
 pub use self::write_load::WriteLoad;
@@ -64,8 +66,8 @@ pub enum Failure {
 pub enum Chore {
     /// Connect the link to this address, and serve it.
     Dial(LinkId, String),
-    /// Call [`Upstream::end_gathering`] after this long.
-    EndGathering(Duration),
+    /// Call [`Upstream::tick`] until it returns `None`.
+    Tick,
     /// Run the hedging monitor until it is idle.
     Monitor,
 }
@@ -80,8 +82,8 @@ pub struct Upstream {
     pub link_types: Arc<LinkTypes>,
     pub hedges: Budget,
     pub metrics: Metrics,
-    /// How many connections wait for a read.
-    pub readers: usize,
+    pub gathering: Gathering,
+    is_ticking: bool,
     pub is_monitoring: bool,
     pub has_spare_memory: bool,
     /// The copies of reads' options that have been made since the relay last counted them.
@@ -91,7 +93,8 @@ pub struct Upstream {
     write_lanes: u16,
     /// How many links are checking each account's password.
     checks: Map<AccountDigest, usize>,
-    gathering: Vec<LinkId>,
+    /// The links whose output waits for the tick.
+    held_links: Vec<LinkId>,
     /// The proxy's own account. If it has a password, it is used only for pings.
     own_account: Rc<Account>,
     chores: UnboundedSender<Chore>,
@@ -112,6 +115,7 @@ impl Upstream {
         directory: Arc<Directory>,
         password: Option<&str>,
         chores: UnboundedSender<Chore>,
+        gathering: Gathering,
         metrics: Metrics,
     ) -> Upstream {
         Upstream {
@@ -123,14 +127,15 @@ impl Upstream {
             link_types: Arc::default(),
             hedges: Budget::default(),
             metrics,
-            readers: 0,
+            gathering,
+            is_ticking: false,
             is_monitoring: false,
             has_spare_memory: true,
             repeated_bytes: 0,
             shared_links: Map::default(),
             write_lanes: 1,
             checks: Map::default(),
-            gathering: Vec::new(),
+            held_links: Vec::new(),
             own_account: Account::new(password.map(|it| Login { user: None, password: it.as_bytes() })),
             chores,
         }
@@ -207,11 +212,6 @@ impl Upstream {
         self.shared_link(follower, account, Lane::Writes(lane))
     }
 
-    /// How long reads now wait for others to share their packet. It is zero unless the thread is busy.
-    pub fn gathering_period(&self) -> Duration {
-        self.followers.routes.gather_for(self.readers)
-    }
-
     /// Like [`Upstream::shared_link`], for a read that the caller will send at once.
     pub fn link_for_read(&mut self, follower: usize, account: &Rc<Account>) -> LinkId {
         let id = self.shared_link(follower, account, Lane::Reads);
@@ -219,15 +219,14 @@ impl Upstream {
         if !std::mem::replace(&mut self.is_monitoring, true) {
             _ = self.chores.send(Chore::Monitor);
         }
-        let period = self.gathering_period();
         let link = &mut self.links[id];
         // Reads that have waited already must not wait again.
-        if !period.is_zero() && !link.is_gathering && link.port.unsent() == 0 {
+        if self.gathering.is_on() && !link.is_gathering && link.port.unsent() == 0 {
             link.is_gathering = true;
-            if self.gathering.is_empty() {
-                _ = self.chores.send(Chore::EndGathering(period));
+            if !std::mem::replace(&mut self.is_ticking, true) {
+                _ = self.chores.send(Chore::Tick);
             }
-            self.gathering.push(id);
+            self.held_links.push(id);
         }
         id
     }
@@ -241,13 +240,16 @@ impl Upstream {
         }
     }
 
-    pub fn end_gathering(&mut self) {
-        for id in self.gathering.drain(..) {
+    /// Sends the reads that have been gathered. Returns the time to the next tick, if there is to be one.
+    pub fn tick(&mut self) -> Option<Duration> {
+        for id in self.held_links.drain(..) {
             if let Some(link) = self.links.get_mut(id) {
                 link.is_gathering = false;
                 link.port.wake();
             }
         }
+        self.is_ticking = self.gathering.is_on();
+        self.is_ticking.then(|| self.gathering.tick(self.followers.health.len()))
     }
 
     /// Closes a link, without telling those who wait for it.

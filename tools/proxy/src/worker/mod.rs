@@ -25,7 +25,7 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, LocalSet, spawn_local};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use self::socket::ClientSocket;
@@ -34,6 +34,7 @@ use crate::connection::ConnectionId;
 use crate::metrics::Metrics;
 use crate::relay::{Relay, UPKEEP_EVERY};
 use crate::strangers::{Eviction, Stranger};
+use crate::upstream::gathering::Gathering;
 use crate::upstream::{Chore, Failure, LinkId, LinkTypes, Upstream};
 
 const READ_BYTES: usize = 64 << 10;
@@ -49,6 +50,8 @@ pub struct Settings {
     /// For the clients' side.
     pub tls: Option<TlsAcceptor>,
     pub memory: usize,
+    /// The tick for gathering, if the operator has chosen one.
+    pub tick: Option<Duration>,
     pub metrics: Metrics,
 }
 
@@ -78,9 +81,14 @@ pub fn spawn(
 
 async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<Accepted>) {
     let (chores, to_do) = unbounded_channel();
-    let Settings { discovery, link_types, credentials, metrics, memory, .. } = &settings;
-    let mut upstream =
-        Upstream::new(discovery.directory(), credentials.password.as_deref(), chores, metrics.clone());
+    let Settings { discovery, link_types, credentials, metrics, memory, tick, .. } = &settings;
+    let mut upstream = Upstream::new(
+        discovery.directory(),
+        credentials.password.as_deref(),
+        chores,
+        Gathering::new(*tick),
+        metrics.clone(),
+    );
     upstream.link_types = link_types.borrow().clone();
     let worker = Rc::new(Worker {
         relay: Relay::new(number, upstream, *memory).into(),
@@ -133,16 +141,23 @@ impl Worker {
                     self.relay().fail_link(id, Failure::Broken(error.to_string()));
                 }
             }
-            Chore::EndGathering(period) => {
-                sleep(period).await;
-                self.relay().upstream.end_gathering();
-            }
+            Chore::Tick => self.tick().await,
             Chore::Monitor => loop {
                 sleep(TICK).await;
                 if !self.relay().hedge() {
                     return;
                 }
             },
+        }
+    }
+
+    async fn tick(&self) {
+        let mut due = Instant::now();
+        loop {
+            let Some(period) = self.relay().upstream.tick() else { break };
+            // Timers fire up to a millisecond late, which must not add up. Nor is a missed tick made up for.
+            due = (due + period).max(Instant::now());
+            sleep_until(due.into()).await;
         }
     }
 

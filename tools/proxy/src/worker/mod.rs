@@ -3,7 +3,6 @@
 //! Tasks run in the order in which they were woken. So every client whose command has arrived puts it in a link's
 //! buffer before that link's task sends the buffer, and batches grow with the load even when nothing is delayed.
 
-mod naps;
 mod socket;
 
 use std::cell::{RefCell, RefMut};
@@ -75,7 +74,7 @@ pub fn spawn(
     settings: Settings,
     sockets: UnboundedReceiver<Accepted>,
 ) -> io::Result<JoinHandle<()>> {
-    let runtime = tokio::runtime::Builder::new_current_thread().on_thread_park(naps::nap).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let serve = move || LocalSet::new().block_on(&runtime, serve(number, settings, sockets));
     std::thread::Builder::new().name(format!("proxy-{number}")).spawn(serve)
 }
@@ -153,7 +152,6 @@ impl Worker {
     }
 
     async fn tick(&self) {
-        naps::set(std::env::var_os("NO_NAPS").is_none());
         let mut due = Instant::now();
         loop {
             let Some(period) = self.relay().upstream.tick() else { break };
@@ -161,7 +159,6 @@ impl Worker {
             due = (due + period).max(Instant::now());
             sleep_until(due.into()).await;
         }
-        naps::set(false);
     }
 
     async fn serve_link(&self, id: LinkId, address: &str) -> io::Result<()> {

@@ -55,3 +55,14 @@ fn a_proxy_replaces_only_a_dead_socket_and_removes_its_own() {
     assert_eq!(exchange(&path, "QUIT\n"), "+OK\r\n");
     assert!(second.process.stop(Signal::TERM).success() && !path.exists());
 }
+
+#[test]
+fn replies_that_fill_a_unix_socket_arrive_whole() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let proxy = Proxy::start(&env, "--socket proxy.sock", &[]);
+    let data = "x".repeat(50_000);
+    proxy.client().write(&format!("OBJ.PUT 1 post {data}"));
+    let replies = exchange(&env.path("proxy.sock"), &("OBJ.GET 1\n".repeat(200) + "QUIT\n"));
+    assert_eq!(replies.lines().filter(|&line| line == data).count(), 200);
+}

@@ -4,7 +4,6 @@
 //! buffer before that link's task sends the buffer, and batches grow with the load even when nothing is delayed.
 
 mod socket;
-mod unix_client;
 
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
@@ -22,7 +21,7 @@ use liana_client::timeouts::{ANSWER_WITHIN, CONNECT_WITHIN};
 use liana_protocol::send_times::RECEIVE_BUFFER_BYTES;
 use liana_security::Credentials;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, LocalSet, spawn_local};
@@ -31,7 +30,6 @@ use tokio_rustls::TlsAcceptor;
 
 use self::socket::ClientSocket;
 pub use self::socket::Socket;
-use self::unix_client::UnixClient;
 use crate::connection::ConnectionId;
 use crate::metrics::Metrics;
 use crate::relay::{Relay, UPKEEP_EVERY};
@@ -203,7 +201,7 @@ impl Worker {
                 self.admit(stranger, |id| self.serve_socket(id, socket)).await
             }
             Socket::Unix(socket) => {
-                let socket = UnixClient::new(socket)?;
+                let socket = UnixStream::from_std(socket)?;
                 self.admit(stranger, |id| self.serve_client(id, socket)).await
             }
         }

@@ -5,12 +5,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, Join, Take, join};
-use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpStream, UnixStream};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{Accept, TlsAcceptor};
 
-use super::unix_client::UnixClient;
 use crate::port::Port;
 
 const RECORD_BYTES: usize = 16 << 10;
@@ -37,7 +36,7 @@ impl Socket {
 /// A socket without TLS.
 pub trait Plain: AsyncRead + AsyncWrite + Unpin {}
 impl Plain for TcpStream {}
-impl Plain for UnixClient {}
+impl Plain for UnixStream {}
 
 /// What TLS runs on.
 type Metered = Join<Take<OwnedReadHalf>, OwnedWriteHalf>;

@@ -14,6 +14,7 @@ import hiredis
 # A refused command is replaced by an echo of this, so that the refusal takes its place among the replies.
 MARK = b"refused by the relay"
 MARK_REPLY = b"$%d\r\n%s\r\n" % (len(MARK), MARK)
+UNKNOWN_OPTION = b"NO-SUCH-OPTION"
 # The answer to a write, or to the first of a block, begins so.
 WRITE_ANSWER = b"*3\r\n:"
 
@@ -36,9 +37,9 @@ class _Connection:
 
 class Relay:
     def __init__(self, server: str) -> None:
-        # How often each command has arrived, even on a connection that is dead.
+        # How often each command, and the option TIMEOUT, has arrived, even on a connection that is dead.
         self.seen = Counter[str]()
-        self._server = server
+        self._server, self._is_older = server, False
         self._connections: set[_Connection] = set()
         # The faults that wait for a command, in order.
         self._armed: list[dict[str, Any]] = []
@@ -57,7 +58,10 @@ class Relay:
             case "forget" | "reset":
                 for connection in self._connections:
                     connection.fault = step["fault"]
+            case "older_server":
+                self._is_older = True
             case "heal":
+                self._is_older = False
                 self._armed.clear()
                 for connection in [it for it in self._connections if it.fault == "stall"]:
                     connection.near.write(connection.held)
@@ -91,11 +95,14 @@ class Relay:
 
     def _pass_command(self, words: list[bytes], connection: _Connection) -> None:
         name = words[0].decode().upper()
-        self.seen[name] += 1
+        self.seen.update([name, *["TIMEOUT"] * (b"TIMEOUT" in words)])
         if connection.fault == "reset":
             connection.reset()
         if connection.fault in ("forget", "reset"):
             return
+        if self._is_older and b"TIMEOUT" in words:
+            # The server then refuses it in the same words as an earlier release does.
+            words = [*words[: words.index(b"TIMEOUT")], UNKNOWN_OPTION, *words[words.index(b"TIMEOUT") + 1 :]]
         if self._armed and self._armed[0]["on"] == name:
             step = self._armed.pop(0)
             if step["fault"] == "refuse":
@@ -108,6 +115,7 @@ class Relay:
     async def _pass_replies(self, source: asyncio.StreamReader, connection: _Connection) -> None:
         with suppress(OSError):
             while data := await source.read(1 << 16):
+                data = data.replace(UNKNOWN_OPTION, b"TIMEOUT")
                 while MARK_REPLY in data:
                     data = data.replace(
                         MARK_REPLY, b"-%s %s\r\n" % (connection.refusals.pop(0).encode(), MARK), 1

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -26,6 +27,8 @@ const (
 type Client struct {
 	redis    *redis.Client
 	retryFor time.Duration
+	// When a server of an earlier release last refused the option TIMEOUT.
+	timeoutRefusedAt *atomic.Pointer[time.Time]
 }
 
 // NewClient takes go-redis's options, such as Addr, Username, Password, TLSConfig and PoolSize. It connects at
@@ -41,7 +44,7 @@ func NewClient(options *redis.Options) *Client {
 	if own.DialTimeout == 0 {
 		own.DialTimeout = connectWithin
 	}
-	return &Client{redis: redis.NewClient(&own), retryFor: defaultRetryFor}
+	return &Client{redis: redis.NewClient(&own), retryFor: defaultRetryFor, timeoutRefusedAt: new(atomic.Pointer[time.Time])}
 }
 
 // WithRetryFor gives a client with the same connections, whose calls start no new attempt after this long. The
@@ -50,7 +53,7 @@ func (c *Client) WithRetryFor(limit time.Duration) *Client {
 	if limit > maxRetryFor {
 		limit = maxRetryFor
 	}
-	return &Client{redis: c.redis, retryFor: limit}
+	return &Client{redis: c.redis, retryFor: limit, timeoutRefusedAt: c.timeoutRefusedAt}
 }
 
 // Redis gives the client underneath, for the commands that this package lacks, such as the change feed's.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -17,6 +18,10 @@ const (
 	readRefusals = 3
 	// A ONCE key lasts five minutes, so no retry begins later than this, even after a freeze of the process.
 	lastRetry = 270 * time.Second
+	// A follower gives every command up by then.
+	longestTimeout = 5 * time.Second
+	// After a refusal of the option TIMEOUT, it is left out for this long.
+	leaveTimeoutOutFor = time.Minute
 	// A follower hangs up on a longer command.
 	maxCommandBytes = 16 << 20
 	wordOverhead    = 32
@@ -26,7 +31,9 @@ const (
 type request struct {
 	commands [][]any
 	isWrite  bool
-	once     string
+	// Whether the command, or else the first write of the block, takes the option TIMEOUT.
+	takesTimeout bool
+	once         string
 	// A read that names a priority is not retried when it is shed, since that would only add to the load.
 	failsIfShed bool
 	// If the caller leaves an attempt, this is told of the channel that closes when the attempt has ended.
@@ -103,7 +110,7 @@ func (c *Client) attemptWithin(ctx context.Context, r request) outcome {
 }
 
 func (c *Client) attempt(ctx context.Context, r request) outcome {
-	reply, err := c.send(ctx, r.commands)
+	reply, err := c.sendWithTimeout(ctx, r)
 	// READ puts the error of a single item among the other items' answers.
 	if items, isList := reply.([]any); isList {
 		for _, item := range items {
@@ -124,6 +131,33 @@ func (c *Client) attempt(ctx context.Context, r request) outcome {
 	var network *net.OpError
 	isUnsent := errors.Is(err, redis.ErrPoolTimeout) || (errors.As(err, &network) && network.Op == "dial")
 	return outcome{err: &Error{Code: ErrUnavailable, Message: err.Error(), cause: err}, mayHaveApplied: !isUnsent}
+}
+
+// sendWithTimeout passes the context's deadline on, so that the server drops what nobody awaits.
+func (c *Client) sendWithTimeout(ctx context.Context, r request) (any, error) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline || !r.takesTimeout {
+		return c.send(ctx, r.commands)
+	}
+	left, refusedAt := time.Until(deadline), c.timeoutRefusedAt.Load()
+	if left > longestTimeout || (refusedAt != nil && time.Since(*refusedAt) < leaveTimeoutOutFor) {
+		return c.send(ctx, r.commands)
+	}
+	if left < 0 {
+		left = 0
+	}
+	timed, at := append([][]any(nil), r.commands...), 0
+	if len(timed) > 1 {
+		at = 1
+	}
+	timed[at] = append(timed[at][:len(timed[at]):len(timed[at])], "TIMEOUT", left.Milliseconds()+1)
+	reply, err := c.send(ctx, timed)
+	if refusal := refusalIn(err); refusal == nil || refusal.Code != ErrInvalid || !strings.Contains(refusal.Message, "'TIMEOUT'") {
+		return reply, err
+	}
+	now := time.Now()
+	c.timeoutRefusedAt.Store(&now)
+	return c.send(ctx, r.commands)
 }
 
 func (c *Client) send(ctx context.Context, commands [][]any) (any, error) {

@@ -68,7 +68,7 @@ func (s *Session) ReadWith(ctx context.Context, options ReadOptions, queries ...
 	if options.Priority != nil {
 		words = append(words, "PRIORITY", *options.Priority)
 	}
-	reply, err := s.client.call(ctx, request{commands: [][]any{words}, failsIfShed: options.Priority != nil})
+	reply, err := s.client.call(ctx, request{commands: [][]any{words}, takesTimeout: true, failsIfShed: options.Priority != nil})
 	if err != nil {
 		return err
 	}
@@ -124,10 +124,11 @@ func (s *Session) write(ctx context.Context, writes []AnyWrite, isBlock bool) er
 	var leftAttempt <-chan struct{}
 	defer func() { s.endTurn(leftAttempt) }()
 	reply, err := s.client.call(ctx, request{
-		commands: commandsOf(writes, s.Token(), once, isBlock),
-		isWrite:  true,
-		once:     once,
-		onLeft:   func(ended <-chan struct{}) { leftAttempt = ended },
+		commands:     commandsOf(writes, s.Token(), once, isBlock),
+		isWrite:      true,
+		takesTimeout: true,
+		once:         once,
+		onLeft:       func(ended <-chan struct{}) { leftAttempt = ended },
 	})
 	if err != nil {
 		return err

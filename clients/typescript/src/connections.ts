@@ -5,6 +5,7 @@ import type { Deadline } from "./deadline.js";
 import { InvalidCommand } from "./errors.js";
 import { Monitor, Progress, TICK_MS } from "./monitor.js";
 import { encode, sizeOf } from "./resp.js";
+import { Timeouts } from "./timeouts.js";
 import type { Word } from "./wire.js";
 
 /**
@@ -27,6 +28,7 @@ export class Connections {
     write: new Map<string, Connection>(),
     seed: new Map<string, Connection>(),
   };
+  readonly #timeouts = new Timeouts();
   #region?: string;
   #nextTick?: NodeJS.Timeout;
   #closed = false;
@@ -34,6 +36,24 @@ export class Connections {
   constructor(private readonly options: SocketOptions) {}
 
   send(
+    address: string,
+    kind: ConnectionKind,
+    words: readonly Word[],
+    chooseSecond?: ChooseSecond,
+    queued?: Queued,
+    region?: string,
+    deadline?: Deadline,
+  ): Promise<Outcome> {
+    const timed = deadline && this.#timeouts.addedTo(words, queued, deadline.at);
+    if (!timed) return this.#send(address, kind, words, chooseSecond, queued, region, deadline);
+    return this.#send(address, kind, timed[0], chooseSecond, timed[1], region, deadline).then((outcome) =>
+      this.#timeouts.noteRefusal(outcome.error)
+        ? this.#send(address, kind, words, chooseSecond, queued, region, deadline)
+        : outcome,
+    );
+  }
+
+  #send(
     address: string,
     kind: ConnectionKind,
     words: readonly Word[],

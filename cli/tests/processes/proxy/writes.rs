@@ -220,3 +220,22 @@ fn a_blocks_command_with_an_undefined_type_gets_its_error_at_once_as_at_a_follow
     assert!(direct.is_err());
     assert!(proxied.is_err(), "the defect: {proxied:?}");
 }
+
+#[test]
+fn a_command_whose_timeout_passes_in_the_proxy_is_neither_sent_nor_sent_again() {
+    let env = TestEnv::new();
+    let _server = env.serve("--threads 1");
+    let proxy = Proxy::start(&env, "", &[]);
+    proxy.client().write("OBJ.PUT 1 post saved TIMEOUT 60000");
+    let commands = "OBJ.PUT 1 post never TIMEOUT 0\nOBJ.GET 1 TIMEOUT 0\nREAD OBJ 1 OBJ 2 TIMEOUT 0\n\
+        MULTI\nOBJ.DEL 2\nOBJ.DEL 1 TIMEOUT 0\nEXEC\nOBJ.GET 1 FRESH TIMEOUT 60000\nQUIT\n";
+    let lines = lines_until_closed(proxy.send(commands));
+
+    assert_eq!(
+        lines.iter().filter(|line| line.starts_with("-UNAVAILABLE the command's timeout")).count(),
+        5,
+        "{lines:?}"
+    );
+    assert!(lines.contains(&"saved".into()), "{lines:?}");
+    assert_eq!((proxy.metric("retries_total"), proxy.metric("commands_total{kind=\"write\"}")), (0, 1));
+}

@@ -14,6 +14,7 @@ mod priority;
 mod revocations;
 mod stopwatch;
 mod tickets;
+mod timeout_option;
 pub mod timeouts;
 mod watch;
 
@@ -36,6 +37,7 @@ pub use self::hedge::Answer;
 use self::hedge::Attempt;
 pub use self::priority::Priority;
 pub use self::stopwatch::Stopwatch;
+use self::timeout_option::TimeoutOption;
 use self::timeouts::{
     ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, LAST_RETRY_WITHIN, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
 };
@@ -62,6 +64,8 @@ pub struct Target {
     pub load: Option<u64>,
     /// When the caller stops waiting.
     pub deadline: Deadline,
+    /// Whether the command is a read, a write or a block, to which the deadline can be passed on.
+    pub takes_timeout: bool,
 }
 
 pub type Deadline = Option<Instant>;
@@ -75,11 +79,23 @@ impl Target {
     pub fn by(id: Id, deadline: Deadline) -> Target {
         Target { deadline, ..id.into() }
     }
+
+    pub fn of_write(id: Id, deadline: Deadline) -> Target {
+        Target { deadline, takes_timeout: true, ..id.into() }
+    }
 }
 
 impl From<Id> for Target {
     fn from(id: Id) -> Target {
-        Target { id, first: None, priority: Priority::None, items: 0, load: None, deadline: None }
+        Target {
+            id,
+            first: None,
+            priority: Priority::None,
+            items: 0,
+            load: None,
+            deadline: None,
+            takes_timeout: false,
+        }
     }
 }
 
@@ -101,6 +117,7 @@ pub struct Pool {
     /// The number of the follower that answered the last [`call`](Pool::call).
     last_called: Mutex<Option<u64>>,
     read_began: Arc<Notify>,
+    timeout_option: TimeoutOption,
 }
 
 /// What the client remembers of its reads.
@@ -163,6 +180,7 @@ impl Pool {
             reads: Mutex::default(),
             last_called: Mutex::default(),
             read_began: Arc::default(),
+            timeout_option: TimeoutOption::default(),
         });
         tokio::spawn(watch::watch(Arc::downgrade(&pool), pool.read_began.clone()));
         tokio::spawn(run_periodically(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
@@ -246,7 +264,12 @@ impl Pool {
                 ANSWER_WITHIN
             };
             let attempt = Attempt { pool: self, region: &region, connection_kind, target, command, timeout };
-            let error = match attempt.send_to(chosen).await {
+            let outcome = match target.deadline.filter(|_| target.takes_timeout) {
+                None => attempt.send_to(chosen).await,
+                // Boxing keeps the future of every read small.
+                Some(deadline) => Box::pin(self.timeout_option.send(attempt, chosen, deadline)).await,
+            };
+            let error = match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };

@@ -72,6 +72,7 @@ pub mod tests {
             reads: Mutex::default(),
             last_called: Mutex::default(),
             read_began: Arc::default(),
+            timeout_option: TimeoutOption::default(),
         };
         let command = redis::cmd("OBJ.DEL");
         let mut write = std::pin::pin!(pool.send(ConnectionKind::Writes, 1.into(), (&command).into()));

@@ -317,6 +317,7 @@ impl Reader<'_> {
             items: part.len(),
             load,
             deadline: self.deadline,
+            takes_timeout: true,
         };
         let Answer { reply, follower } = self.pool.send_idempotent(connection_kind, target, &command).await?;
         let replies: Vec<Value> = parse(reply)?;

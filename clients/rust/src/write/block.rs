@@ -63,7 +63,7 @@ impl<'a> Block<'a> {
         let answer = self
             .client
             .pool
-            .send(ConnectionKind::Writes, Target::by(first.id, deadline), Command::Block(&commands))
+            .send(ConnectionKind::Writes, Target::of_write(first.id, deadline), Command::Block(&commands))
             .await;
         let reply = answer.map_err(|failure| final_error(failure, once, None))?.reply;
         let mut results = Vec::with_capacity(writes.len());

@@ -180,7 +180,8 @@ impl PendingWrite {
         let once = once.unwrap_or_else(random_key);
         append_options(&mut command, if_version, token);
         command.arg("ONCE").arg(&once);
-        let answer = pool.send(ConnectionKind::Writes, Target::by(id, deadline), (&command).into()).await;
+        let answer =
+            pool.send(ConnectionKind::Writes, Target::of_write(id, deadline), (&command).into()).await;
         parse(answer.map_err(|failure| final_error(failure, once, if_version))?.reply)
     }
 }

@@ -1,11 +1,11 @@
 //! Joins the writes between `MULTI` and `EXEC` into one request.
 
-use liana_model::ShardId;
 use liana_model::block::{self, Block, BlockWrite};
 use liana_model::cluster::Topology;
 use liana_model::command::{Digest, Operation};
 use liana_model::once::{KeyHash, Once, secure_hash};
 use liana_model::token::Token;
+use liana_model::{Millis, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::arguments::Priority;
@@ -58,6 +58,7 @@ pub struct BlockBuilder {
     session: Token,
     has_write_without_session: bool,
     priority: Option<Priority>,
+    timeout: Option<Millis>,
 }
 
 #[derive(serde::Serialize)]
@@ -86,7 +87,7 @@ impl BlockBuilder {
 
     /// Adds a write. After an error, the block must be dropped.
     pub fn push(&mut self, request: WriteRequest) -> Result<(), InvalidBlock> {
-        let WriteRequest { operation, place, once, session, priority, fence, watch } = request;
+        let WriteRequest { operation, place, once, session, priority, timeout, fence, watch } = request;
         let write = BlockWrite::new(operation)
             .filter(|_| fence.is_none() && watch.is_none())
             .ok_or(InvalidBlock::ForbiddenCommand)?;
@@ -99,6 +100,7 @@ impl BlockBuilder {
             None => self.has_write_without_session = true,
         }
         self.priority = self.priority.or(priority);
+        self.timeout = self.timeout.or(timeout);
         if let Some(once) = once {
             self.key_hash = Some(secure_hash(&(self.key_hash, self.writes.len(), once.key_hash)));
         }
@@ -132,6 +134,7 @@ impl BlockBuilder {
             once: once.map(|digest| Once { digest, key_hash }),
             session: Some(self.session),
             priority: self.priority,
+            timeout: self.timeout,
             fence: None,
             watch: None,
         })

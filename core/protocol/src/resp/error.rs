@@ -89,6 +89,12 @@ impl Error {
         Code::Unavailable.because(format!("{OTHER_LOAD}{load}"))
     }
 
+    /// Refuses a command for which nothing has been done, and whose client no longer waits.
+    #[cold]
+    pub fn timeout_has_passed() -> Error {
+        Code::Unavailable.because("the command's timeout passed while it waited, so it was dropped")
+    }
+
     /// The load in an encoded reply, if that is an [`Error::other_load`].
     pub fn load_named_by(reply: &[u8]) -> Option<u64> {
         let message = str::from_utf8(reply.strip_prefix(b"-UNAVAILABLE ")?).ok()?;

@@ -9,7 +9,7 @@ use liana_model::list::{Link, MAX_KEEP};
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
 use liana_model::token::Token;
-use liana_model::{Id, RegionId, TypeId, json, object};
+use liana_model::{Id, Millis, RegionId, TypeId, json, object};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
@@ -32,6 +32,8 @@ pub struct WriteRequest {
     pub session: Option<Token>,
     /// The `PRIORITY` option.
     pub priority: Option<Priority>,
+    /// The `TIMEOUT` option: for how long after its arrival the client waits.
+    pub timeout: Option<Millis>,
     /// The `FENCE` option.
     pub fence: Option<Fence>,
     /// The argument of `WATCHED`.
@@ -226,13 +228,14 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     let mut key = None;
     let mut session = None;
     let mut data_given = None;
-    let mut priority = None;
+    let (mut priority, mut timeout) = (None, None);
     let (mut fence, mut watch) = (None, None);
     let mut edit_options = EditOptions::default();
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
+            (b"TIMEOUT", _) => set_once(&mut timeout, arguments.number("the timeout")?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
             (b"WATCHED", _) => set_once(&mut watch, arguments.number("the watch")?, word)?,
             (b"FENCE", _) => set_once(&mut fence, admin::fence(arguments)?, word)?,
@@ -284,7 +287,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
         return Err(invalid(format!("this write needs format {format}; see liana upgrade finalize")));
     }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
-    Ok(WriteRequest { operation, place, once, session, priority, fence, watch })
+    Ok(WriteRequest { operation, place, once, session, priority, timeout, fence, watch })
 }
 
 /// Fails unless the write takes the options `FENCE` and `WATCHED`, if it has them.

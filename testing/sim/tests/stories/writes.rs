@@ -359,3 +359,82 @@ fn a_successor_passes_no_results_to_a_predecessor_that_has_restarted() -> Checke
     }
     Ok(())
 }
+
+#[test]
+fn a_write_that_waits_beyond_its_timeout_is_refused_and_never_made() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[NEAR.follower]);
+    cluster.run_for(2500 * MS)?;
+    cluster.clients.timeout = Some(100);
+    let hasty = send(&mut cluster, put(id, "hasty"));
+    cluster.clients.timeout = None;
+    let patient = send(&mut cluster, put(id + 1, "patient"));
+    cluster.run_for(300 * MS)?;
+    assert!(
+        cluster.clients.kept_replies[&hasty].is_some() && cluster.clients.kept_replies[&patient].is_none()
+    );
+    cluster.world.reconnect_all();
+
+    assert_eq!(cluster.reply(hasty)?.code(), Some("UNAVAILABLE"));
+    assert_eq!(cluster.reply(patient)?.code(), None);
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, get_fresh(id))?), "nil");
+    Ok(())
+}
+
+#[test]
+fn a_timeout_stops_only_the_work_that_has_not_begun() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.clients.timeout = Some(0);
+    assert_eq!(cluster.write(FAR.follower, put(id, "never"))?.code(), Some("UNAVAILABLE"));
+    assert_eq!(
+        cluster.write(FAR.follower, block([put(id, "nor"), put(id + 1, "this")]))?.code(),
+        Some("UNAVAILABLE")
+    );
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "UNAVAILABLE");
+
+    // Both of these take far longer, since they cross regions.
+    cluster.clients.timeout = Some(20);
+    save(&mut cluster, FAR.follower, put(id, "sent"))?;
+    cluster.run_for(SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "sent");
+    cluster.clients.timeout = Some(0);
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "sent");
+    Ok(())
+}
+
+/// The model checks that no refused write appears, that blocks are whole, and that a connection's writes keep their order.
+#[test]
+fn pipelines_with_timeouts_keep_every_promise_through_a_failover() -> Checked {
+    for longest in [0, 30, 300, 3000] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let [a, b, c] = ids_in_each_region(&cluster);
+        cluster.clients.allow_failures();
+        let clients = [HOME, NEAR, FAR].map(|region| cluster.connect(region.follower));
+        let mut sent = Vec::new();
+        for step in 0..240 {
+            if step == 60 {
+                cluster.world.pause(HOME.leader);
+            }
+            cluster.clients.timeout = (step % 7 > 1).then_some(step * 37 % (longest + 1));
+            let write = match step % 5 {
+                0 => block([put(a, step), put(b, step)]),
+                1 => block([put(c, step), put(a, step)]),
+                2 => put(b, step),
+                _ => put(a, step),
+            };
+            sent.push(send_on(&mut cluster, clients[step as usize % 3], write));
+            cluster.clients.timeout = Some(step % (longest + 1));
+            cluster.send_read(clients[step as usize % 3], get(a));
+            cluster.run_for(25 * MS)?;
+        }
+        cluster.clients.timeout = None;
+        cluster.world.resume(HOME.leader);
+        let replies = sent.into_iter().map(|command| cluster.reply(command)).collect::<Checked<Vec<_>>>()?;
+        assert!(replies.iter().any(|it| it.code().is_none()) && replies.iter().any(|it| it.code().is_some()));
+        cluster.await_healthy()?;
+        cluster.audit()?;
+    }
+    Ok(())
+}

@@ -16,7 +16,7 @@ use liana_client::Stopwatch;
 use liana_client::timeouts::SEND_WITHIN;
 use liana_model::access::Subject;
 use liana_model::{Id, Map, Millis};
-use liana_protocol::resp::{Code, CommandWriter, MAX_BLOCK, Outline, WriteRequest};
+use liana_protocol::resp::{Code, CommandWriter, Error, MAX_BLOCK, Outline, WriteRequest};
 
 use super::feed_reads::{BlockingRead, KEEP_NOW_FOR};
 use super::input::Step;
@@ -49,6 +49,7 @@ pub struct Draft {
     /// The id whose owner should take it.
     id: Option<Id>,
     has_key: bool,
+    timeout: Option<Millis>,
     needs_private_link: bool,
     blocking_read: Option<Box<BlockingRead>>,
     kind: Kind,
@@ -77,6 +78,8 @@ pub struct Ordered {
     pub(super) blocking_read: Option<Box<BlockingRead>>,
     tried: Tried,
     may_have_taken_effect: bool,
+    /// After this long its client no longer waits, so it is not sent again.
+    timeout: Option<Millis>,
     /// Unlike the thread's clock, this runs while the machine is suspended.
     began: Stopwatch,
 }
@@ -111,6 +114,7 @@ impl Draft {
         self.subjects.extend(access.subjects());
         self.id = self.id.or_else(|| Some(access.single()?.target.items().first()?.id));
         self.has_key |= write.once.is_some();
+        self.timeout = self.timeout.or(write.timeout);
         self.needs_private_link |= needs_private_link;
     }
 
@@ -262,7 +266,10 @@ impl Connection {
     }
 
     pub(super) fn submit(&mut self, mut draft: Draft, is_block: bool, upstream: &mut Upstream) -> Step {
-        if let Some(error) = self.intake.refusal(draft.kind == Kind::Query) {
+        let is_late = draft.timeout.is_some_and(|timeout| upstream.now - self.intake.arrived_at >= timeout);
+        if let Some(error) =
+            is_late.then(Error::timeout_has_passed).or_else(|| self.intake.refusal(draft.kind == Kind::Query))
+        {
             self.refuse(&error, upstream);
             return Step::Taken;
         }
@@ -290,6 +297,7 @@ impl Connection {
             blocking_read: draft.blocking_read,
             tried: Tried::new(),
             may_have_taken_effect: false,
+            timeout: draft.timeout,
             began: Stopwatch::start(),
         };
         // The follower that took the last write is the likeliest to have all of the connection's writes in its feed.
@@ -402,6 +410,7 @@ impl Connection {
                 && age > KEEP_NOW_FOR
                 && self.own_writes.unanswered.range(..number).next().is_none();
             if is_early
+                && command.timeout.is_none_or(|timeout| age < timeout)
                 && !could_skip_changes
                 && !could_apply_twice
                 && !self.order.is_overtaken(number, command)

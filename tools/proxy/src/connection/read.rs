@@ -39,6 +39,8 @@ pub struct Read {
     pub may_cross_regions: bool,
     /// The client prefers a refusal to a late answer.
     pub has_priority: bool,
+    /// From then on its client no longer waits, so no further attempt is made.
+    pub awaited_until: Millis,
     /// It names a link type that a follower may not know.
     pub is_private: bool,
     /// Its pipeline has outrun the [pacing](super::pacing).
@@ -133,6 +135,7 @@ impl Read {
             sees_own_writes: freshness.session.is_none(),
             may_cross_regions: freshness.fresh || freshness.max_age.is_some_and(is_short),
             has_priority: request.priority.is_some(),
+            awaited_until: Millis::MAX,
             is_private,
             is_unpaced: false,
             was_stuck: false,

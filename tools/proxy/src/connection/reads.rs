@@ -2,7 +2,7 @@
 
 use liana_client::timeouts::READ_TIMEOUT;
 use liana_model::Millis;
-use liana_protocol::resp::{Code, ReadRequest, Reply, ReplyReader};
+use liana_protocol::resp::{Code, Error, ReadRequest, Reply, ReplyReader};
 
 use super::input::{MAX_BYTES, Step};
 use super::queue::{DEADLINE, Queue, State};
@@ -77,6 +77,8 @@ impl Connection {
         let mut read = Read::new(words, request, is_private);
         read.is_unpaced = !is_private && self.outruns_pacing(upstream);
         read.own_load = read.own_load.or(self.pinned_load);
+        read.awaited_until =
+            request.timeout.map_or(Millis::MAX, |timeout| self.intake.arrived_at.saturating_add(timeout));
         self.window.parts += read.parts.len();
         let (bytes, is_blocked) =
             (read.bytes(), read.sees_own_writes && !self.own_writes.unanswered.is_empty());
@@ -116,6 +118,9 @@ impl Connection {
     }
 
     pub(super) fn send_first_attempt(&mut self, number: u64, at: usize, upstream: &mut Upstream) {
+        if read_of(&mut self.queue, number).awaited_until <= upstream.now {
+            return self.fail_part(number, at, &encoded(&Error::timeout_has_passed()), upstream);
+        }
         // A thread that is not busy cannot overload the owner of a hot id.
         let spreads = upstream.gathering.is_busy();
         let (part, followers) = (&read_of(&mut self.queue, number).parts[at], &upstream.followers);
@@ -163,6 +168,7 @@ impl Connection {
         let Some((read, at)) = unanswered(&mut self.queue, waiter) else { return };
         let part = &read.parts[at];
         if !read.may_cross_regions
+            && upstream.now < read.awaited_until
             && part.tried.last() == Some(&(late as u16))
             && let Some(second) = upstream.followers.choose_better(part.id, &part.tried)
             && !upstream.followers.is_avoided(second)
@@ -265,8 +271,9 @@ impl Connection {
         let accepts_refusal =
             is_shed && (read.has_priority || followers.are_others_shedding(follower, upstream.now));
         let is_tied = read.is_private && self.private_link.is_some();
-        let Some(next) =
-            followers.choose_better(part.id, &part.tried).filter(|_| !accepts_refusal && !is_tied)
+        let Some(next) = followers
+            .choose_better(part.id, &part.tried)
+            .filter(|_| !accepts_refusal && !is_tied && upstream.now < read.awaited_until)
         else {
             return false;
         };
@@ -283,7 +290,11 @@ impl Connection {
         if part.attempts_in_flight > 0 {
             return;
         }
-        let Some(next) = upstream.followers.choose(part.id, None, &part.tried) else {
+        let Some(next) = upstream
+            .followers
+            .choose(part.id, None, &part.tried)
+            .filter(|_| upstream.now < read.awaited_until)
+        else {
             return self.fail_part(waiter.number, at, &unreachable_follower(reason), upstream);
         };
         upstream.metrics.retries.inc();
@@ -301,6 +312,7 @@ impl Connection {
                 self.fail_part(number, at, &unreachable_follower("it has not answered in time"), upstream);
             } else if let (1, Some(&last)) = (part.attempts_in_flight, part.tried.last())
                 && !read.is_private
+                && upstream.now < read.awaited_until
                 && upstream.now >= part.last_sent_at + ASK_ANOTHER_AFTER
                 && !followers.are_others_shedding(last.into(), upstream.now)
                 && let Some(next) = followers.choose_better(part.id, &part.tried)

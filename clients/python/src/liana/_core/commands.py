@@ -65,7 +65,14 @@ def _route(region: Region, commands: list[Command], attempts: Attempts) -> list[
     shares = region.divide([command.id for command in commands], attempts)
     addresses = {at: address for address, share in shares.items() for at in share}
     return [
-        Request(addresses[at], it.kind, it.words, queued=it.queued, grace=it.grace)
+        Request(
+            addresses[at],
+            it.kind,
+            it.words,
+            queued=it.queued,
+            takes_timeout=it.once is not None,
+            grace=it.grace,
+        )
         for at, it in enumerate(commands)
     ]
 

@@ -156,7 +156,7 @@ class Reads:
         choose_second = None
         if kind == "read":
             choose_second = partial(self._choose_second, queries[share[0]].id, len(share))
-        return Request(address, kind, tuple(words), choose_second)
+        return Request(address, kind, tuple(words), choose_second, takes_timeout=True)
 
     def _choose_second(self, first_id: int, items: int, late: str) -> str | None:
         second = self._region.second_choice(first_id, late)

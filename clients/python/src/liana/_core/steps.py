@@ -33,6 +33,8 @@ class Request:
     queued: Sequence[Words] = ()
     # The region that the follower must be in. An address can move, and a ONCE key is good in one region only.
     region: str | None = None
+    # Whether the command, or else the first write of its block, takes the option TIMEOUT.
+    takes_timeout: bool = False
     # If the call's deadline passes, the request is still sent, and gets this many seconds more.
     grace: float = 0
     # The runner sets this to where the outcome came from.

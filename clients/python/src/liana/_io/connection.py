@@ -63,11 +63,11 @@ def encode_request(request: Request) -> bytes:
 class Call:
     """A request, which may be sent on several connections. The first answer wins, or else the last error."""
 
-    __slots__ = ("attempts", "command", "job", "place", "request", "was_sent")
+    __slots__ = ("attempts", "command", "has_timeout", "job", "place", "request", "was_sent")
 
     def __init__(self, request: Request, job: "Job[Any]", place: int) -> None:
         self.request, self.job, self.place = request, job, place
-        self.command, self.attempts, self.was_sent = b"", 0, False
+        self.command, self.attempts, self.was_sent, self.has_timeout = b"", 0, False, False
 
 
 class Attempt:

@@ -124,6 +124,9 @@ class Job(Generic[T]):
         self._end_step(HungUp)
 
     def settle(self, call: Call, outcome: Outcome, origin: Origin) -> None:
+        if call.has_timeout and self._pool.timeouts.note_refusal(outcome):
+            call.was_sent = call.has_timeout = False
+            return self._pool.send([call])
         self._outcomes[call.place] = outcome
         call.request.answered_by = origin
         self._missing -= 1

@@ -13,6 +13,7 @@ from .connection import Call, Connection, encode_request
 from .job import Job
 from .loop import Cancellable, Loop
 from .settings import Settings
+from .timeouts import Timeouts
 
 _numbers = itertools.count(1)
 
@@ -22,6 +23,7 @@ class Pool:
 
     def __init__(self, loop: Loop, pools: "Pools") -> None:
         self.loop, self.settings, self.plan_lock = loop, pools.settings, pools.plan_lock
+        self.timeouts = Timeouts()
         self.jobs: set[Job[Any]] = set()
         self.turns: dict[object, deque[Job[Any]]] = {}
         self._pools, self._roster = pools, pools.roster
@@ -38,7 +40,9 @@ class Pool:
             try:
                 if self._pools.is_closed:
                     raise InvalidCommand("the client is closed")
-                call.command = encode_request(request)
+                deadline = call.job.deadline
+                timed = request if deadline is None else self.timeouts.added_to(request, deadline)
+                call.command, call.has_timeout = encode_request(timed), timed is not request
             except InvalidCommand as error:
                 call.job.settle(call, error, request.origin)
             else:

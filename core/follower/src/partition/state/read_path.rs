@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use liana_health::Stage;
 use liana_model::list::List;
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::resp::Code;
+use liana_protocol::resp::{Code, Error};
 
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
@@ -35,6 +35,9 @@ impl PartitionState {
     /// The first step of every read, and the step to which it returns after any wait: asks the [gate], and does as it says.
     #[inline]
     pub(super) fn read(&mut self, mut read: Box<ReadJob>, view: &PartitionView) {
+        if read.awaited_until <= self.context.now.steady {
+            return read.fail(&Error::timeout_has_passed(), &mut self.context);
+        }
         let facts = self.context.facts(read.shard, read.key, view);
         if let Some(seen) = gate::seen_before_fallback(&read.demand, &facts) {
             read.demand.seen = seen;

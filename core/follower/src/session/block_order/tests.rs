@@ -54,6 +54,7 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         once: None,
         session: None,
         priority: None,
+        timeout: None,
         fence: None,
         watch: None,
     });

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_follower::ClientId;
 use liana_model::command::Operation;
-use liana_model::{NodeId, ShardId};
+use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::resp::{CommandBuilder, Value as Reply};
 
 use super::command::{Options, Read, words_of_write};
@@ -60,6 +60,8 @@ pub struct Clients {
     pub counts: Counts,
     /// The commands whose replies a scenario wants to read, each with its reply once that has arrived.
     pub kept_replies: BTreeMap<CommandId, Option<Reply>>,
+    /// The `TIMEOUT` option of the reads and writes that are sent from now on. Failures must be allowed too.
+    pub timeout: Option<Millis>,
     connections: BTreeMap<ClientId, Connection>,
     /// For each block with a key, the shards by way of which any of its attempts may have been sent.
     paths: BTreeMap<WriteId, BTreeSet<ShardId>>,
@@ -143,7 +145,8 @@ impl Clients {
     /// Sends a read, and records what its reply must satisfy.
     pub fn read(&mut self, client: ClientId, read: Read, world: &mut World, model: &Model) -> CommandId {
         let token = read.options.session.map(|user| self.observations.sessions[user].token().0);
-        let words = read.words(token.as_deref());
+        let mut words = read.words(token.as_deref());
+        words.option("TIMEOUT", self.timeout);
         let shards: Vec<_> = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id)).collect();
         let must_succeed = if shards.iter().any(|shard| model.data_loss.excused.contains(shard)) {
             None
@@ -211,6 +214,7 @@ impl Clients {
                 // A key on any one write covers the whole block.
                 let has_key = index == id % block.0.len();
                 words.option("ONCE", if has_key { once } else { None }).option("SESSION", token.as_ref());
+                words.option("TIMEOUT", self.timeout.filter(|_| has_key));
                 self.send(client, &words, Command::Queued, None, world);
             }
             let mut words = CommandBuilder::default();
@@ -218,7 +222,7 @@ impl Clients {
             words
         } else {
             let mut words = words_of_write(&write.operation);
-            words.option("ONCE", once).option("SESSION", token);
+            words.option("ONCE", once).option("SESSION", token).option("TIMEOUT", self.timeout);
             words
         };
         let (shards, may_need_any) = shards_needed(&write.operation, world.topology());

@@ -1,6 +1,6 @@
 """The plan of a batch of reads: each follower is sent its share, retried until every answer is valid."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
@@ -55,26 +55,34 @@ class Reads:
             words = options if load is None else (*options, b"LOAD", load)
             by_follower = self._region.divide([query.id for query in waiting], attempts, ahead)
             whole = by_follower.items() if len(waiting) <= MAX_ITEMS else split(waiting, by_follower)
-            shares = [(to, *part) for to, share in whole for part in self._by_demand(waiting, share).items()]
-            requests = [self._request(to, waiting, share, kind, words, up_to) for to, up_to, share in shares]
+            shares, requests = [], []
+            for to, positions_there in whole:
+                for up_to, share in (
+                    self._by_demand(waiting, positions_there) if self._floors else [(0, positions_there)]
+                ):
+                    shares.append((up_to, share))
+                    requests.append(self._request(to, waiting, share, kind, words, up_to))
             before = [self._versions.known(query.item) for query in waiting] if FRESH in options else None
             outcomes = yield from self._region.send(requests)
 
             again: list[int] = []
             failure = ahead = None
             has_discarded = False
-            for (_, up_to, share), request, outcome in zip(shares, requests, outcomes, strict=True):
+            for (up_to, share), request, outcome in zip(shares, requests, outcomes, strict=True):
+                origin = request.origin
                 if error := error_in(outcome):
                     again += share
                     if (named := _load_named_by(error)) and named > (load or 0):
                         self._region.load = named
                     else:
-                        attempts.failed_at(request.origin.address, error)
+                        attempts.failed_at(origin.address, error)
                         failure = error
-                elif newer := self._admit(waiting, share, outcome, request.origin, before):
+                elif newer := self._admit(waiting, share, outcome, origin, before):
                     ahead, again, has_discarded = newer, again + share, True
                 # This comes second, since the table may just have forgotten one of these very items.
-                elif not (before or self._meets_floors(waiting, share, outcome, request.origin, up_to)):
+                elif self._floors and not (
+                    before or self._meets_floors(waiting, share, outcome, origin, up_to)
+                ):
                     again, has_discarded = again + share, True
                 else:
                     for number, at in enumerate(share):
@@ -122,20 +130,18 @@ class Reads:
             error = Unavailable(f"an item with over {MAX_ITEMS} queries kept changing while they were read")
             yield _pause_after(error, fails_if_shed, attempts)
 
-    def _by_demand(self, queries: Sequence[Query[Any]], share: list[int]) -> dict[int, list[int]]:
+    def _by_demand(self, queries: Sequence[Query[Any]], share: list[int]) -> Iterable[tuple[int, list[int]]]:
         """Divides a share by its UPTO option, which would make the queries of other shards wait."""
-        if not self._floors:
-            return {0: share}
         parts: dict[int, list[int]] = {}
         for at in share:
             parts.setdefault(self._floors.demand(slot_of(queries[at].id)), []).append(at)
-        return parts
+        return parts.items()
 
     def _meets_floors(
         self, queries: Sequence[Query[Any]], share: list[int], replies: list[Any], origin: Origin, up_to: int
     ) -> bool:
         is_met = True
-        for number, at in enumerate(share if self._floors else ()):
+        for number, at in enumerate(share):
             version = replies[number][0] if replies[number] else 0
             is_met &= self._floors.admit(slot_of(queries[at].id), max(version, up_to), origin)
         return is_met

@@ -63,9 +63,9 @@ class Region:
         for position, id in enumerate(ids):
             if not isinstance(id, int):
                 raise InvalidCommand(f"an id must be an int, not {id!r}")
-            if id not in chosen:
-                chosen[id] = shares.setdefault(self._router.choose(id, usable), [])
-            chosen[id].append(position)
+            if (share := chosen.get(id)) is None:
+                chosen[id] = share = shares.setdefault(self._router.choose(id, usable), [])
+            share.append(position)
         return shares
 
     def second_choice(self, id: int, late: str) -> str | None:

@@ -4,6 +4,7 @@ import random
 from binascii import crc_hqx
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from functools import lru_cache
 
 _WORD = 2**64 - 1
 _SLOTS = 16384
@@ -70,6 +71,8 @@ class Router:
         self._hot = {id: 1 + count // _HOT for id, count in Counter(asked).items() if count >= _HOT}
 
 
+# Popular ids are most of the reads, and a hit costs less than the call.
+@lru_cache(4096)
 def slot_of(id: int) -> int:
     return crc_hqx(b"%d" % id, 0) % _SLOTS
 

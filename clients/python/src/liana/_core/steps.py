@@ -93,6 +93,7 @@ Plan = Generator[PlanStep, list[Outcome], T]
 def error_in(outcome: Outcome) -> LianaError | None:
     """Finds an error in a reply. READ puts the error of a single item among the other items' answers."""
     for item in outcome if type(outcome) is list else (outcome,):
-        if isinstance(item, LianaError):
+        # Nearly every item is a list, and this test is faster.
+        if type(item) is not list and isinstance(item, LianaError):
             return item
     return None

@@ -63,7 +63,9 @@ class Versions:
         self, item: Hashable, version: int | None, origin: Origin, is_absent: bool = False
     ) -> Origin | None:
         """Records an answer. If it may be older than an earlier answer, returns that answer's origin."""
-        now = known, first_origin, inherited = self.known(item)
+        # This runs for every answer, and most items have never been seen absent.
+        now = self.known(item) if item in self._absent else self._known.get(item, _UNKNOWN)
+        known, first_origin, inherited = now
         state = (known and known | _ABSENT_AFTER) if version is None else 4 * version + is_absent * _ABSENT_AT
         if state == known:
             return None

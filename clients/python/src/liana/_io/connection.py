@@ -3,7 +3,7 @@
 import time
 from collections import deque
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, Any
 
 import hiredis
 
@@ -35,19 +35,31 @@ OPTIONS = (("CLIENT", "ABSENCES"), ("CLIENT", "UNORDERED"))
 
 
 def encode(words: Words) -> bytes:
-    # hiredis crashes on a number that is too long for Python to print, and ignores a view's stride.
-    for word in words:
-        if isinstance(word, int):
-            if word.bit_length() > 64:
-                raise InvalidCommand("a number is over 64 bits")
-        elif isinstance(word, memoryview) and not word.c_contiguous:
-            raise InvalidCommand("a memoryview must be contiguous")
-    # It also crashes if a signal handler raises while it prints a number.
-    words = tuple([repr(word) if isinstance(word, int) else word for word in words])
+    # hiredis crashes if a signal handler raises while it prints a number. The common words take no call.
+    printed: Any = [
+        word
+        if type(word) is str
+        else f"{word}"
+        if type(word) is int and 0 <= word < 1 << 64
+        else _checked(word)
+        for word in words
+    ]
     try:
-        return cast(bytes, hiredis.pack_command(cast(Any, words)))
+        command: bytes = hiredis.pack_command(tuple(printed))
     except (TypeError, ValueError, BufferError) as error:
         raise InvalidCommand(f"arguments must be bytes, text or numbers: {error}") from None
+    return command
+
+
+def _checked(word: object) -> object:
+    """hiredis crashes on a number that is too long for Python to print, and ignores a view's stride."""
+    if isinstance(word, int):
+        if word.bit_length() > 64:
+            raise InvalidCommand("a number is over 64 bits")
+        return repr(word)
+    if isinstance(word, memoryview) and not word.c_contiguous:
+        raise InvalidCommand("a memoryview must be contiguous")
+    return word
 
 
 def encode_request(request: Request) -> bytes:

@@ -25,11 +25,12 @@ class PerProcess(Generic[T]):
         self._values: dict[_Process, T] = {}
 
     def get(self) -> T:
-        process = this_process()
-        if process not in self._values:
-            with self._locks.setdefault(process, RLock()):
-                if process not in self._values:
-                    self._values[process] = self._make()
+        process = os.getpid(), _forks
+        if (value := self._values.get(process)) is not None:
+            return value
+        with self._locks.setdefault(process, RLock()):
+            if process not in self._values:
+                self._values[process] = self._make()
         return self._values[process]
 
     def made(self) -> T | None:

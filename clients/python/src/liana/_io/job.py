@@ -4,6 +4,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
+from itertools import count, repeat
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple
 
 from .._core.steps import Background, CutShort, HungUp, Origin, Outcome, Pause, Plan, Request, T
@@ -45,40 +46,45 @@ def within(timeout: float | None, turn: object = None, outlives_deadline: bool =
 class Job(Generic[T]):
     """Its caller calls `advance` until that is true, and waits for `on_ready` in between."""
 
-    _pool: "Pool"
-    # Most jobs never change these.
-    _has_started = _has_begun = _has_ended = _is_late = _is_stepping = False
-    _error: BaseException | None = None
-    _alarm: Cancellable | None = None
-    _timer: Cancellable | None = None
-    _on_end: Callable[[], None] | None = None
-    # What was sent and then cut short cannot be called back, so the job keeps its turn until that ends.
-    _stragglers: set[Call] | None = None
-    has_caller = True
-    on_ready: Callable[[], object] = staticmethod(do_nothing)
-    # Any thread may clear this, and the job then does not begin.
-    is_wanted = True
+    # Every call makes a job, so its attributes must be fast.
+    __slots__ = """
+        _alarm _calls _error _has_begun _has_ended _has_started _is_late _is_stepping _missing _on_end
+        _outcomes _outlives_deadline _plan _pool _stragglers _timer _turn _value
+        deadline has_caller is_ready is_wanted on_ready
+    """.split()
 
     def __init__(self, plan: Plan[T], terms: Terms = ANY_TIME) -> None:
-        self.is_ready = True
+        self.on_ready: Callable[[], object] = do_nothing
+        self.is_ready = self.has_caller = True
+        # Any thread may clear this, and a job that waits for its turn then does not begin.
+        self.is_wanted = True
         self._plan = plan
         self.deadline, self._turn, self._outlives_deadline = terms
+        self._has_started = self._has_begun = self._has_ended = self._is_late = self._is_stepping = False
         self._calls: Sequence[Call] = ()
         self._outcomes: Any = None
         self._missing = 0
         self._value: Any = None
+        self._error: BaseException | None = None
+        self._alarm: Cancellable | None = None
+        self._timer: Cancellable | None = None
+        self._on_end: Callable[[], None] | None = None
+        # What was sent and then cut short cannot be called back, so the job keeps its turn until that ends.
+        self._stragglers: set[Call] | None = None
 
     def start(self, pool: "Pool") -> None:
         self._pool, self._has_started = pool, True
         pool.jobs.add(self)
-        if self._turn is not None:
+        if self._turn is None:
+            self._has_begun = True
+        else:
             pool.turns.setdefault(self._turn, deque()).append(self)
         if self.deadline is not None:
             self._set_alarm(self.deadline)
 
     def advance(self) -> bool:
         """Takes steps until it must wait. Returns whether the caller can have the `result`."""
-        return not self.has_caller or self._take_steps()
+        return not self.has_caller or (self._take_steps() if self.is_ready else self._has_ended)
 
     def result(self) -> T:
         if not self.has_caller:
@@ -165,7 +171,7 @@ class Job(Generic[T]):
         if not self.is_wanted:
             self.drop()
         # A plan that is out of time sends nothing, so it needs no turn.
-        elif self._turn is None or self._pool.turns[self._turn][0] is self or self._is_out_of_time():
+        elif self._pool.turns[self._turn][0] is self or self._is_out_of_time():
             self._has_begun = True
         else:
             self.is_ready = False
@@ -173,7 +179,7 @@ class Job(Generic[T]):
 
     def _send(self, requests: list[Request]) -> None:
         self._outcomes, self._missing = [None] * len(requests), len(requests)
-        self._calls = calls = [Call(request, self, place) for place, request in enumerate(requests)]
+        self._calls = calls = list(map(Call, requests, repeat(self), count()))
         if self.deadline is not None and self._is_out_of_time():
             self._cut_short()
         if not self.is_ready:
@@ -243,14 +249,17 @@ class Job(Generic[T]):
         if self._alarm:
             self._alarm.cancel()
             self._alarm = None
-        self._release()
+        if self._turn is None:
+            self._pool.jobs.discard(self)
+        else:
+            self._release()
         if self._on_end:
             self._on_end()
 
     def _release(self) -> None:
         if self._stragglers:
             return
-        if self._turn is not None and (jobs := self._pool.turns.get(self._turn)) is not None:
+        if (jobs := self._pool.turns.get(self._turn)) is not None:
             if self in jobs:
                 jobs.remove(self)
             if not jobs:

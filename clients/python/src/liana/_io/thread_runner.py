@@ -11,6 +11,7 @@ whoever takes the lock next makes the pool start afresh, with every job that it 
 
 import threading
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from .._core.steps import T
@@ -75,7 +76,7 @@ class ThreadRunner:
     def _start(self, job: Job[Any]) -> None:
         if not self._poller:
             self._loop.catch_up()
-        job.on_ready = lambda: self._wake(job)
+        job.on_ready = partial(self._wake, job)
         job.start(self._pool)
 
     def _advance(self, job: Job[Any]) -> bool:

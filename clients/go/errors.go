@@ -1,6 +1,7 @@
 package liana
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -75,7 +76,12 @@ func refusalIn(err error) *Error {
 			return &Error{Code: ErrInvalidToken, Message: message}
 		}
 		return &Error{Code: ErrInvalid, Message: message}
-	case ErrConflict, ErrUnavailable, ErrOverloaded, ErrUnknown, ErrNoAuth, ErrWrongPassword, ErrNoPermission:
+	case ErrUnavailable:
+		if strings.HasPrefix(message, "the command's timeout passed") {
+			return &Error{Code: ErrCutShort, Message: message, cause: context.DeadlineExceeded}
+		}
+		return &Error{Code: code, Message: message}
+	case ErrConflict, ErrOverloaded, ErrUnknown, ErrNoAuth, ErrWrongPassword, ErrNoPermission:
 		return &Error{Code: code, Message: message}
 	}
 	return &Error{Code: ErrProtocol, Message: reply.Error()}

@@ -55,6 +55,7 @@ impl Error {
         match code {
             "ERR" | "EXECABORT" => Error::Invalid(message),
             "CONFLICT" => Error::Conflict(message),
+            "UNAVAILABLE" if message.starts_with("the command's timeout passed") => Error::TimedOut(message),
             "UNAVAILABLE" => Error::Unavailable(message),
             "OVERLOADED" => Error::Overloaded(message),
             "UNKNOWN" => Error::Unknown { reason: message, once: String::new() },

@@ -103,6 +103,8 @@ export function errorFor(line: string): LianaError {
   // A bad token has no code of its own, but it comes from a cookie, so an app must tell it from a bug.
   if (code === "ERR" && /^(the session token|joined session tokens)/.test(message))
     return new InvalidToken(message);
+  if (code === "UNAVAILABLE" && message.startsWith("the command's timeout passed"))
+    return new TimedOut(message, false, undefined);
   const Kind = BY_CODE[code];
   return Kind ? new Kind(message) : new LianaError(line);
 }

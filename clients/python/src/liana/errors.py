@@ -78,6 +78,8 @@ def error_for(code: str, message: str) -> LianaError:
     # A bad token has no code of its own, but it comes from a cookie, so an app must tell it from a bug.
     if code == "ERR" and message.startswith(("the session token", "joined session tokens")):
         return InvalidToken(message)
+    if code == "UNAVAILABLE" and message.startswith("the command's timeout passed"):
+        return TimedOut(message)
     if code == "EXECABORT":
         return InvalidCommand(message)
     return _BY_CODE.get(code, LianaError)(message)

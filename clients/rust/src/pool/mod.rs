@@ -277,8 +277,9 @@ impl Pool {
             let others_have_room = || has_alternative && !region.has_others_shedding(chosen);
             let accepts_refusal =
                 matches!(error, Error::Overloaded(_)) && !target.priority.allows_retry(others_have_room);
-            let is_final =
-                !error.is_transient() || (target.load.is_some() && error.named_load() > target.load);
+            let is_final = !error.is_transient()
+                || matches!(error, Error::TimedOut(_))
+                || (target.load.is_some() && error.named_load() > target.load);
             let now = Instant::now();
             if !is_final && target.deadline.is_some_and(|deadline| now >= deadline) {
                 return Err(Failure { error: timed_out(error), has_unknown_attempt });

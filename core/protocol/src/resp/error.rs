@@ -89,7 +89,7 @@ impl Error {
         Code::Unavailable.because(format!("{OTHER_LOAD}{load}"))
     }
 
-    /// Refuses a command for which nothing has been done, and whose client no longer waits.
+    /// Refuses a command for which nothing has been done, and whose client no longer waits. The clients know it by its first words.
     #[cold]
     pub fn timeout_has_passed() -> Error {
         Code::Unavailable.because("the command's timeout passed while it waited, so it was dropped")

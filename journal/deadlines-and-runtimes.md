@@ -39,8 +39,6 @@ What we had not foreseen:
 | Race a new connection against any silent one | A follower stops reading a connection to slow its writes, and this would defeat that. |
 | **After a second of idleness, a read goes ahead and a write waits for one reply. Silence for five ticks and two round trips replaces the connection.** | Nothing is in flight, so a wrong guess costs only a handshake. A write on a healthy idle connection pays one round trip within the region. |
 
-FIGURES
-
 A reset at the first use counts the same, or a client would back off through every follower in turn. The proxy also closes its other idle links, since a command has only four attempts.
 In Rust, the pool's own pings at first ended the idleness, and hid a connection that died just after one. The scripted cases found that.
 
@@ -51,6 +49,4 @@ We did not shorten a read's own deadline. Overload control and the choice betwee
 
 A client cannot ask beforehand whether the option is known, since an older proxy passes on a newer follower's `INFO`. So it tries, and an `ERR` that names the option costs one round trip a minute. We have not measured what the option saves under overload.
 
-## What a call without a deadline costs
-
-SPEED
+Our first version let a follower's refusal arrive just before the caller's own deadline, since followers count whole milliseconds. A client took that for a follower that was cut off. The test with hasty callers found it.

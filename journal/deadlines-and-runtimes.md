@@ -39,6 +39,15 @@ What we had not foreseen:
 | Race a new connection against any silent one | A follower stops reading a connection to slow its writes, and this would defeat that. |
 | **After a second of idleness, a read goes ahead and a write waits for one reply. Silence for five ticks and two round trips replaces the connection.** | Nothing is in flight, so a wrong guess costs only a handshake. A write on a healthy idle connection pays one round trip within the region. |
 
+We froze each client for 2 s, in front of four followers, and dropped its connections' packets with `nft`. These are the first read and the first write, in either order, over three runs of each order:
+
+| Client | Read | Write |
+|---|---|---|
+| Python, blocking and asyncio | 28 to 33 ms | 30 to 37 ms |
+| TypeScript | 28 to 34 ms | 32 to 40 ms |
+| Rust | 31 to 34 ms | 35 to 38 ms |
+| The proxy | At most 34 ms; 6.2 s before, in one run | At most 37 ms; 9.7 s before, with the Go client's retries |
+
 A reset at the first use counts the same, or a client would back off through every follower in turn. The proxy also closes its other idle links, since a command has only four attempts.
 In Rust, the pool's own pings at first ended the idleness, and hid a connection that died just after one. The scripted cases found that.
 
@@ -50,3 +59,22 @@ We did not shorten a read's own deadline. Overload control and the choice betwee
 A client cannot ask beforehand whether the option is known, since an older proxy passes on a newer follower's `INFO`. So it tries, and an `ERR` that names the option costs one round trip a minute. We have not measured what the option saves under overload.
 
 Our first version let a follower's refusal arrive just before the caller's own deadline, since followers count whole milliseconds. A client took that for a follower that was cut off. The test with hasty callers found it.
+
+## What a call without a deadline costs
+
+The old and the new client alternated in slices of 0.1 s or less against one standalone server, on a busy machine. A read has three objects, of which a few are far more popular than the rest. Each cell is one run's new rate over the old one.
+
+| Callers | Reads | Writes |
+|---|---|---|
+| Python, the main thread | 102%, 97%, 101% | |
+| Python, one other thread | 92%, 103%, 98% | |
+| Python, 16 threads | 103%, 106%, 109% | 100%, 104%, 103% |
+| asyncio, one task | 101%, **94%, 95%** | |
+| asyncio, 32 tasks | **97%, 88%, 94%** | 130%, 119%, 121% |
+| gevent, one greenlet | **97%, 97%, 93%** | |
+| gevent, 32 greenlets | 238%, 242%, 240% | |
+| TypeScript, one caller | 99%, 101%, 101% | |
+| TypeScript, 32 callers | 94%, 96%, 101% | |
+
+A job at first cost a read about 6 µs, or 12% with 32 tasks. Printing a command's words in one pass and giving the job slots won back about half. Fewer calls and lists in the read's plan then brought it to 215,000 instructions under Valgrind, against the old 216,000.
+We had expected the time to follow, and for asyncio it has not quite. Its writes gained because each no longer has a task of its own.

@@ -14,6 +14,11 @@ Memory normally knows that, so the row that each page of a restarted shard used 
 
 None of the others was built, and their costs are counted, not measured.
 
+**Cost.** One build served one shard in each format, alternately and three times, on a busy machine. A row with one empty put grew from 27.3 to 34.3 bytes, and an entry of a pipeline stayed at 8.9.
+A Python consumer read 191,000 to 194,000 entries a second in format 12, and 170,000 to 191,000 in format 13, where its ids are 15 characters longer. Python was the limit. A client's cursor grows by half.
+
+**Result.** The reproduction, which now takes its ids from the feed, still shows 79 of 300 at d8c3579b, and none here.
+
 **Made-up positions.** A position whose `SEQ` is 0 has not come from a shard in format 13, so it cannot be a lost id, and is accepted.
 That gives something up. A consumer could make `VERSION-0` from a write's reply, and that was the change's id. If that write is then lost with no witness, the position used to be refused, and now passes.
 No node can tell it from a seek by time. Such a position lives only until the consumer's first entry, while the refusal met everybody who sought by time on a server that had ever restarted. So the documents now say to save only what the feed has given.

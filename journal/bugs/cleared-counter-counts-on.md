@@ -14,5 +14,6 @@ The feed has one `link` with the new count, and no `unlink` before it, so restor
 **Why not wait.** Refusing or holding the increment until the purge has passed needs no format. But a purge of a long list takes minutes, and a delivered part of a block cannot be refused.
 
 **Cost.** One lookup in memory for each increment, and one more read of the link while its list is being purged.
+A Python client made about 23,000 increments a second in a cleared list of 100,000 links, in either format, and was itself the limit. In the first trial, 300 of 300 counters now give 1, where 99 did.
 
 **Tests.** The stories `a_counter_that_a_clear_a_purge_or_an_expiry_has_yet_to_delete_starts_again` and the two after it, `a_late_increment_starts_a_counter_again_that_the_view_has_yet_to_clear`, and `a_counter_that_was_started_again_is_restored_and_undone_as_any_other_write`.

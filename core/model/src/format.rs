@@ -144,9 +144,19 @@ impl fmt::Display for Formats {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive, Topology};
 
     fn range(text: &str) -> Formats {
         Formats::parse(text).unwrap()
+    }
+
+    #[test]
+    fn a_migrated_config_can_be_edited_before_it_names_its_new_format() {
+        let spec = ClusterSpec { format: Format::FLEET, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
+        let config = Topology::new(spec).unwrap();
+        let moved = NodeSpec { http: "elsewhere:1".into(), ..config.node(0).clone() };
+        let edited = config.edited(&[Edit::Add(moved)]).unwrap().unwrap();
+        assert_eq!((edited.format(), edited.changes().former_addresses.len()), (Format::STRICT, 1));
     }
 
     #[test]

@@ -49,10 +49,8 @@ impl ProofFile {
 
     /// The proof that an earlier process has left since the machine booted.
     pub fn read(&self) -> Option<Vec<u8>> {
-        // The release of format 11 writes no such file.
-        if let Ok(earlier) = fs::read(self.path.with_extension("booted"))
-            && time_of_boot().saturating_sub(u64::from_le_bytes(earlier.try_into().ok()?)) > LONG_STEP_MS
-        {
+        let earlier = fs::read(self.path.with_extension("booted")).ok()?;
+        if time_of_boot().saturating_sub(u64::from_le_bytes(earlier.try_into().ok()?)) > LONG_STEP_MS {
             return None;
         }
         fs::read(&self.path).ok()?.strip_prefix(&self.boot_id[..]).map(<[u8]>::to_vec)

@@ -71,7 +71,6 @@ struct Replica {
     is_leaving: bool,
     #[serde(default)]
     is_closed_for_load: bool,
-    /// A leader of the previous release names no load.
     load: Option<u64>,
 }
 
@@ -231,7 +230,7 @@ fn confirm_leader(reports: &str, cluster_id: &str, name: &str, shards: Shard, lo
     // The catalog stays open, and a replica that has moved away never catches up.
     for replica in report.replicas.iter().filter(|it| it.shard < shards && (it.may_answer || !it.is_leaving))
     {
-        let is_closed = replica.is_closed_for_load && replica.load.is_none_or(|its| its == load);
+        let is_closed = replica.is_closed_for_load && replica.load == Some(load);
         ensure!(is_closed, Running(format!("its replica of shard {} is behind", replica.shard)));
     }
     Ok(())

@@ -26,18 +26,11 @@ pub struct Entry {
 
 /// Returns the next entries of every shard that has any, or none after a short wait.
 pub async fn read(cluster: &Cluster, positions: &[StampedId]) -> Result<Vec<Entry>> {
-    let ask = async |option: Option<&str>| {
-        let mut command = cmd("XREAD");
-        command.arg(option).arg("BLOCK").arg(BLOCK_MS).arg("STREAMS");
-        command.arg(cluster.shards.clone().map(stream_name).collect::<Vec<_>>());
-        command.arg(positions.iter().map(StampedId::to_string).collect::<Vec<_>>());
-        cluster.client.call(&command).await
-    };
-    let streams: Option<BTreeMap<String, Vec<Value>>> = match ask(Some("STAMPED")).await {
-        // An older follower has no stamps.
-        Err(Error::Invalid(_)) => ask(None).await?,
-        reply => reply?,
-    };
+    let mut command = cmd("XREAD");
+    command.arg("STAMPED").arg("BLOCK").arg(BLOCK_MS).arg("STREAMS");
+    command.arg(cluster.shards.clone().map(stream_name).collect::<Vec<_>>());
+    command.arg(positions.iter().map(StampedId::to_string).collect::<Vec<_>>());
+    let streams: Option<BTreeMap<String, Vec<Value>>> = cluster.client.call(&command).await?;
     // Another cluster at the same address refuses every position but the start, and may have more shards.
     if positions.iter().all(|position| position.id == FeedId::START) {
         let info: String = cluster.client.call(&cmd("INFO")).await?;
@@ -90,14 +83,11 @@ async fn positions_from_info(cluster: &Cluster, field: &str) -> Result<Vec<Stamp
     Ok(positions.into_values().collect())
 }
 
-/// Gives the position its stamp, unless the cluster is too old to have stamps.
+/// Gives the position its stamp, if it has one.
 pub async fn stamped(cluster: &Cluster, shard: Shard, id: FeedId) -> Result<StampedId> {
     let mut command = cmd("XINFO");
     command.arg("POSITION").arg(stream_name(shard)).arg(id.to_string());
-    match cluster.client.call::<String>(&command).await {
-        Err(Error::Invalid(_)) => Ok(StampedId { id, stamp: None }),
-        reply => parse_id(&reply?),
-    }
+    parse_id(&cluster.client.call::<String>(&command).await?)
 }
 
 fn stream_name(shard: Shard) -> String {

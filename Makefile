@@ -19,7 +19,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
 .PHONY: profile dist test-dist bench bench-fleet bench-disk bench-deep bench-stalls
-.PHONY: step-compile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
+.PHONY: step-compile step-profile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
 .PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
 
 ##@ Build and try
@@ -44,9 +44,9 @@ help: ## List these tasks
 
 ##@ Test
 
-lint: build ## Check formatting, lints and the code's documentation
+lint: build ## Check formatting, lints, the code's documentation and the recorded profile
 	@scripts/install.sh test
-	@$(MAKE) --no-print-directory step-lists step-clippy
+	@$(MAKE) --no-print-directory step-lists step-clippy step-profile
 
 check: lint ## Run the lints and the fast tests, which take under a minute once built
 	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS) $(LEFT_OUT))
@@ -61,6 +61,9 @@ test: ## Run the lints and every test, as CI does
 # This builds every program too.
 step-compile:
 	cargo build $(CARGO_FLAGS) --bins --tests --examples
+
+step-profile:
+	@pgo/check.py target/release/liana
 
 step-checked-simulator:
 	@bash -ec '. scripts/lib/checked-sim.sh; build_checked_sim'

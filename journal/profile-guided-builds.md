@@ -46,6 +46,19 @@ Commit 3383eca9 compares four builds with thin LTO, at 520,000 renders a second 
 
 So the profile alone saves about 9%. The 14% above included fat LTO, which would add minutes to the linking of every test.
 
+## Names that outlast a new dependency
+
+The guard by metadata was right, and silent. Commit 62345c24 gave `liana-protocol` one dependency, and from then on no function of six of the server's crates had a recorded name. A review found that only after the release.
+
+| Option | Outcome |
+|---|---|
+| Fail the lint when a crate's metadata is not the recorded one | Every change of a dependency would wait six minutes for a new profile. |
+| Check only for a release | Every benchmark in between would compare a build with the profile to one without. |
+| Restore the old metadata of our own crates | It gained nothing on the stale profile: 11.6, 11.8 and 12.3 µs for a render, against 11.8, 11.9 and 12.3. |
+| **Give each crate a metadata of its name, and each library one of its name and version** | Chosen. The compiler's own version is now the guard, so the list of crates has gone. |
+
+[The lint](../pgo/check.py) compares the names in the program with those in the profile, and fails on d8c3579b's program. We have not timed the new profile by itself.
+
 ## The load generator
 
 Its own profile is flat too: parsing replies takes 6%, copying 6%, comparing payloads 5%, and nothing else over 5%. With three threads a region it was at most 62% busy at 500,000 renders a second, so it was left alone.

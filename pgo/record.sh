@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Records liana.profdata and crates.txt: builds the program with counters, and runs small clusters under load.
+# Records liana.profdata and compiler.txt: builds the program with counters, and runs small clusters under load.
 #
 #   LLVM_PROFDATA   an llvm-profdata of the compiler's LLVM version    that of rustup's component llvm-tools
 set -euo pipefail
@@ -29,6 +29,6 @@ train deep-paging 6000
 
 # Without --sparse, whatever the training did not run would be optimized for size.
 "$profdata" merge --sparse --output pgo/liana.profdata "$scratch/counts"
-LC_ALL=C sort -k 2 "$scratch/crates.txt" >pgo/crates.txt
-# Cargo does not know that the crates which were built without a profile now have one.
+rustc -vV >pgo/compiler.txt
+# Cargo does not know that the crates which were built without this profile now have it.
 find cli clients/rust core server tools \( -name lib.rs -o -name main.rs \) -exec touch {} +

@@ -2,21 +2,30 @@
 # Cargo runs the compiler through this script, which adds the recorded profile. README.md in this folder explains why.
 folder=${0%/*}
 case " $* " in
+*" debug-assertions=on "*) exec "$@" ;;
 *" opt-level=3 "*" metadata="*) ;;
 *) exec "$@" ;;
 esac
 
-# Cargo derives this from the compiler's version and the crate's dependencies, features and settings. It is part of every
-# function's name, so a profile is of no use to a crate with another one, and an older compiler could not even read it.
-arguments=$*
-metadata=${arguments##* metadata=}
-metadata=${metadata%% *}
-
 if [ -n "${LIANA_PGO_RECORD:-}" ]; then
-    echo "$metadata $CARGO_CRATE_NAME" >>"$LIANA_PGO_RECORD/crates.txt"
-    exec "$@" "-Cprofile-generate=$LIANA_PGO_RECORD/counts"
-elif grep -qs "^$metadata " "$folder/crates.txt"; then
+    set -- "$@" "-Cprofile-generate=$LIANA_PGO_RECORD/counts"
+elif "$1" -vV | cmp -s - "$folder/compiler.txt"; then
     # Every function that has changed since the recording would get a warning.
-    exec "$@" "-Cprofile-use=$folder/liana.profdata" -Cllvm-args=-no-pgo-warn-mismatch
+    set -- "$@" "-Cprofile-use=$folder/liana.profdata" -Cllvm-args=-no-pgo-warn-mismatch
+else
+    exec "$@"
 fi
+
+# The metadata is part of every function's name, by which the compiler finds its counts. Cargo's is a hash of all of the
+# crate's dependencies, so one new dependency would rename everything above it. It need only tell apart the crates of one
+# program, which can hold two versions of a library but not of Liana.
+case $CARGO_PKG_NAME in
+liana*) pinned=$CARGO_PKG_NAME ;;
+*) pinned=$CARGO_PKG_NAME@$CARGO_PKG_VERSION ;;
+esac
+for argument; do
+    shift
+    case $argument in metadata=*) argument=metadata=$pinned ;; esac
+    set -- "$@" "$argument"
+done
 exec "$@"

@@ -40,7 +40,7 @@ class Result:
 
 
 BUILDS = [
-    Lane(["step-compile"]),
+    Lane(["step-compile", "step-profile"]),
     Lane(["step-checked-simulator"]),
     Lane(["step-tools", "step-lists", "step-dependencies"]),
 ]
@@ -99,7 +99,7 @@ def main() -> None:
     began = time.monotonic()
     results = run_phase(BUILDS)
     built = time.monotonic()
-    if all(result.has_passed for result in results):
+    if all(result.has_passed for result in results if result.step == "step-compile"):
         results += run_phase(TESTS)
     for result in results:
         print(f"{result.step:24} {result.seconds:5.0f} s  {'passed' if result.has_passed else 'FAILED'}")

@@ -15,81 +15,31 @@
 //! names the position at which the follower left. The follower applies the item's changes since then to the answer, which is
 //! then as good as any other hedge's.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use bytes::Bytes;
-use liana_model::change::{Change, Effect};
-use liana_model::list::List;
-use liana_model::query::Query;
-use liana_model::{Key, Millis, NodeId, ShardId, Version};
-use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
+use liana_model::{Millis, NodeId};
+use liana_protocol::peer::{Hedge, Message};
 
 use super::leader_health::LeaderHealth;
 use super::request::RequestStatus;
+use super::side_reads::{SentHedge, WaitingAt};
 use crate::context::PartitionContext;
 use crate::fallback::HedgeTarget;
-use crate::fallback::patched_queries::{patched, widened};
-use crate::job::{ClientId, ReadJob, ReplyId};
-use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY};
+use crate::fallback::patched_queries::widened;
+use crate::job::ReadJob;
+use crate::timeouts::HEDGE_AFTER;
 
 /// With this many misses waiting, the region's leaders may all be overloaded, and hedges would add to that.
 pub(super) const MAX_MISSES_FOR_HEDGING: usize = 2048;
 
-/// The hedges that one partition has sent.
+/// Decides which of one partition's misses are hedged.
 #[derive(Default)]
 pub struct Hedges {
     pub leaders: LeaderHealth,
-    /// Keyed by request number.
-    pub(super) sent: BTreeMap<u64, SentHedge>,
     /// When the misses may next be searched for overdue ones.
     pub(super) search_at: Millis,
     /// Some miss of a shard that is on a detour has yet to be considered.
     pub(super) has_detours: bool,
     /// How many more hedges the present search may send.
     pub(super) allowance: usize,
-}
-
-pub(super) struct SentHedge {
-    pub(super) shard: ShardId,
-    pub(super) key: Key,
-    pub(super) waiting_at: WaitingAt,
-    pub(super) source: Option<NodeId>,
-    /// The follower's watermark when the hedge was sent.
-    pub(super) from: Version,
-    pub(super) dates_absences: bool,
-    sent_at: Millis,
-    /// The read's queries, and the changes that the answer may lack.
-    patch: Option<(Vec<Query>, Arc<Vec<Change>>)>,
-}
-
-/// Where to find the hedged read among the misses.
-#[derive(Clone, Copy)]
-pub(super) enum WaitingAt {
-    Fetch { client: ClientId, reply_id: ReplyId },
-    UncachedQuery { request: u64 },
-}
-
-impl SentHedge {
-    /// Applies the changes that a lagging replica may lack. If that is impossible, the answer becomes a refusal.
-    pub(super) fn bring_up_to_date(&self, answer: &mut HedgeAnswer) {
-        let Some((queries, changes)) = &self.patch else { return };
-        let last = changes.last().expect("a patch has a change");
-        if self.key.is_object() {
-            answer.watermark = self.from;
-            answer.states =
-                if let Effect::State(state) = &last.effect { vec![state.clone()] } else { Vec::new() };
-            return;
-        }
-        let patch = |(query, state): (&Query, &Bytes)| {
-            let version = List::decode(state).version;
-            let lacking = &changes[changes.partition_point(|change| change.version <= version)..];
-            let state = patched(query, changes.len() as u64, state, lacking);
-            (List::decode(&state).version >= last.version).then_some(state)
-        };
-        answer.states =
-            queries.iter().zip(&answer.states).map(patch).collect::<Option<_>>().unwrap_or_default();
-    }
 }
 
 impl Hedges {
@@ -116,14 +66,9 @@ impl Hedges {
         diverts
     }
 
-    pub fn forget_shard(&mut self, shard: ShardId) {
-        self.sent.retain(|_, hedge| hedge.shard != shard);
-    }
-
-    /// Forgets unanswered hedges, and moves streams away from the leaders that stay slow.
+    /// Moves streams away from the leaders that stay slow.
     pub fn tick(&mut self, context: &mut PartitionContext) {
         let now = context.now;
-        self.sent.retain(|_, hedge| now.since(hedge.sent_at) < HEDGE_EXPIRY);
         for leader in self.leaders.take_slow(now) {
             tracing::debug!(leader, "a leader stays slow; moving to the second copy");
             context.activity.slow_leaders += 1;
@@ -138,14 +83,14 @@ impl Hedges {
         copies.find(|&copy| !read.parts.is_empty() && !self.leaders.is_silent(copy))
     }
 
-    /// Sends the read to the second copy, if it is due for that and has not been considered before.
+    /// Sends the read to the second copy, if it is due for that and has not been considered before. Returns the request.
     pub(super) fn consider(
         &mut self,
         read: &mut ReadJob,
         waiting_at: WaitingAt,
         (status, asked_at): (RequestStatus, Millis),
         context: &mut PartitionContext,
-    ) {
+    ) -> Option<(u64, SentHedge)> {
         if context.fallbacks.detours.is_on(read.shard) {
             return self.consider_on_detour(read, waiting_at, context);
         }
@@ -155,19 +100,19 @@ impl Hedges {
             RequestStatus::Shed => false,
         };
         if !is_due || read.is_hedged {
-            return;
+            return None;
         }
         read.is_hedged = true;
         let source = context.source(read.shard).node();
         let from = context.source(read.shard).position();
-        let Some(copy) = self.second_copy(read, context) else { return };
+        let copy = self.second_copy(read, context)?;
         if let Some(source) = source {
             self.leaders.note_overdue(source, asked_at);
         }
         if self.allowance == 0 {
             // The read may be hedged after all, once the backlog has cleared.
             read.is_hedged = false;
-            return;
+            return None;
         }
         if status != RequestStatus::Sent {
             context.activity.hedges.diverted += 1;
@@ -175,13 +120,13 @@ impl Hedges {
             context.activity.hedges.sent += 1;
         } else {
             context.activity.hedges.over_budget += 1;
-            return;
+            return None;
         }
         self.allowance -= 1;
         if let Some(source) = source {
             self.leaders.note_race(source);
         }
-        self.send(read, waiting_at, source, HedgeTarget { node: copy, from, changes: None }, context);
+        Some(send(read, waiting_at, source, HedgeTarget { node: copy, from, changes: None }, context))
     }
 
     fn consider_on_detour(
@@ -189,47 +134,31 @@ impl Hedges {
         read: &mut ReadJob,
         waiting_at: WaitingAt,
         context: &mut PartitionContext,
-    ) {
+    ) -> Option<(u64, SentHedge)> {
         if read.is_hedged || read.parts.is_empty() || self.allowance == 0 {
-            return;
+            return None;
         }
         read.is_hedged = true;
-        if let Some(copy) =
-            context.fallbacks.detours.local_copy_of(read.key, context.source(read.shard), context.now)
-        {
-            self.allowance -= 1;
-            context.activity.hedges.sent += 1;
-            self.send(read, waiting_at, None, copy, context);
-        }
+        let copy =
+            context.fallbacks.detours.local_copy_of(read.key, context.source(read.shard), context.now)?;
+        self.allowance -= 1;
+        context.activity.hedges.sent += 1;
+        Some(send(read, waiting_at, None, copy, context))
     }
+}
 
-    /// If the target wins the race, `source` is blamed.
-    fn send(
-        &mut self,
-        read: &ReadJob,
-        waiting_at: WaitingAt,
-        source: Option<NodeId>,
-        HedgeTarget { node, from, changes }: HedgeTarget,
-        context: &mut PartitionContext,
-    ) {
-        let request = context.next_request();
-        let key = read.key;
-        let margin = changes.as_ref().map_or(0, |changes| changes.len() as u64);
-        let queries = read.parts.iter().map(|(_, query)| widened(query, margin)).collect();
-        context.connections.send(node, &Message::Hedge(Hedge { request, key, queries, from }));
-        let sent_at = context.now.steady;
-        self.sent.insert(
-            request,
-            SentHedge {
-                shard: read.shard,
-                key,
-                waiting_at,
-                source,
-                from: context.source(read.shard).position().version,
-                dates_absences: read.demand.dates_absences,
-                sent_at,
-                patch: changes.map(|changes| (read.queries(), changes)),
-            },
-        );
-    }
+fn send(
+    read: &ReadJob,
+    waiting_at: WaitingAt,
+    source: Option<NodeId>,
+    HedgeTarget { node, from, changes }: HedgeTarget,
+    context: &mut PartitionContext,
+) -> (u64, SentHedge) {
+    let (request, shard, key) = (context.next_request(), read.shard, read.key);
+    let margin = changes.as_ref().map_or(0, |changes| changes.len() as u64);
+    let queries = read.parts.iter().map(|(_, query)| widened(query, margin)).collect();
+    context.connections.send(node, &Message::Hedge(Hedge { request, key, queries, from }));
+    let (watermark, asked_at) = (context.source(shard).position().version, context.now.steady);
+    let patch = changes.map(|changes| (read.queries(), changes));
+    (request, SentHedge { shard, key, waiting_at, source, watermark, asked_at, patch })
 }

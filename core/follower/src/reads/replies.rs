@@ -1,5 +1,6 @@
 //! Ends a read, with its replies or with an error.
 
+use bytes::Bytes;
 use liana_model::Key;
 use liana_model::catalog::Catalog;
 use liana_model::query::{MAX_ANSWER, Query};
@@ -68,30 +69,30 @@ impl ReadJob {
         visible.answer(query, Reply::new(&mut bytes, self.protocol)).then_some(bytes)
     }
 
-    /// Answers with `replies`, one for each part, which were built from a leader's answers. The verdict is on one of
-    /// those answers.
-    pub fn answer_each(&self, replies: Vec<ReplyBytes>, verdict: Verdict, context: &mut PartitionContext) {
-        let walk = self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED);
-        let mut replies = replies.into_iter();
-        let answered = self.answer_with(verdict, walk as usize, context, |_, _| replies.next());
-        assert!(answered, "there is a reply for each part");
-    }
-
-    /// `states` is as in a [`HedgeAnswer`](liana_protocol::peer::HedgeAnswer), and the verdict is on the first of them.
-    pub fn answer_from_states(
+    /// The same for one page of a side read's answer, on whose first state the verdict is. Returns false if another page is
+    /// needed, which is never so unless one has been truncated.
+    pub fn answer_from_page(
         &self,
         verdict: Verdict,
-        states: &[bytes::Bytes],
+        pages: &mut Pages,
+        states: &[Bytes],
+        is_truncated: bool,
         context: &mut PartitionContext,
-    ) {
+    ) -> bool {
         if self.key.is_object() {
-            self.answer_from(verdict, context);
-        } else {
-            match Pages::default().add(self, states, false, 0) {
-                Paging::Done(replies) => self.answer_each(replies, verdict, context),
-                Paging::More | Paging::TooLarge => self.fail(&too_large(), context),
-            }
+            return self.answer_from(verdict, context);
         }
+        match pages.add(self, states, is_truncated) {
+            Paging::Done(replies) => {
+                let walk = self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED);
+                let mut replies = replies.into_iter();
+                let answered = self.answer_with(verdict, walk as usize, context, |_, _| replies.next());
+                assert!(answered, "there is a reply for each part");
+            }
+            Paging::More => return false,
+            Paging::TooLarge => self.fail(&too_large(), context),
+        }
+        true
     }
 
     /// Fails a read that is refused, or that can wait no longer.
@@ -171,6 +172,6 @@ impl ReadJob {
     }
 }
 
-pub fn too_large() -> Error {
+fn too_large() -> Error {
     Code::Err.because("the answer would be over 64 MiB; ask for less at a time")
 }

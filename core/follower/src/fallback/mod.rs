@@ -21,7 +21,7 @@
 //! | Which items have changed at all | Each shard | [`detour`] |
 //! | Their newest states and changes | Each partition | [`kept_items`], which [`patched_queries`] applies |
 //!
-//! All of it is empty while the stream is local. This folder only remembers. [`reads`](crate::reads) judges and answers.
+//! All of it is empty while the stream is local. This folder only remembers. The [gate](crate::gate) judges, and [`reads`](crate::reads) answers.
 
 mod detour;
 mod dropped_items;

@@ -30,15 +30,16 @@ pub struct Demand<'a> {
 }
 
 impl<'a> Demand<'a> {
-    /// Translates a read's options into what they demand of one shard, at a follower that may be `is_removed` from the cluster.
-    #[inline]
-    pub fn of_options(
+    /// Translates a read's options into what they demand of one shard. The follower `is_removed` if it has left the cluster.
+    #[inline(always)]
+    pub fn add_options(
+        &mut self,
         options: &'a Freshness,
         shard: ShardId,
         topology: &Topology,
         is_removed: bool,
         now: Now,
-    ) -> Demand<'a> {
+    ) {
         // `LOAD` concerns the command as a whole.
         let Freshness { session, max_age, fresh, up_to, load: _ } = options;
         let entries = session.as_ref().map_or(&[][..], |token| entries_of(token, shard));
@@ -46,12 +47,12 @@ impl<'a> Demand<'a> {
         // No leader streams to a removed follower, so its cache only grows older while it stops.
         let max_age =
             if is_removed { Some(max_age.unwrap_or(SILENT_AFTER).min(SILENT_AFTER)) } else { *max_age };
-        let required = RequiredFreshness {
+        self.required = RequiredFreshness {
             version: entries.iter().map(|entry| entry.version).max().unwrap_or(0),
             floor: if *fresh { RequiredFreshness::FRESH } else { token_floor.max(floor_named_by(*up_to)) },
             wall_us: max_age.map_or(0, |age| now.wall_us.saturating_sub(age.saturating_mul(1000))),
         };
-        Demand { required, token_entries: entries.into(), token_floor, ..Demand::default() }
+        (self.token_entries, self.token_floor) = (entries.into(), token_floor);
     }
 
     /// The same demand, for a job that outlives its command.

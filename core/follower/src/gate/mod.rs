@@ -104,7 +104,7 @@ pub struct Visible<'s> {
 
 impl<'s> Visible<'s> {
     /// Answers one query. Returns false, and writes nothing, if the state holds too little of its list.
-    #[inline]
+    #[inline(always)]
     pub fn answer(&self, query: &Query, mut reply: Reply) -> bool {
         reply.answer(query, self.state.bytes, self.dates_absences.then_some(self.date_of_absence()))
     }

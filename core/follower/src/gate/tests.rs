@@ -36,7 +36,8 @@ fn show(demand: &Demand, bytes: &[u8], as_of: Version, origin: Origin) -> Result
 fn each_option_waits_for_a_watermark_that_meets_it() {
     let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
     let judge = |options: Freshness, is_removed| {
-        let demand = Demand::of_options(&options, 0, &topology, is_removed, NOW);
+        let mut demand = Demand::default();
+        demand.add_options(&options, 0, &topology, is_removed, NOW);
         may_read(&demand, &facts(&shard()), Witnesses::default())
     };
     let session = |shard, version| {

@@ -33,7 +33,7 @@ impl<'a> Reply<'a> {
 
     /// Answers a query from an item's state. Returns false, and writes nothing, if the state holds too little of its
     /// list. An absent object is nil, unless `absent_at` gives a version of its shard to report with it.
-    #[inline]
+    #[inline(always)]
     pub fn answer(&mut self, query: &Query, state: &[u8], absent_at: Option<Version>) -> bool {
         if matches!(query, Query::Object) {
             self.object(state, absent_at);

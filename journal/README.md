@@ -83,6 +83,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 ### Reads and caches
 
 - [One encoding for the store, the network and both caches](one-encoding.md): how a list is stored, so that most fills are one lookup.
+- [One gate for reads](one-gate.md): one judge of what a reader may see, with the same fingerprints, and code that grew where it should have shrunk.
 - [Making a cache hit cheap](hit-path.md): overlapping the waits for memory, and a gain that hardly showed in the feed benchmark.
 - [A leaner follower](lean-follower.md): huge pages that first made it slower, tokens that are cheaper to verify than to remember, and longer batches.
 - [Profile-guided builds](profile-guided-builds.md): a recorded profile gives every build a tenth.

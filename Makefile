@@ -107,8 +107,8 @@ step-assertions:
 	scripts/test/planted-defects.sh --quick
 
 step-protocols:
-	@PORT=14000 scripts/test/conformance.sh
-	@PORT=14000 scripts/test/http.sh
+	@PORT=16000 scripts/test/conformance.sh
+	@PORT=16000 scripts/test/http.sh
 
 step-clients:
 	@PORT=18000 scripts/test/clients.sh

@@ -7,7 +7,7 @@
 //! With the folders come a backup, and each acknowledged command with its reply. `scripts/write-fixture.sh` makes one.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::TcpListener;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
@@ -46,7 +46,15 @@ struct Fixture {
 
 impl Fixture {
     fn new(env: TestEnv, format: Format) -> Fixture {
-        let _reservation = wait_for("the ports are free", || TcpListener::bind(("127.0.0.1", PORT - 1)).ok());
+        // Another run of this test may have the ports, for as long as it takes.
+        let _reservation = loop {
+            match TcpListener::bind(("127.0.0.1", PORT - 1)) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                    std::thread::sleep(Duration::from_millis(20))
+                }
+                reservation => break reservation.unwrap(),
+            }
+        };
         fs::write(env.path("rtt.json"), "[[0, 2, 2], [2, 0, 2], [2, 2, 0]]").unwrap();
         Fixture { env, format, _reservation }
     }

@@ -134,15 +134,22 @@ fn a_slow_disk_saves_the_synced_position_during_the_logs_sync_and_restores_the_l
     writes.write_objects(&mut db, 10);
     break_disk(&data, "slow");
     writes.write_objects(&mut db, 4);
+    break_disk(&data, "stuck");
+    let mut writer = TcpStream::connect(env.address()).unwrap();
+    writer.write_all(b"OBJ.PUT 1000000 item unacknowledged\r\n").unwrap();
+    wait_for("the position is saved while the log's sync is stuck", || {
+        let syncs = fs::read_to_string(env.path("data.synced")).unwrap();
+        syncs.split_once("0 stuck")?.1.contains("/synced-").then_some(())
+    });
     server.stop(Signal::KILL);
     repair_disk(&data, "slow");
+    repair_disk(&data, "stuck");
 
-    let syncs = fs::read_to_string(env.path("data.synced")).unwrap();
-    let mut syncs = Vec::from_iter(syncs.lines());
-    syncs.remove(syncs.iter().rposition(|line| line.ends_with(".log")).unwrap());
-    fs::write(env.path("data.synced"), syncs.join("\n")).unwrap();
     lose_unsynced(&data);
-    let _server = env.serve("");
+    let server = env.serve("");
+    eventually("the log is restored from the copy", || {
+        server.output().split_once("restored_batches=").is_some_and(|(_, count)| !count.starts_with('0'))
+    });
     writes.verify(&mut Client::connect(&env.address())).unwrap();
     assert!(quarantine_folders(&data).is_empty());
 }

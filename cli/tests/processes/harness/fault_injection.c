@@ -3,6 +3,7 @@
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
 //   DIR.held    a sync of the synced position adds a byte to it, and stops until it is removed
+//   DIR.stuck   a sync of the log that has new bytes to cover adds the line "0 stuck" to DIR.synced, and never ends
 //   DIR.slow    each sync takes 0.6 s longer
 //   DIR.synced  each sync adds a line to it: how much of the file was written when the sync began, and its path
 //   DIR.clock   the wall clock is off by the seconds that it holds; the monotonic clock is left alone
@@ -67,8 +68,20 @@ static void hold_if_asked(int file) {
     close(control);
 }
 
+static void stick_if_asked(int file) {
+    static off_t covered;
+    char path[4096] = "";
+    if (!is_in_data(file, path) || !strstr(path, ".log")) return;
+    off_t earlier = covered;
+    covered = lseek(file, 0, SEEK_CUR);
+    if (covered == earlier || !fails(file, "stuck", 0)) return;
+    dprintf(open_control_file("synced", O_WRONLY | O_APPEND), "0 stuck\n");
+    for (;;) pause();
+}
+
 static int sync_with(int (*real)(int), int file) {
     hold_if_asked(file);
+    stick_if_asked(file);
     struct stat before;
     off_t position = lseek(file, 0, SEEK_CUR);
     if (fails(file, "slow", 0)) usleep(600000);

@@ -64,7 +64,7 @@ impl TestEnv {
     }
 }
 
-/// Makes writes fail (`full`), syncs fail (`nosync`) or take long (`slow`), or the synced position's syncs wait (`held`).
+/// Makes writes fail (`full`), syncs fail (`nosync`) or take long (`slow`), the synced position's syncs wait (`held`), or the log's never end (`stuck`).
 /// The data folder must have existed when its node started.
 pub fn break_disk(data: &Path, fault: &str) {
     fs::write(data.with_extension(fault), "").unwrap();

@@ -22,7 +22,7 @@ use crate::session::Session;
 /// An acknowledged write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Written<T> {
-    /// The outcome, as the [`Client`](crate::Client) method that made the write describes it.
+    /// The outcome, as the [`Client`] method that made the write describes it.
     pub result: T,
     /// The version that the write gave to the object, or to the list of `id1` and the link's type.
     pub version: Version,

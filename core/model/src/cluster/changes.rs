@@ -19,7 +19,7 @@ use crate::{NodeId, RegionId, ShardId};
 pub struct ConfigChanges {
     /// Numbers the configs. The first cluster file is epoch 0, and each change adds one.
     pub epoch: u64,
-    /// Where the catalog has committed this config, which gives it its [lineage](super::lineage). A config that has only been
+    /// Where the catalog has committed this config, which gives it its lineage. A config that has only been
     /// proposed has the position of the one that it was made from. Formats before 13 have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub committed_at: Option<ShardPosition>,

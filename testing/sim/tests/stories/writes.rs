@@ -376,7 +376,8 @@ fn a_write_that_waits_beyond_its_timeout_is_refused_and_never_made() -> Checked 
     );
     cluster.world.reconnect_all();
 
-    assert_eq!(cluster.reply(hasty)?.code(), Some("UNAVAILABLE"));
+    let refusal = format!("{:?}", cluster.reply(hasty)?);
+    assert!(refusal.contains("UNAVAILABLE") && refusal.contains("timeout passed"), "{refusal}");
     assert_eq!(cluster.reply(patient)?.code(), None);
     assert_eq!(data_or_error(cluster.read(NEAR.follower, get_fresh(id))?), "nil");
     Ok(())

@@ -75,6 +75,12 @@ The old and the new client alternated in slices of 0.1 s or less against one sta
 | gevent, 32 greenlets | 238%, 242%, 240% | |
 | TypeScript, one caller | 99%, 101%, 101% | |
 | TypeScript, 32 callers | 94%, 96%, 101% | |
+| Rust, one task | 93%, 104%, 111% | |
+| Rust, 32 tasks | 95%, 101%, 108% | **101%, 92%, 87%** |
+| Rust, 512 tasks | 103%, 97%, 98% | |
 
 A job at first cost a read about 6 µs, or 12% with 32 tasks. Printing a command's words in one pass and giving the job slots won back about half. Fewer calls and lists in the read's plan then brought it to 215,000 instructions under Valgrind, against the old 216,000.
 We had expected the time to follow, and for asyncio it has not quite. Its writes gained because each no longer has a task of its own.
+
+In Rust, 512 tasks at first reached 94%, 94% and 95%, with every attempt nested in two more futures. The deadline and the check of an idle connection now have a boxed path of their own.
+Rust's writes waited for a disk that others were using, and their rate varied fourfold between runs. An earlier three runs of the same code gave 99%, 99% and 93%, so we cannot rule out a small loss.

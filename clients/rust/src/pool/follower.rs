@@ -39,6 +39,13 @@ struct LazyConnection {
     check: Option<Check>,
 }
 
+impl LazyConnection {
+    /// The check, unless that has shown the connection to be alive.
+    fn open_check(&self) -> Option<&Check> {
+        self.check.as_ref().filter(|check| check.peek() != Some(&true))
+    }
+}
+
 impl Default for LazyConnection {
     fn default() -> LazyConnection {
         LazyConnection {
@@ -65,6 +72,16 @@ impl From<Duration> for Limit {
     fn from(timeout: Duration) -> Limit {
         Limit { timeout, deadline: None, is_callers: false }
     }
+}
+
+/// One attempt's command, and how far it has got.
+struct Exchange<'a> {
+    connection_kind: ConnectionKind,
+    command: Command<'a>,
+    timeout: Duration,
+    began: Stopwatch,
+    tracked: Option<Tracked<'a>>,
+    was_sent: bool,
 }
 
 /// Raises a flag if it is dropped before the attempt has ended.
@@ -153,68 +170,68 @@ impl Follower {
         command: impl Into<Command<'_>>,
         limit: impl Into<Limit>,
     ) -> Result<Value> {
-        let (command, limit @ Limit { deadline, .. }) = (command.into(), limit.into());
-        let reason = || format!("{} had not answered", self.dialer.address());
+        let Limit { timeout, deadline, is_callers } = limit.into();
         if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             return Err(Error::Unavailable("the command was not sent".into()));
         }
+        let began = Stopwatch::start();
+        let mut exchange = Exchange {
+            connection_kind,
+            command: command.into(),
+            timeout,
+            began,
+            tracked: (connection_kind == ConnectionKind::Reads).then(|| self.activity.track()),
+            was_sent: false,
+        };
+        let lazy_connection = self.take_up(connection_kind, began, is_callers);
         // The monitor sees to a read that loses to its hedge.
         let needs_watch = connection_kind == ConnectionKind::Writes || deadline.is_some();
         let mut flag = FlagIfLeft(needs_watch.then_some(&self.was_left[connection_kind as usize]));
-        let was_sent = AtomicBool::new(false);
-        let attempt = pin!(self.attempt(connection_kind, command, limit, &was_sent));
+        // Boxing keeps the future of every read small.
         let outcome = match deadline {
-            None => attempt.await,
-            // Boxing keeps the future of every read small.
-            Some(deadline) => Box::pin(timeout_at(deadline, attempt)).await.map_err(|_| {
-                if was_sent.load(Relaxed) {
-                    Error::Unknown { reason: reason(), once: String::new() }
-                } else {
-                    Error::Unavailable(reason())
-                }
-            })?,
+            None if lazy_connection.open_check().is_none() => {
+                self.exchange(&mut exchange, &lazy_connection).await
+            }
+            None => Box::pin(self.exchange_with_check(&mut exchange, &lazy_connection)).await,
+            Some(deadline) => {
+                let attempt = timeout_at(deadline, self.exchange_with_check(&mut exchange, &lazy_connection));
+                let Ok(outcome) = Box::pin(attempt).await else {
+                    return Err(self.unanswered(exchange.was_sent));
+                };
+                outcome
+            }
         };
         flag.0 = None;
         outcome
     }
 
-    async fn attempt(
+    fn unanswered(&self, was_sent: bool) -> Error {
+        let reason = format!("{} had not answered", self.dialer.address());
+        if was_sent { Error::Unknown { reason, once: String::new() } } else { Error::Unavailable(reason) }
+    }
+
+    /// Turns to a new connection if this one is in doubt, and proves to be dead.
+    async fn exchange_with_check(
         &self,
-        connection_kind: ConnectionKind,
-        command: Command<'_>,
-        Limit { timeout, is_callers, .. }: Limit,
-        was_sent: &AtomicBool,
+        exchange: &mut Exchange<'_>,
+        lazy_connection: &Arc<LazyConnection>,
     ) -> Result<Value> {
-        let mut tracked =
-            if connection_kind == ConnectionKind::Reads { Some(self.activity.track()) } else { None };
-        let began = Stopwatch::start();
-        let mut lazy_connection = self.take_up(connection_kind, began, is_callers);
-        if let Some(check) = lazy_connection.check.clone().filter(|check| check.peek() != Some(&true)) {
-            // A read goes ahead. A write waits, so it is not sent on a dead connection, to an unknown end.
-            let is_alive = if connection_kind == ConnectionKind::Reads {
-                let read = self.exchange(
-                    connection_kind,
-                    &lazy_connection,
-                    command,
-                    (began, timeout),
-                    &mut tracked,
-                    was_sent,
-                );
-                match select(check, Box::pin(read)).await {
-                    Either::Left((true, read)) => return read.await,
-                    Either::Left((false, _)) => false,
-                    Either::Right((outcome, _)) => return outcome,
-                }
-            } else {
-                check.await
-            };
-            if !is_alive {
-                self.replace_if_current(connection_kind, &lazy_connection);
-                lazy_connection = self.lazy_connection(connection_kind).clone();
+        let Some(check) = lazy_connection.open_check().cloned() else {
+            return self.exchange(exchange, lazy_connection).await;
+        };
+        // A read goes ahead. A write waits, so it is not sent on a dead connection, to an unknown end.
+        if exchange.connection_kind == ConnectionKind::Reads {
+            match select(check, pin!(self.exchange(exchange, lazy_connection))).await {
+                Either::Left((true, read)) => return read.await,
+                Either::Left((false, _)) => {}
+                Either::Right((outcome, _)) => return outcome,
             }
+        } else if check.await {
+            return self.exchange(exchange, lazy_connection).await;
         }
-        self.exchange(connection_kind, &lazy_connection, command, (began, timeout), &mut tracked, was_sent)
-            .await
+        self.replace_if_current(exchange.connection_kind, lazy_connection);
+        let replacement = self.lazy_connection(exchange.connection_kind).clone();
+        self.exchange(exchange, &replacement).await
     }
 
     /// Returns the current connection, with a new check if it has been idle.
@@ -242,13 +259,10 @@ impl Follower {
 
     async fn exchange(
         &self,
-        connection_kind: ConnectionKind,
+        exchange: &mut Exchange<'_>,
         lazy_connection: &Arc<LazyConnection>,
-        command: Command<'_>,
-        (began, timeout): (Stopwatch, Duration),
-        tracked: &mut Option<Tracked<'_>>,
-        was_sent: &AtomicBool,
     ) -> Result<Value> {
+        let Exchange { connection_kind, timeout, .. } = *exchange;
         let LazyConnection { cell, lease, .. } = &**lazy_connection;
         if !cell.initialized() {
             // This caller may stop polling, as in a `select!`, and the others must not wait for it.
@@ -262,12 +276,12 @@ impl Follower {
             .inspect_err(|_| self.disconnect(connection_kind, lazy_connection))
             .map_err(Error::clone)?;
         let call = async {
-            if began.elapsed() > SEND_WITHIN {
+            if exchange.began.elapsed() > SEND_WITHIN {
                 return Ok(None);
             }
-            was_sent.store(true, Relaxed);
-            let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
-            connection.clone().call(command, on_reply).await.map(Some)
+            exchange.was_sent = true;
+            let on_reply = || exchange.tracked.iter_mut().for_each(Tracked::note_reply);
+            connection.clone().call(exchange.command, on_reply).await.map(Some)
         };
         let attempt = match connection_kind {
             ConnectionKind::Reads => Either::Left(call),

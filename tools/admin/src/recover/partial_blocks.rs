@@ -3,15 +3,17 @@
 //! Each row of a feed names the [origin](liana_model::origin) of its changes, and a coordinator's row names the block's
 //! [parts](Mark::Parts). A recovery empties its shard's feed, so the node says instead [what the copy had](KeptCopy). Then a block is torn
 //!
-//! - if its coordinator was recovered from a copy that ends before the block, or
-//! - if a part of it lies beyond a recovered copy's cursor, and has not been delivered again.
+//! - if its coordinator was recovered from a copy that ends before the block,
+//! - if a part of it lies beyond a recovered copy's cursor, and has not been delivered again, or
+//! - if it has deleted a link whose inverse a recovered shard still has. A repair completes a link that has one side, so it would
+//!   bring that link back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
 use liana_health::name_shards;
 use liana_model::catalog::Catalog;
@@ -20,7 +22,8 @@ use liana_model::feed_row::{self, Mark, RowPage};
 use liana_model::format::Formats;
 use liana_model::origin::{MAX_LEAD_US, Origin};
 use liana_model::recovery::{Doubt, KeptCopy};
-use liana_model::{ShardId, Version};
+use liana_model::slot::{shard_of_slot, slot_of};
+use liana_model::{Id, ShardId, Version};
 use redis::{Value, cmd};
 use serde::Serialize;
 
@@ -33,6 +36,7 @@ use crate::nodes::Survey;
 /// A part may have been decided before its copy ends, and delivered after. Only a long outage delays one by more than this.
 const LOOK_BACK_US: u64 = 600_000_000;
 const SHARDS_AT_ONCE: usize = 16;
+const LINKS_AT_ONCE: usize = 64;
 /// A follower that is cut off answers for no shard, and to ask about each would take long.
 const MAX_FAILURES: usize = 32;
 /// For each question to a shard.
@@ -194,8 +198,16 @@ impl Search {
         // Whatever has not been read would seem to be lost.
         recovered.retain(|shard, _| !self.failures.contains_key(shard));
 
-        let (torn, unmarked) = self.find_torn(&starts, &recovered).await;
-        report.blocks = self.describe(torn, &starts, catalog).await;
+        let types = page(&self.client, catalog, FeedId::default(), 0).await;
+        let types = types.map(|page| Catalog::decode(&page.catalog)).unwrap_or_else(|error| {
+            report.unknown.push(format!("the link types could not be read ({error:#})"));
+            Catalog::default()
+        });
+        let (mut torn, unmarked) = self.find_torn(&starts, &recovered).await;
+        for (shard, blocks) in self.find_lost_deletes(&starts, &recovered, &types, catalog).await {
+            blocks.into_iter().for_each(|block| _ = torn.entry(block).or_default().insert(shard));
+        }
+        report.blocks = self.describe(torn, &starts, &types).await;
         let trimmed = starts
             .iter()
             .filter(|&(shard, &start)| start > self.first_version() && !of_recovered.contains_key(shard));
@@ -291,22 +303,58 @@ impl Search {
         (torn, unmarked)
     }
 
+    /// Returns, for each recovered shard, the blocks that have deleted a link which now has only its side there. An inverse write
+    /// is no part of a block, and no row has its number, so the links are read.
+    async fn find_lost_deletes(
+        &mut self,
+        starts: &BTreeMap<ShardId, Version>,
+        recovered: &BTreeMap<ShardId, RecoveredShard<'_>>,
+        types: &Catalog,
+        shards: ShardId,
+    ) -> BTreeMap<ShardId, Vec<BlockId>> {
+        let mut deletes = BTreeMap::<_, Vec<_>>::new();
+        self.scan(starts, |shard, block, trace| {
+            let Trace::Change(FeedChange::Unlink { list, id2 }) = trace else { return };
+            let other = shard_of_slot(slot_of(id2), shards);
+            if let Some((name, inverse)) = types.name(list.kind).zip(types.inverse_name(list.kind))
+                && other != shard
+                && recovered.contains_key(&other)
+            {
+                deletes.entry(other).or_default().push((
+                    block,
+                    (list.id, name, id2),
+                    (id2, inverse, list.id),
+                ));
+            }
+        })
+        .await;
+        let (client, deletes) = (&self.client.clone(), &deletes);
+        let find = async |shard: ShardId| {
+            let if_lost = async |&(block, link, inverse): &_| {
+                let is_lost = has_link(client, inverse).await? && !has_link(client, link).await?;
+                anyhow::Ok(is_lost.then_some(block))
+            };
+            let blocks: Vec<Option<BlockId>> =
+                stream::iter(&deletes[&shard]).map(if_lost).buffered(LINKS_AT_ONCE).try_collect().await?;
+            Ok(blocks.into_iter().flatten().collect())
+        };
+        self.for_each(deletes.keys().copied(), find).await
+    }
+
     /// A block of which no change survives is lost whole, and is left out.
     async fn describe(
         &mut self,
         torn: BTreeMap<BlockId, BTreeSet<ShardId>>,
         starts: &BTreeMap<ShardId, Version>,
-        catalog: ShardId,
+        types: &Catalog,
     ) -> Vec<PartialBlock> {
         if torn.is_empty() {
             return Vec::new();
         }
-        let types = page(&self.client, catalog, FeedId::default(), 0).await;
-        let types = types.map_or_else(|_| Catalog::default(), |page| Catalog::decode(&page.catalog));
         let mut kept = BTreeMap::<_, Vec<_>>::new();
         self.scan(starts, |_, block, trace| match trace {
             Trace::Change(change) if torn.contains_key(&block) => {
-                kept.entry(block).or_default().push(describe(&change, &types))
+                kept.entry(block).or_default().push(describe(&change, types))
             }
             _ => {}
         })
@@ -375,6 +423,12 @@ impl Search {
 
 async fn patiently<T, E: Into<anyhow::Error>>(ask: impl Future<Output = Result<T, E>>) -> Result<T> {
     tokio::time::timeout(PATIENCE, ask).await.context("no answer")?.map_err(Into::into)
+}
+
+async fn has_link(client: &Client, (id1, kind, id2): (Id, &str, Id)) -> Result<bool> {
+    let (_, _, links): (Value, Value, Vec<Value>) =
+        patiently(client.call(cmd("LINK.GET").arg(id1).arg(kind).arg(id2).arg("FRESH"))).await?;
+    Ok(!links.is_empty())
 }
 
 /// Returns a page that has rows, or else is from a replica that has reached `version`.

@@ -1,0 +1,11 @@
+# A recovery did not list a block that had deleted a link
+
+**Status: fixed.**
+
+**How it showed.** In an independent test, 20 blocks each put an object and deleted a link whose other side was on a leader that then lost them. `liana recover` listed 11. After `liana check --repair`, all 20 had their object and their link.
+
+**Cause.** The search followed a block's parts. An inverse write is none: the shard that orders the link sends it afterwards, with no origin. A repair completes a link that has one side, which mends a lost add, but undoes a delete.
+
+**Fix.** The command reads both sides of each link that a block has deleted, if its inverse is on a recovered shard. That takes one more pass over the feeds, and a read for each such link. If several blocks have deleted the same link, all are listed.
+
+**Test.** `a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back`.

@@ -1,6 +1,6 @@
 # A recovered catalog used the epochs of lost configs again
 
-**It is fixed.** The skip that is described here belongs to format 12, and format 13 [does without it](#in-format-13). An independent test of the operator's tools found it, on real processes.
+**It is fixed.** The skip that is described here belongs to format 12, and format 13 [does without it](#in-format-13). An independent test of the operator's tools found it, on real processes. One case, [across the finalising](#back-to-before-the-finalising), is open.
 
 **How it showed.** The catalog's region was cut off, changed the config, and lost its leaders. One of its followers returned after the recovery, with the later epoch. It ignored every config up to that epoch, so it ran on after its removal and served stale data. It also held up the next cold start.
 
@@ -37,3 +37,14 @@ The same disks, restored and recovered twice, skip to the same epoch, so a follo
 A config [names the catalog's history](../config-lineage.md#configs), which ends both of those cases.
 
 **Tests.** The stories in `config_lineage`, the planted defects `configs-compared-by-epoch` and `overlooked-config-not-carried-over`, and on real processes the test above and `a_follower_takes_the_recovered_config_although_the_same_disks_were_recovered_before`. Both were expected failures.
+
+## Back to before the finalising
+
+An independent test put whole machines back to images from before the finalising. They are then recovered in format 12, which skips epochs and names no history, while a node that was away has a lost config in format 13.
+
+- **A follower kept that config,** since it could neither go back to format 12 nor see a later history. It lacked the record of the recovery, so it refused none of 40 `NX`, where its neighbour refused 11. Commands that read its config failed, and `liana status` found nothing wrong. A follower now also takes a skip of epochs for a recovery, and stops. A leader does not, since the skip may be that of restored first leaders.
+- **A silent leader spreads that config, which is still open.** The catalog then refuses every change of it, because it names a lost history, and only one more recovery ends that. To let a catalog whose history began in format 12 take such a base was tried, and is not enough: the controller skips no epochs for a config that names a history, so each change is then a conflict.
+
+Neither showed without the finalising. The tests are `a_follower_stops_if_the_finalising_in_its_config_has_been_lost` and the expected failure `the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_finalising`.
+
+**What is left.** A recovery in format 12 beside a silent leader records no shard as unrepaired. So `NX` can misjudge a link until `liana check --repair`, even once that leader has brought format 13 back.

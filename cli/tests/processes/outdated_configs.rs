@@ -307,6 +307,49 @@ fn the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_
     }
 }
 
+/// The machines go back to format 12, and the lost config, which is also in `lost.toml`, is in format 13.
+fn lose_finalising(env: &TestEnv) -> Cluster<'_> {
+    lose_config(env, 12, |cluster| {
+        eventually("the upgrade is finalised", || cluster.attempt("upgrade finalize").is_ok());
+        change_config(cluster, 10..20);
+        cluster.save_config_as("lost.toml");
+    })
+}
+
+#[test]
+fn a_follower_stops_if_the_finalising_in_its_config_has_been_lost() {
+    let env = TestEnv::new();
+    let mut cluster = lose_finalising(&env);
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    cluster.serve("a-follower-2", "cluster.toml");
+    let follower = cluster.running.get_mut("a-follower-2").unwrap();
+    eventually("the follower stops", || follower.output().contains("a recovery has lost that"));
+    assert!(!follower.wait().success());
+
+    fs::remove_dir_all(env.path("a-follower-2")).unwrap();
+    cluster.save_config_as("present.toml");
+    cluster.serve("a-follower-2", "present.toml");
+    cluster.await_health();
+    eventually("the upgrade is finalised again", || cluster.attempt("upgrade finalize").is_ok());
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_finalising() {
+    let env = TestEnv::new();
+    let mut cluster = lose_finalising(&env);
+    recover_without_third_leader(&mut cluster, "lost.toml");
+    eventually("the leader has spread its config", || {
+        cluster.attempt("reconfigure file").is_ok_and(|it| it.contains("format = 13"))
+    });
+    let is_changed = (0..10).any(|_| {
+        std::thread::sleep(Duration::from_secs(1));
+        cluster.attempt("reconfigure repair-after 40m").is_ok()
+    });
+    assert!(is_changed, "the defect: the catalog takes no change of the config");
+    remove_returning_follower(&mut cluster);
+}
+
 #[test]
 fn followers_stop_if_their_lost_config_has_added_a_node() {
     for format in FORMATS {

@@ -109,7 +109,9 @@ impl Topology {
         } else if let Some(carried) = self.carried_over(offered) {
             return Succession::CarryOver(carried.into());
         }
-        let is_lost = offered.supersedes(self.version()) || self.is_carried_over();
+        // Machines from before the finalising are recovered in their own format, which names no history and only skips epochs.
+        let is_skipped = !is_leader && offered.is_far_above(self.epoch());
+        let is_lost = offered.supersedes(self.version()) || self.is_carried_over() || is_skipped;
         // A leader of which the recovery knew nothing may belong to a cluster that has long outgrown the recovered nodes.
         let may_stop = !is_leader || offered.find_node(&self.node(me).name).is_some();
         if is_lost && may_stop { Succession::Stranded } else { Succession::Keep }

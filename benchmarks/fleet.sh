@@ -20,7 +20,7 @@ port=${PORT:-15000}
 . scripts/lib/server.sh
 . benchmarks/lib/graph.sh
 
-# These rates keep the cores of d8c3579b's followers half busy. Every build gets the same, so that costs can be compared.
+# These rates keep the followers' cores about half busy. Every build gets the same, so that costs can be compared.
 declare -A rate_for_core=([proxy]=9000 [own]=2500 [cluster]=2500)
 # Of 32 cores, the followers may have this many. The other programs need the rest to keep them half busy.
 declare -A most_cores=([proxy]=4 [own]=14 [cluster]=14)

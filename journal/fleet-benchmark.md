@@ -17,7 +17,8 @@ One machine cannot keep 28 followers busy through proxies.
 | A relay in front of the followers | It merges packets, and needs as many cores as the followers. |
 | **Run 28, and fold the proxy's `connect` calls onto 8** | Chosen. The directory, the slots, the spreading of hot ids and the wait are all the real ones, for any build. |
 
-The fold is uneven, since 28 is no multiple of 8, and the leader also sends watermarks to the 20 idle followers. Both are the same for every build. With 28 followers nothing is folded, so that run's packets check the other two.
+The fold is uneven, since 28 is no multiple of 8, and the leader also sends watermarks to the 20 idle followers. Both are the same for every build. With 28 followers nothing is folded, so that run's packets check the other two: d8c3579b's proxy sent 12.1, 11.4 and 11.2 for a render at 4, 8 and 28 followers, by medians.
+A folded follower gets several links' packets at one tick, and may wake once for them. The servers' cost was 4% lower at 8 than at 28.
 
 ## Five regions, or one with five times the writes
 
@@ -29,5 +30,5 @@ So the benchmark runs all five regions, sends each its writes, and counts one. H
 - **We expected to keep eight followers half busy through proxies.** They cost 22 to 26 µs a render there, which calls for 150,000 renders a second. The proxies and clients cost 115 to 140 µs, and would have needed 20 cores beside the other regions.
 - **We expected one thread of d8c3579b's proxy to carry 10,000 renders a second.** It was 64% to 77% busy, and with 400 clients it never worked off the backlog of a cold start: renders took 4 s.
   On another machine of the same kind it was 92% busy at 7,500 a second, and late whenever the host took a tenth of the cores. The caches are now warmed first, and a proxy gets 6,000 a second.
-- **We set the rates from a run in which the proxies had that backlog.** Their packets were fuller, and the followers cost 26 µs. Without it they cost 58, and their cores were 87% busy.
+- **We set the rates from a run in which the proxies had that backlog.** Their packets were fuller, and the followers cost 26 µs. Without it they cost 58, and their cores were 87% busy. Lowering the rate did not help, since d8c3579b's proxy then gathers less: they are half busy only behind [the present proxy](proxy-gathering.md).
 - **We first kept 28 followers in every region.** The 104 that nothing used took over a core between them, and are now stopped.

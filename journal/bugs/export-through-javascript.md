@@ -15,7 +15,9 @@
 | An application's own `version` or `ttl_ms` | They are metadata only beside `data` alone, and a version only as a string of digits, or with a clock's 16 digits. | Always: a table with a column `ttl_ms` would have its objects purged. |
 | CSV | A third column, if an object has a TTL | Always: it breaks readers of two columns. Never: the export would lose TTLs and exit with 0. |
 
-**What is left.** Rounding cannot be told if the result is printed in full, as Python's `int(float(id))` does, or below 10^16, or in a file that also has exact numbers. CSV is text, and only its forms such as `1.13E+17` are refused.
+**An edit that moves the data.** An independent test spread an export's data into its row, or renamed the field. The import succeeded, also with `--if-unchanged`, put `ttl_ms` into the data, and cancelled the TTL. A row with an export's version and a `ttl_ms` that would not become its TTL is now refused, until `--ttl` says what to do.
+
+**What is left.** Such an edit still puts `version` into the data of an object without a TTL, and an edit that drops `version` looks like an application's own row. Rounding cannot be told if the result is printed in full, as Python's `int(float(id))` does, or below 10^16, or in a file that also has exact numbers. CSV is text, and only its forms such as `1.13E+17` are refused.
 
 **Other outputs.** `liana changes` and HTTP have ids, times, counters and versions as strings.
 

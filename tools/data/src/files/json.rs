@@ -166,6 +166,12 @@ impl<'l> Fields<'l> {
                 return Err("it looks like an exported object with further fields; add --data data to leave those out, or remove \
                     'version' to make all of them its data".into());
             }
+            if !is_exported && named_ttl.is_none() && has_exports_version && self.0.contains_key(TTL) {
+                return Err(format!(
+                    "it looks like an exported object whose data has left the field 'data', and would lose its TTL; put the data \
+                     back, or add --ttl {TTL}"
+                ));
+            }
             let ttl = named_ttl.unwrap_or_else(|| if is_exported { self.take(TTL) } else { None });
             let ttl = ttl.map_or(Ok(None), |text| time_left(&text?))?;
             let data = if is_exported || columns.data.is_some() {

@@ -482,6 +482,22 @@ mod tests {
     }
 
     #[test]
+    fn an_export_whose_data_has_left_its_field_is_refused_until_a_flag_keeps_its_ttl() {
+        let json = r#"{"id":"7","version":"1798776000000001","ttl_ms":500,"body":"x"}"#;
+        for data in [None, Some("body".to_owned())] {
+            let mut columns = Columns::default();
+            columns.data = data;
+            let first_row = |columns: &Columns| {
+                let lines = Lines::new("-", json.as_bytes()).unwrap();
+                Reader::new(lines, &Dialect::default(), false, columns).unwrap().next().unwrap().unwrap().1
+            };
+            assert!(first_row(&columns).is_err_and(|it| it.contains("--ttl ttl_ms")));
+            columns.ttl = Some("ttl_ms".into());
+            assert_eq!(first_row(&columns).unwrap().ttl(), Some(500));
+        }
+    }
+
+    #[test]
     fn a_flag_takes_the_ttl_from_any_column() {
         let mut columns = Columns::default();
         columns.ttl = Some("left".into());

@@ -30,4 +30,4 @@ The longest lanes were the pool (533 s), the history check (487 s), the second p
 - **The saved clusters** have fixed ports, so the test's two runs met, and one gave up after a minute. They now take turns.
 - **The test of a slow disk** failed in two runs of three, with a report of damage. Our first guess was that a start uses only one of the two copies of the log's end. It uses both.
   The test dropped the log's last sync after it had ended, and kept the position that is written after that sync. No power cut leaves that. It passed only if the copy held all that the sync covered, and in a crowd a worker writes more in between.
-  The test now cuts the power while the log's sync is stuck. It passed 12 times of 12, all at once on two cores.
+  The test now cuts the power while the log's sync is stuck. It passed 12 times of 12, all at once on two cores. It fails if the syncs are made in turn, and if the copy is not restored.

@@ -76,7 +76,9 @@ No script was changed.
 
 ## Gaps in the tests
 
-- At 1c1d8044, no seed or story caught the planted defect *token-ignored-after-fallback*.
+- The stories that were ported from format 11 (`inquiries`, much of `outbox_numbers`, `pipelines` and `placements`) and `a_former_sole_voter_that_knows_of_no_outsider_…` run only in format 13, although the outbox of format 12 differs.
+- No planted defect sends a message of format 13 to a node of format 12, and none drops a command that is within its `TIMEOUT`. No seed uses `TIMEOUT`, or stops a seat with a signal.
+- `follow::faults::a_position_is_confirmed_only_once_liana_has_saved_it` failed once, with eight tests on three cores. It was not traced.
 - Fourteen stories turn off the signs of lost time, which a server cannot do, so that they reach the rules behind those signs.
 - `stale_bookkeeping_undoes_later_writes.py` would pass without testing anything if a compaction came before it names its first table.
 - No story of [lost blocks](lost-blocks.md) ends in an audit, and only the first is tried against *lost-block-passes-for-new*.

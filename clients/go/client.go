@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -21,12 +22,18 @@ const (
 	defaultRetryFor = 10 * time.Second
 	// A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 	maxRetryFor = 4 * time.Minute
+	// This is go-redis's default.
+	connectionsPerCore = 10
+	// Beyond PoolSize, this many connections may wait for answers whose callers have left.
+	maxLeftConnections = 1000
 )
 
 // Client is safe for concurrent use. Make one for the process.
 type Client struct {
 	redis    *redis.Client
 	retryFor time.Duration
+	// It holds a value for each attempt that a caller awaits, up to PoolSize.
+	awaited chan struct{}
 	// When a server of an earlier release last refused the option TIMEOUT.
 	timeoutRefusedAt *atomic.Pointer[time.Time]
 }
@@ -44,7 +51,19 @@ func NewClient(options *redis.Options) *Client {
 	if own.DialTimeout == 0 {
 		own.DialTimeout = connectWithin
 	}
-	return &Client{redis: redis.NewClient(&own), retryFor: defaultRetryFor, timeoutRefusedAt: new(atomic.Pointer[time.Time])}
+	if own.PoolSize == 0 {
+		own.PoolSize = connectionsPerCore * runtime.GOMAXPROCS(0)
+	}
+	if own.MaxIdleConns == 0 {
+		own.MaxIdleConns = own.PoolSize
+	}
+	awaited := make(chan struct{}, own.PoolSize)
+	// If those counted, a few calls to a stalled shard would take every connection for seconds.
+	own.PoolSize += maxLeftConnections
+	if own.MaxActiveConns > 0 && own.PoolSize > own.MaxActiveConns {
+		own.PoolSize = own.MaxActiveConns
+	}
+	return &Client{redis: redis.NewClient(&own), retryFor: defaultRetryFor, awaited: awaited, timeoutRefusedAt: new(atomic.Pointer[time.Time])}
 }
 
 // WithRetryFor gives a client with the same connections, whose calls start no new attempt after this long. The
@@ -53,7 +72,9 @@ func (c *Client) WithRetryFor(limit time.Duration) *Client {
 	if limit > maxRetryFor {
 		limit = maxRetryFor
 	}
-	return &Client{redis: c.redis, retryFor: limit, timeoutRefusedAt: c.timeoutRefusedAt}
+	other := *c
+	other.retryFor = limit
+	return &other
 }
 
 // Redis gives the client underneath, for the commands that this package lacks, such as the change feed's.

@@ -3,12 +3,15 @@ package liana
 // The cases that every client shares are in clients/cases. These are about contexts and goroutines.
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,6 +71,47 @@ func TestGoroutinesShareASessionWhoseTokenShowsTheirWritesAbroad(t *testing.T) {
 		if post.(*Query[*Object]).Value == nil {
 			t.Error("a post is missing")
 		}
+	}
+}
+
+// stalling takes no replies after a write until it is released, as if the write's shard had stalled.
+type stalling struct {
+	net.Conn
+	hasSentWrite atomic.Bool
+	onWrite      func()
+	released     <-chan struct{}
+}
+
+func (c *stalling) Write(command []byte) (int, error) {
+	if bytes.Contains(command, []byte("ONCE")) {
+		c.hasSentWrite.Store(true)
+		c.onWrite()
+	}
+	return c.Conn.Write(command)
+}
+
+func (c *stalling) Read(reply []byte) (int, error) {
+	if c.hasSentWrite.Load() {
+		<-c.released
+	}
+	return c.Conn.Read(reply)
+}
+
+func TestACallerThatHasLeftKeepsNoOtherWaitingForItsConnection(t *testing.T) {
+	ctx, cancel := context.WithCancel(background)
+	released := make(chan struct{})
+	client := NewClient(&redis.Options{Addr: os.Getenv("LIANA_PROXY_ADDR"), PoolSize: 1,
+		Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
+			conn, err := net.Dial(network, address)
+			return &stalling{Conn: conn, onWrite: cancel, released: released}, err
+		}})
+	defer client.Close()
+	defer close(released)
+	if _, err := NewID().Do(ctx, client.Session("")); !errors.Is(err, ErrUnknown) {
+		t.Fatalf("the write gave %v", err)
+	}
+	if _, err := Obj(1).Do(background, client.Session("")); err != nil {
+		t.Fatalf("the read gave %v", err)
 	}
 }
 

@@ -86,6 +86,10 @@ func (c *Client) call(ctx context.Context, r request) (any, error) {
 
 // attemptWithin returns when the context ends. go-redis would notice only a deadline, by closing the connection.
 func (c *Client) attemptWithin(ctx context.Context, r request) outcome {
+	if err := c.awaitConnection(ctx); err != nil {
+		return outcome{err: err}
+	}
+	defer func() { <-c.awaited }()
 	if ctx.Done() == nil {
 		return c.attempt(ctx, r)
 	}
@@ -106,6 +110,24 @@ func (c *Client) attemptWithin(ctx context.Context, r request) outcome {
 			r.onLeft(ended)
 		}
 		return outcome{err: cutShort(ctx), mayHaveApplied: true}
+	}
+}
+
+func (c *Client) awaitConnection(ctx context.Context) *Error {
+	select {
+	case c.awaited <- struct{}{}:
+		return nil
+	default:
+	}
+	timer := time.NewTimer(c.redis.Options().PoolTimeout)
+	defer timer.Stop()
+	select {
+	case c.awaited <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return cutShort(ctx)
+	case <-timer.C:
+		return &Error{Code: ErrUnavailable, Message: redis.ErrPoolTimeout.Error(), cause: redis.ErrPoolTimeout}
 	}
 }
 

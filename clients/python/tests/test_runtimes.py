@@ -210,6 +210,19 @@ def test_concurrent_writes_of_two_loops_are_both_in_the_token():
     assert session.token == "one.two"
 
 
+def test_the_token_stays_short_while_the_writes_of_two_loops_keep_overlapping():
+    session = liana.asyncio.Client().session()
+    session._calls = type("Calls", (), {"write": lambda *_: (yield)})()
+    write = liana._core.writes.Write(1, (), None, liana.Put)
+    next(earlier := session._write(write))
+    for count in range(10):
+        next(later := session._write(write))
+        with pytest.raises(StopIteration):
+            earlier.send([1, 1, b"t%d" % count])
+        earlier = later
+    assert session.token == "t8.t9"
+
+
 def test_the_defaults_of_redis_py_are_accepted(connect, id):
     names = "username password client_name ssl_ca_certs socket_timeout socket_connect_timeout".split()
     assert connect(**dict.fromkeys(names), ssl=False).session().get(query.obj(id)) is None

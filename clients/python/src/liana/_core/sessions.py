@@ -92,8 +92,12 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         self._advance_token(before, token)
 
     def _advance_token(self, before: str, token: str) -> None:
-        """Writes take turns only within one event loop, so another may have changed the token meanwhile."""
-        self._token = token if self._token == before else f"{self._token}.{token}"
+        """Writes take turns only within one event loop, so another may have changed the token meanwhile.
+
+        What the new token covers is left out, or loops that keep overlapping would join ever more.
+        """
+        covered = before.split(".")
+        self._token = ".".join([part for part in self._token.split(".") if part not in covered] + [token])
 
     @abstractmethod
     def _in_order(self, plan: Plan[Any], timeout: float | None) -> Any:

@@ -2,15 +2,16 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use tokio::net::{UnixListener, UnixStream};
 
-/// Removes its file when it is dropped.
+/// Removes its file when it is dropped, unless another process has put its own there.
 pub struct UnixSocket {
     pub listener: UnixListener,
     path: PathBuf,
+    inode: u64,
 }
 
 impl UnixSocket {
@@ -25,7 +26,8 @@ impl UnixSocket {
         }
         let socket = tokio::net::UnixSocket::new_stream()?;
         socket.bind(path)?;
-        let socket = UnixSocket { listener: socket.listen(backlog)?, path: path.into() };
+        let inode = fs::symlink_metadata(path)?.ino();
+        let socket = UnixSocket { listener: socket.listen(backlog)?, path: path.into(), inode };
         // Every local user can reach the port too. The folder's permissions can keep some out.
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
         Ok(socket)
@@ -34,6 +36,8 @@ impl UnixSocket {
 
 impl Drop for UnixSocket {
     fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
+        if fs::symlink_metadata(&self.path).is_ok_and(|it| it.ino() == self.inode) {
+            _ = fs::remove_file(&self.path);
+        }
     }
 }

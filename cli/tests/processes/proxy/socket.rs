@@ -1,7 +1,7 @@
 //! `--socket`, and the life of its file.
 
 use std::io::{Read, Write};
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 
 use rustix::process::Signal;
@@ -54,6 +54,17 @@ fn a_proxy_replaces_only_a_dead_socket_and_removes_its_own() {
     let mut second = Proxy::start(&env, "--socket proxy.sock", &[]);
     assert_eq!(exchange(&path, "QUIT\n"), "+OK\r\n");
     assert!(second.process.stop(Signal::TERM).success() && !path.exists());
+}
+
+#[test]
+fn a_proxy_that_stops_leaves_its_successors_socket() {
+    let env = TestEnv::new();
+    let (_server, path) = (env.serve(""), env.path("proxy.sock"));
+    let mut old = Proxy::start(&env, "--socket proxy.sock", &[]);
+    std::fs::remove_file(&path).unwrap();
+    let _successor = UnixListener::bind(&path).unwrap();
+    assert!(old.process.stop(Signal::TERM).success());
+    UnixStream::connect(&path).unwrap();
 }
 
 #[test]

@@ -34,6 +34,9 @@ pub(crate) struct FleetRun {
     /// Each client is a plain Redis client of one of these proxies, and sends a round as one READ
     #[arg(long, value_name = "HOST:PORT|PATH", value_delimiter = ',', value_parser = Address::parse, conflicts_with = "stock_cluster")]
     proxy: Vec<Address>,
+    /// Send each render as one PLAN
+    #[arg(long, requires = "proxy")]
+    plans: bool,
     /// The threads among which the clients are divided
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     threads: usize,
@@ -63,7 +66,8 @@ impl FleetRun {
             [] => Shape::Own,
             proxies => Shape::Proxied(proxies.into()),
         };
-        let target = &Fleet::discover(self.address, shape, self.clients.div_ceil(self.threads))?;
+        let target = &mut Fleet::discover(self.address, shape, self.clients.div_ceil(self.threads))?;
+        target.takes_plans = self.plans;
         let workload = &self.workload.workload();
         let graph = &Graph::new(workload.spec);
         // Without an interval, a thread sends each request as soon as it can, as its client would.

@@ -21,11 +21,17 @@ def item_in(entry):
     return int(fields["id"]), fields["type"] if "id2" in fields else None
 
 
+def may_begin_a_version(count, previous_count):
+    """Format 13 counts from a stamp, in the bits above the lowest 20. A shard never returns to counting from 0."""
+    return count in range(2**52, 2**53, 2**20) or (count == 0 and previous_count < 2**52)
+
+
 @check("G24")
 def entry_ids_count_up(h):
     for shard, entries in h.stream.items():
         for (version, count), later in pairwise([(0, 0), *(position(entry[0]) for entry in entries)]):
-            is_next = later == (version, count + 1) or (later[0] > version and later[1] == 0)
+            begins_a_version = later[0] > version and may_begin_a_version(later[1], count)
+            is_next = later == (version, count + 1) or begins_a_version
             yield None if is_next else ({}, "id", f"shard {shard} has {later} after {version, count}")
 
 

@@ -22,7 +22,7 @@ def item_in(entry):
 
 
 def may_begin_a_version(count, previous_count):
-    """Format 13 counts from a stamp, in the bits above the lowest 20. A shard never returns to counting from 0."""
+    """Format 13 counts from a stamp, above the lowest 20 bits. No shard returns to counting from 0."""
     return count in range(2**52, 2**53, 2**20) or (count == 0 and previous_count < 2**52)
 
 

@@ -10,6 +10,9 @@ pub type Parsed<T> = Result<T, String>;
 
 /// The column or field in which an export gives the milliseconds that an object has left.
 pub const TTL: &str = "ttl_ms";
+/// Either guess would lose something: the TTLs of an edited export, or the objects of a table that has such a column.
+pub const UNCLEAR_METADATA: &str = "'ttl_ms' or 'version' may be an export's, or your own; add --data data if that is the whole \
+    data, or else --metadata true if they are an export's, or --metadata false if they are not";
 
 /// A column is a name from the header, or a number from 1. In JSON lines, it is a field's name.
 #[derive(Default, clap::Args)]
@@ -35,6 +38,10 @@ pub struct Columns {
     /// `data`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "links")]
     pub ttl: Option<String>,
+    /// Whether `ttl_ms` and `version` are about the object, as in an export, or are fields like any other [default: true if the
+    /// data is `data`; otherwise they stop the import]
+    #[arg(long, value_name = "BOOL", conflicts_with = "links")]
+    pub metadata: Option<bool>,
     /// The types of the CSV columns that become an object's JSON: integer, number, boolean, json, timestamp or text,
     /// with [] for an array. An empty value is then null, unless it is text [default: text]
     #[arg(long, value_name = "COLUMN=TYPE,...", value_delimiter = ',', value_parser = typed_column)]

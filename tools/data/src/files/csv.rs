@@ -7,7 +7,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv_core::ReadFieldResult;
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, TTL, link_time, number, time_left, without_zero_fraction};
+use super::columns::{
+    Columns, Parsed, TTL, UNCLEAR_METADATA, link_time, number, time_left, without_zero_fraction,
+};
 use super::dump::Escapes;
 use super::id_columns;
 use super::ids::IdParser;
@@ -318,21 +320,17 @@ fn find_or(flag: &Option<String>, usual: &str, names: &[String]) -> Result<Optio
 
 /// The columns of an object's whole data and of its TTL, if it has such.
 fn locate_data_and_ttl(names: &[String], columns: &Columns) -> Result<(Option<usize>, Option<usize>)> {
-    let may_be_ttl = find_or(&columns.ttl, TTL, names)?;
+    let is_own = columns.ttl.is_none() && columns.metadata == Some(false);
+    let ttl = if is_own { None } else { find_or(&columns.ttl, TTL, names)? };
     let named = names.iter().filter(|name| !name.is_empty()).count();
-    let is_export = may_be_ttl.is_some() && named == 3;
+    let is_export = ttl.is_some() && named == 3;
     let may_be_raw = (names.len() == 2 || is_export) && columns.types.is_empty();
     let data =
         if may_be_raw || columns.data.is_some() { find_or(&columns.data, "data", names)? } else { None };
-    // Beside other columns than `data`, a `ttl_ms` is an application's own.
     let is_exported = data.is_some_and(|index| names[index].eq_ignore_ascii_case("data"));
-    let is_told = data.is_some() || columns.ttl.is_some() || !columns.types.is_empty();
-    ensure!(
-        is_told || may_be_ttl.is_none() || columns_called("data", names).is_empty(),
-        "it looks like an export with further columns; add --data data to leave those out, or --types {TTL}=text to make \
-                 all of them the data"
-    );
-    Ok((data, may_be_ttl.filter(|_| is_exported || columns.ttl.is_some())))
+    let is_told = columns.ttl.is_some() || columns.metadata.is_some();
+    ensure!(ttl.is_none() || is_exported || is_told, UNCLEAR_METADATA);
+    Ok((data, ttl))
 }
 
 /// NumPy and others write the header as a comment, as in `# time,id1,id2`.

@@ -8,7 +8,7 @@ use liana_client::{Id, Version};
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, TTL, link_time, number, time_left};
+use super::columns::{Columns, Parsed, TTL, UNCLEAR_METADATA, link_time, number, time_left};
 use super::ids::IdParser;
 use crate::row::Row;
 
@@ -93,6 +93,14 @@ pub fn may_have_ttl(line: &[u8]) -> bool {
     memchr::memmem::find(line, TTL.as_bytes()).is_some()
 }
 
+/// Whether an export could have written this field about its object.
+fn is_metadata(name: &str, value: &RawValue) -> bool {
+    let (json, digits) = (value.get(), value.get().trim_matches('"'));
+    let is_version =
+        || number("", digits.as_bytes()).is_ok() && (digits != json || json.len() >= VERSION_DIGITS);
+    name == TTL || (name == VERSION && is_version())
+}
+
 /// Reads a line that was written with its type.
 pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
     let mut fields = Fields::parse(line)?;
@@ -111,22 +119,17 @@ impl<'l> Fields<'l> {
     /// If an object's line has the field `data`, whether that is its whole data.
     pub(super) fn has_data_alone(&self, columns: &Columns) -> Option<bool> {
         let is_named_ttl = |name: &str| columns.ttl.as_deref().is_some_and(|ttl| ttl != TTL && ttl == name);
-        self.0.contains_key("data").then(|| self.content().filter(|name| !is_named_ttl(name)).count() == 2)
+        self.0
+            .contains_key("data")
+            .then(|| self.content(columns).filter(|name| !is_named_ttl(name)).count() == 2)
     }
 
-    /// The names of the fields, without those that an export writes about an object. Beside other fields than `data`, those
-    /// are an application's own.
-    fn content(&self) -> impl Iterator<Item = &str> {
-        let is_version = |json: &str| {
-            let digits = json.trim_matches('"');
-            number("", digits.as_bytes()).is_ok() && (digits != json || json.len() >= VERSION_DIGITS)
-        };
-        let is_about_object =
-            move |name: &str, value: &RawValue| name == TTL || (name == VERSION && is_version(value.get()));
-        self.0
-            .iter()
-            .filter(move |(name, value)| !is_about_object(name, value))
-            .map(|(name, _)| name.as_str())
+    /// The names of the fields, without those that an export writes about an object.
+    fn content(&self, columns: &Columns) -> impl Iterator<Item = &str> {
+        let may_be_exported = columns.metadata != Some(false);
+        let fields =
+            self.0.iter().filter(move |(name, value)| !(may_be_exported && is_metadata(name, value)));
+        fields.map(|(name, _)| name.as_str())
     }
 
     /// The version that an export has given the object.
@@ -155,29 +158,25 @@ impl<'l> Fields<'l> {
         };
         if !is_link {
             let id = id(0, &columns.id, "id")?;
-            let is_exported = match &columns.data {
+            let is_data_whole = match &columns.data {
                 Some(name) => name == "data",
-                None => self.content().eq(["data"]) || self.content().eq([BASE64]),
+                None => self.content(columns).eq(["data"]) || self.content(columns).eq([BASE64]),
             };
             let has_exports_version =
                 self.version().is_ok_and(|version| version >= 10u64.pow(VERSION_DIGITS as u32 - 1));
-            let has_data = ["data", BASE64].iter().any(|name| self.0.contains_key(*name));
-            if !is_exported && columns.data.is_none() && has_data && has_exports_version {
-                return Err("it looks like an exported object with further fields; add --data data to leave those out, or remove \
-                    'version' to make all of them its data".into());
-            }
-            if !is_exported && named_ttl.is_none() && has_exports_version && self.0.contains_key(TTL) {
-                return Err(format!(
-                    "it looks like an exported object whose data has left the field 'data', and would lose its TTL; put the data \
-                     back, or add --ttl {TTL}"
-                ));
-            }
+            let is_unclear = (named_ttl.is_none() && self.0.contains_key(TTL))
+                || (columns.data.is_none() && has_exports_version);
+            let is_exported = match columns.metadata {
+                None if is_unclear && !is_data_whole => return Err(UNCLEAR_METADATA.into()),
+                told => told.unwrap_or(is_data_whole),
+            };
             let ttl = named_ttl.unwrap_or_else(|| if is_exported { self.take(TTL) } else { None });
             let ttl = ttl.map_or(Ok(None), |text| time_left(&text?))?;
-            let data = if is_exported || columns.data.is_some() {
+            let data = if is_data_whole || columns.data.is_some() {
                 self.data(columns)?
             } else {
                 let mut fields = with_key.unwrap_or(self.0);
+                fields.retain(|name, value| !(is_exported && is_metadata(name, value)));
                 fields.sort_keys();
                 serde_json::to_vec(&fields).expect("it was JSON")
             };

@@ -451,8 +451,7 @@ mod tests {
             (r#"{"id":"7","version":"3","ttl_ms":null,"data":"x"}"#, &object(7, "x")),
             ("id,data,ttl_ms\n7,x,", &object(7, "x")),
             (r#"{"id":7,"version":3,"data":"x"}"#, &object(7, r#"{"data":"x","version":3}"#)),
-            (r#"{"id":7,"version":"3","ttl_ms":500}"#, &object(7, r#"{"ttl_ms":500,"version":"3"}"#)),
-            ("id,name,ttl_ms\n7,x,500", &object(7, r#"{"name":"x","ttl_ms":"500"}"#)),
+            (r#"{"id":7,"version":"3","name":"x"}"#, &object(7, r#"{"name":"x","version":"3"}"#)),
         ] {
             assert_eq!(&read("-", false, text).unwrap()[0].1, expected, "{text}");
         }
@@ -482,19 +481,69 @@ mod tests {
     }
 
     #[test]
-    fn an_export_whose_data_has_left_its_field_is_refused_until_a_flag_keeps_its_ttl() {
-        let json = r#"{"id":"7","version":"1798776000000001","ttl_ms":500,"body":"x"}"#;
-        for data in [None, Some("body".to_owned())] {
-            let mut columns = Columns::default();
-            columns.data = data;
-            let first_row = |columns: &Columns| {
-                let lines = Lines::new("-", json.as_bytes()).unwrap();
-                Reader::new(lines, &Dialect::default(), false, columns).unwrap().next().unwrap().unwrap().1
+    fn a_ttl_or_an_exports_version_beside_other_data_is_refused_until_a_flag_says_whose_it_is() {
+        let version = r#""version":"1798776000000001""#;
+        for (text, data_of_export, own_data) in [
+            (r#"{"id":"7","ttl_ms":500,"a":"x"}"#.into(), r#"{"a":"x"}"#, r#"{"a":"x","ttl_ms":500}"#.into()),
+            (
+                r#"{"id":"7","ttl_ms":500,"a":1,"data":"x"}"#.into(),
+                r#"{"a":1,"data":"x"}"#,
+                r#"{"a":1,"data":"x","ttl_ms":500}"#.into(),
+            ),
+            (
+                format!(r#"{{"id":"7",{version},"a":"x"}}"#),
+                r#"{"a":"x"}"#,
+                format!(r#"{{"a":"x",{version}}}"#),
+            ),
+            ("id,a,ttl_ms\n7,x,500".into(), r#"{"a":"x"}"#, r#"{"a":"x","ttl_ms":"500"}"#.into()),
+        ] {
+            let text: &str = text.leak();
+            let row = |metadata| {
+                let mut columns = Columns::default();
+                columns.metadata = metadata;
+                first_row(text, &columns)
             };
-            assert!(first_row(&columns).is_err_and(|it| it.contains("--ttl ttl_ms")));
-            columns.ttl = Some("ttl_ms".into());
-            assert_eq!(first_row(&columns).unwrap().ttl(), Some(500));
+            assert!(row(None).is_err_and(|it| it.contains("--metadata")), "{text}");
+            let ttl = text.contains("ttl_ms").then_some(500);
+            assert_eq!(
+                row(Some(true)),
+                Ok(Row::Object { id: 7, data: data_of_export.into(), ttl }),
+                "{text}"
+            );
+            assert_eq!(row(Some(false)), object(7, &own_data), "{text}");
         }
+    }
+
+    #[test]
+    fn an_export_whose_data_has_left_its_field_is_refused_until_a_flag_keeps_its_ttl() {
+        for text in
+            [r#"{"id":"7","version":"1798776000000001","ttl_ms":500,"body":"x"}"#, "id,body,ttl_ms\n7,x,500"]
+        {
+            let mut columns = Columns::default();
+            columns.data = Some("body".into());
+            assert!(first_row(text, &columns).is_err_and(|it| it.contains("--metadata")));
+            columns.metadata = Some(true);
+            assert_eq!(
+                first_row(text, &columns),
+                Ok(Row::Object { id: 7, data: "x".into(), ttl: Some(500) })
+            );
+        }
+    }
+
+    #[test]
+    fn a_ttl_of_ones_own_beside_data_can_stay_in_the_json() {
+        let mut columns = Columns::default();
+        columns.metadata = Some(false);
+        for text in [r#"{"id":7,"ttl_ms":"5","data":"x"}"#, "id,data,ttl_ms\n7,x,5"] {
+            assert_eq!(first_row(text, &columns), object(7, r#"{"data":"x","ttl_ms":"5"}"#));
+        }
+        assert_eq!(first_row(r#"{"id":7,"data":"x"}"#, &columns), object(7, "x"));
+    }
+
+    fn first_row(text: &'static str, columns: &Columns) -> Parsed<Row> {
+        let reader =
+            Reader::new(Lines::new("-", text.as_bytes()).unwrap(), &Dialect::default(), false, columns);
+        reader.map_err(|error| format!("{error:#}"))?.next().unwrap().unwrap().1
     }
 
     #[test]

@@ -19,6 +19,6 @@ A backup of an earlier release has no mark, which its manifest shows. `--verify`
 | A mark while the folder is deleted | Retention could not write it on a full disk. |
 | No mark: a manifest without checksums is damage | Every kill between those two files would need an operator. |
 
-**What is left.** A folder that loses both files, or all of them, looks unfinished or deleted. If an earlier release is killed while it deletes a marked backup, that folder counts as damaged until retention removes it.
+**What is left.** A folder that loses both files, or all of them, looks unfinished or deleted. No further mark can end that: a place that has lost its last files is the very place of a writer that was killed before them. The covered times that the command prints stay true. If an earlier release is killed while it deletes a marked backup, that folder counts as damaged until retention removes it.
 
 **Tests.** `a_full_backup_that_has_lost_its_checksums_fails_the_verification`, and the four after it.

@@ -307,6 +307,31 @@ fn no_ttl_is_put_back_whose_purge_would_delete_a_link_that_a_later_nx_has_found(
 }
 
 #[test]
+fn an_object_that_is_linked_just_as_its_ttl_is_put_back_is_listed() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE fans INVERSE likes");
+    let _backup = start_backup(&env, "");
+    let ids @ [added, found, untouched] = [1, 2, 3];
+    db.write_all(ids.map(|id| format!("OBJ.PUT {id} story draft TTL 3600000")));
+    db.write_all([found, untouched].map(|id| format!("LINK.ADD 10 likes {id}")));
+    let from = now();
+    db.write_all(ids.map(|id| format!("OBJ.PUT {id} story kept")));
+    let to = now();
+    await_covered(&env, "place", to);
+
+    let mut later = Some([added, found].map(|id| format!("LINK.ADD 10 likes {id} NX")));
+    let race = move |commands: String| {
+        later.take_if(|_| commands.contains("WATCHED")).into_iter().for_each(|adds| _ = db.write_all(adds));
+        commands
+    };
+    let report = env.run(&undo(from, to, &editing_proxy(env.address(), race, |replies| replies)));
+    let listed = ids.into_iter().filter(|id| report.contains(&format!("written meanwhile: object {id}\n")));
+    assert_eq!(Vec::from_iter(listed), [added, found], "{report}");
+}
+
+#[test]
 fn the_clock_of_the_undo_s_machine_changes_no_ttl() {
     let env = TestEnv::with_fault_injection();
     let _server = env.serve("");

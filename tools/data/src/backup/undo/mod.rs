@@ -284,6 +284,9 @@ impl Undo<'_> {
                     println!("Written since, and left alone: {}", describe(item, &self.catalog))
                 }
                 Verdict::StaysErased => println!("Stays erased: {}", describe(item, &self.catalog)),
+                _ if self.plan.expires_with_later_link(item) => {
+                    println!("Expires with a link written meanwhile: {}", describe(item, &self.catalog))
+                }
                 _ => {}
             }
             *counts.entry((verdict, item.0.is_object())).or_default() += u64::from(planned.is_of_type);

@@ -75,6 +75,8 @@ pub struct Planned {
     has_successor: bool,
     /// What this run has made of it.
     outcome: Option<Verdict>,
+    /// This run has given the object an earlier deadline.
+    expires_sooner: bool,
     blocks: Vec<(BlockId, Time)>,
 }
 
@@ -234,7 +236,19 @@ impl Plan {
     pub fn note_written(&mut self, item: Item, catalog: &Catalog) {
         let outcome =
             if self.verdict(item, catalog) == Verdict::Undo { Verdict::Undone } else { Verdict::StaysErased };
-        self.items.entry(item).and_modify(|planned| planned.outcome = Some(outcome));
+        self.items.entry(item).and_modify(|planned| {
+            planned.outcome = Some(outcome);
+            planned.expires_sooner = planned.earlier_value.expires_before(planned.present_value);
+        });
+    }
+
+    /// Whether this run has put back a TTL whose purge will delete a link that it learnt of only afterwards.
+    pub fn expires_with_later_link(&self, item: Item) -> bool {
+        self.items[&item].expires_sooner && self.has_later_link(item.0.id)
+    }
+
+    fn has_later_link(&self, id: Id) -> bool {
+        self.linked_since.contains(&id) || self.expiring_links.has_been_found(id)
     }
 
     fn note_use(&mut self, item: Item) {
@@ -279,7 +293,7 @@ impl Plan {
             Planned { is_named_since: true, .. } => Verdict::WrittenSince,
             _ if would_go && self.used_since.contains(&key.id) => Verdict::WrittenSince,
             _ if planned.earlier_value.expires_before(planned.present_value)
-                && (self.linked_since.contains(&key.id) || self.expiring_links.has_been_found(key.id)) =>
+                && self.has_later_link(key.id) =>
             {
                 Verdict::WrittenSince
             }

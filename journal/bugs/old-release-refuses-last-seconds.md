@@ -8,5 +8,5 @@
 
 **Cause.** A time is covered two or three rounds later, and a restore reads the segments up to there. Those had rows of format 12.
 
-**Why it stays.** Such a segment was written after the finalising, so every time that was covered before it can still be restored by the old release. [The runbook](../../docs/operate/runbook.md#upgrade) promises
+**Why it stays.** Such a segment was written after the finalising, so every time that was covered before it can still be restored by the old release. [The runbook](../../docs/operate/upgrading.md) promises
 the way back only for a backup that is taken first, in a place of its own. This release restores those seconds.

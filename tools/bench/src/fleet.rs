@@ -34,6 +34,10 @@ pub(crate) struct FleetRun {
     /// Each client is a plain Redis client of one of these proxies, and sends a round as one READ
     #[arg(long, value_name = "HOST:PORT|PATH", value_delimiter = ',', value_parser = Address::parse, conflicts_with = "stock_cluster")]
     proxy: Vec<Address>,
+    /// Each thread is one process that uses the Rust client itself, with many renders at a time. Choose this or a proxy if
+    /// there are faults, since the other clients do not hedge
+    #[arg(long, conflicts_with_all = ["stock_cluster", "proxy", "clients"])]
+    rust_client: bool,
     /// The threads among which the clients are divided
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     threads: usize,
@@ -60,6 +64,7 @@ impl FleetRun {
         _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         let shape = match &self.proxy[..] {
             [] if self.stock_cluster => Shape::StockCluster,
+            [] if self.rust_client => Shape::Library,
             [] => Shape::Own,
             proxies => Shape::Proxied(proxies.into()),
         };

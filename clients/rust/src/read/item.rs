@@ -82,3 +82,9 @@ pub fn after(id1: Id, kind: &str, last: &Link, limit: u64) -> Item<Page> {
 pub fn link(id1: Id, kind: &str, id2: Id) -> Item<Option<Link>> {
     of_list("LINK", id1, kind, &[id2], |reply| Ok(reply::page(reply)?.links.pop()))
 }
+
+/// Like [`link`], with the list's version and count. Liana's tools use this.
+#[doc(hidden)]
+pub fn link_as_page(id1: Id, kind: &str, id2: Id) -> Item<Page> {
+    of_list("LINK", id1, kind, &[id2], reply::page)
+}

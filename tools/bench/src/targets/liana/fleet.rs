@@ -12,18 +12,21 @@ use liana_client::routing::Routes;
 
 use super::client::LianaClient;
 use super::independent::{IndependentClients, Splitting};
+use super::library::LibraryClient;
 use super::stock::cluster_ports;
 use super::{Liana, text};
 use crate::graph::Payloads;
 use crate::net::{Address, call};
 use crate::op::{Read, Write};
-use crate::targets::{Client, ProcessMetrics, Replies, RequestId, Target, WriteSession};
+use crate::targets::{Client, Hedges, ProcessMetrics, Replies, RequestId, Target, WriteSession};
 
 /// How the clients reach the followers.
 pub enum Shape {
     Own,
     StockCluster,
     Proxied(Vec<Address>),
+    /// Each thread is one process with [the real Rust client](super::library).
+    Library,
 }
 
 pub struct Fleet {
@@ -36,6 +39,7 @@ pub struct Fleet {
 
 pub enum FleetClient<'a> {
     Here(Box<IndependentClients<'a>>),
+    Library(Box<LibraryClient<'a>>),
     Elsewhere(Box<LianaClient<'a>>),
 }
 
@@ -86,6 +90,9 @@ impl Target for Fleet {
                 direct((self.liana.followers(region)?, self.liana.routes(region))),
                 Splitting::ByFollower { bulk_load: self.bulk_load },
             ),
+            Shape::Library => {
+                return Ok(FleetClient::Library(LibraryClient::connect(self.liana.seed, payloads)?.into()));
+            }
             Shape::StockCluster => (direct(cluster_ports(self.liana.seed)?), Splitting::ById),
             Shape::Proxied(proxies) => ((proxies.clone(), Routes::new(&["proxy"], &[])), Splitting::Never),
         };
@@ -103,6 +110,7 @@ macro_rules! delegate {
     ($self:ident.$($call:tt)*) => {
         match $self {
             FleetClient::Here(client) => client.$($call)*,
+            FleetClient::Library(client) => client.$($call)*,
             FleetClient::Elsewhere(client) => client.$($call)*,
         }
     };
@@ -127,5 +135,9 @@ impl Client for FleetClient<'_> {
 
     fn await_work(&mut self, until_next_render: Duration) {
         delegate!(self.await_work(until_next_render))
+    }
+
+    fn hedges(&self) -> Hedges {
+        delegate!(self.hedges())
     }
 }

@@ -4,6 +4,7 @@ mod client;
 mod fleet;
 mod hedger;
 mod independent;
+mod library;
 pub mod protocol;
 mod reply_parser;
 mod rounds;

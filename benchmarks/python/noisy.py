@@ -1,0 +1,189 @@
+#!/usr/bin/env python3
+"""The share of renders that are late while busy hosts starve several nodes of a region.
+
+The region has 8 leaders and 12 followers of one thread each, and two copies. Every node loses some of its
+time, and a *starved* node loses most of it. The clients and the proxies lose none. Each run has a new
+cluster, and its number seeds the victims and their stops. Every answer is checked.
+
+    ROWS      which nodes are starved                                             none both
+                none       the control
+                followers  five followers
+                copies     two leaders that share shards
+                both       all of those
+    SHAPES    `proxy` for plain Redis clients of `liana proxy`,                   proxy rust
+              and `rust` for the Rust client
+    EARLIER   another `liana`, whose runs alternate with this build's. It brings its own proxy and Rust client
+    BUILDS    `earlier` or `present`, to run only that one
+    RUNS      how many, or a range such as 2-3                                    3
+    RATE      renders/s                                                           6000
+    LENGTH    seconds, counted from the moment at which the starving begins       45
+    USERS     the graph's size                                                    40000
+    KEEP      a folder, to keep each run's logs and report in
+    PORT      the first of a thousand ports                                       16000
+"""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from itertools import product
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from fleet_cost import quantile_ms, stolen_seconds
+from noisy_cluster import Cluster, Layout, pinned
+from noisy_hosts import ORDINARY, STARVED, noise
+
+ROWS = ("none", "followers", "copies", "both")
+# Each is one proxy, or one thread with a Rust client.
+APPLICATION_HOSTS = 2
+# The load begins this long after the load generator has begun to connect.
+CONNECTING_SECONDS = 3
+WARM_UP_SECONDS = 6
+# The renders before and after this second are also counted apart, since taking work from a node takes time.
+ONSET_SECONDS = 20
+MOST_LATE_IN_CONTROL = 0.0005
+
+LIANA = os.environ.get("LIANA", f"{os.environ.get('CARGO_TARGET_DIR', 'target')}/release/liana")
+PROGRAMS = {"earlier": os.environ.get("EARLIER", ""), "present": LIANA}
+GRAPH = ["--users", os.environ.get("USERS", "40000")]
+CPUS = sorted(os.sched_getaffinity(0))
+CLIENT_CPUS = CPUS[-(len(CPUS) + 1) // 3 :]
+SERVER_CPUS = CPUS[: -len(CLIENT_CPUS)]
+
+
+class Trial(NamedTuple):
+    row: str
+    shape: str
+    run: int
+    build: str
+
+
+def late(seconds: list[dict[str, int]]) -> float:
+    return 1 - sum(it["on_time"] for it in seconds) / sum(it["renders"] for it in seconds) if seconds else 0
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0, unix_time - time.time()))
+
+
+@contextmanager
+def new_cluster(trial: Trial, layout: Layout) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(PROGRAMS[trial.build], Path(folder), int(os.environ.get("PORT", "16000")), layout)
+        cluster.cpus = dict.fromkeys(cluster.http, SERVER_CPUS)
+        try:
+            cluster.start_all()
+            cluster.call("bench", "load", "--address", cluster.address, *GRAPH)
+            yield cluster
+        finally:
+            cluster.kill(*cluster.processes)
+            if keep := os.environ.get("KEEP"):
+                kept = Path(keep, "-".join(map(str, trial)))
+                shutil.copytree(folder, kept, ignore=shutil.ignore_patterns("*-*[0-9]"), dirs_exist_ok=True)
+
+
+@contextmanager
+def renders(cluster: Cluster, shape: str, rate: int, seconds: int) -> Iterator[int]:
+    """Gives the Unix time at which the renders begin to count. Their report goes to the cluster's folder."""
+    if shape == "proxy":
+        proxies = [cluster.start_proxy(number, CLIENT_CPUS) for number in range(APPLICATION_HOSTS)]
+        command = [LIANA, "bench", "fleet", "--proxy", ",".join(proxies)]
+    else:
+        command = [cluster.liana, "bench", "fleet", "--rust-client"]
+    start = int(time.time()) + 1
+    command += ["--address", cluster.address, *GRAPH, f"--threads={APPLICATION_HOSTS}", f"--rate={rate}"]
+    command += [f"--start-at={start}", f"--warm-up={WARM_UP_SECONDS}", f"--seconds={seconds}"]
+    command += [f"--json={cluster.folder}/report.json"]
+    generator = subprocess.Popen(pinned(CLIENT_CPUS, *command), stdout=subprocess.DEVNULL)
+    try:
+        yield start + CONNECTING_SECONDS + WARM_UP_SECONDS
+        if generator.wait() != 0:
+            sys.exit("error: the load generator failed, or an answer was wrong")
+    finally:
+        generator.kill()
+        generator.wait()
+
+
+def victims_of(trial: Trial, cluster: Cluster) -> list[str]:
+    rng = random.Random(trial.run)
+    followers, first = rng.sample(cluster.followers, 5), rng.choice(cluster.leaders)
+    held = {leader: cluster.shards_of(leader) for leader in cluster.leaders}
+    partner = max((len(held[it] & held[first]), it) for it in cluster.leaders if it != first)[1]
+    copies = [first, partner]
+    return {"none": [], "followers": followers, "copies": copies, "both": followers + copies}[trial.row]
+
+
+def starve(trial: Trial) -> Any:
+    seconds = int(os.environ.get("LENGTH", "45"))
+    with new_cluster(trial, Layout(leaders=8, followers=12, copies=2, shards=32)) as cluster:
+        victims = victims_of(trial, cluster)
+        guests = [(cluster.processes[it], STARVED if it in victims else ORDINARY) for it in cluster.http]
+        with renders(cluster, trial.shape, int(os.environ.get("RATE", "6000")), seconds) as start:
+            with noise([(process, ORDINARY) for process, _ in guests], -trial.run):
+                sleep_until(start)
+            with noise(guests, trial.run):
+                sleep_until(start + seconds)
+        return json.loads((cluster.folder / "report.json").read_text())
+
+
+def measure(trial: Trial) -> list[float]:
+    """Prints one line, and returns the shares that were late: in all, during the onset, and after it."""
+    began, stolen = time.monotonic(), stolen_seconds()
+    report = starve(trial)
+    stats, servers = report["regions"]["r"], [it for it in report["servers"].values() if it]
+    seconds = stats["seconds"]
+    shares = [late(part) for part in (seconds, seconds[:ONSET_SECONDS], seconds[ONSET_SECONDS:])]
+    hits, misses = (sum(server[kind] for server in servers) for kind in ("hits", "misses"))
+    print(
+        f"{trial.row} {trial.shape} {trial.build} {trial.run}:",
+        *(f"{share:.3%}" for share in shares),
+        f"late, {stats['failed']} failed,",
+        f"p50 {quantile_ms(stats['latency'], 0.5):.0f} p99 {quantile_ms(stats['latency'], 0.99):.0f} ms,",
+        f"misses {misses / (hits + misses):.0%},",
+        f"steal {(stolen_seconds() - stolen) / (time.monotonic() - began):.0%}",
+        flush=True,
+    )
+    return shares
+
+
+def chosen(variable: str, default: str, known: tuple[str, ...]) -> list[str]:
+    words = os.environ.get(variable, default).split()
+    if not words or not set(words) <= set(known):
+        sys.exit(f"error: {variable} may hold {', '.join(known)}")
+    return words
+
+
+def main() -> None:
+    if not SERVER_CPUS:
+        sys.exit("error: this needs several cores")
+    builds = tuple(build for build, program in PROGRAMS.items() if program)
+    first, _, last = os.environ.get("RUNS", "3").rpartition("-")
+    trials = product(
+        chosen("ROWS", "none both", ROWS),
+        chosen("SHAPES", "proxy rust", ("proxy", "rust")),
+        range(int(first or 1), int(last) + 1),
+        chosen("BUILDS", " ".join(builds), builds),
+    )
+    print(f"Late in the whole run, in its first {ONSET_SECONDS} s, and after them:")
+    worst: dict[tuple[str, str, str], list[float]] = {}
+    for trial in map(Trial._make, trials):
+        key, shares = (trial.row, trial.shape, trial.build), measure(trial)
+        worst[key] = [max(pair) for pair in zip(shares, worst.get(key, shares), strict=True)]
+    print("The worst runs:")
+    for key, shares in worst.items():
+        print(" ".join(key) + ":", *(f"{share:.3%}" for share in shares))
+    if any(row == "none" and shares[0] > MOST_LATE_IN_CONTROL for (row, _, _), shares in worst.items()):
+        sys.exit("error: the control was late too, so this machine is too busy to tell")
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    main()

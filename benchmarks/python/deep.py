@@ -176,7 +176,7 @@ def restart(cluster: Cluster, workers: int) -> None:
     cluster.kill()
     log_bytes = sum(size for path, size in cluster.file_sizes().items() if path.endswith(".log"))
     seconds = cluster.start(leader_flags(workers))
-    print(f"The restart took {seconds:.1f} s, with {log_bytes >> 20} MiB of write-ahead log.")
+    print(f"The restart took {seconds:.1f} s, with {log_bytes / 1e6:.1f} MB of write-ahead log.")
 
 
 def measure_misses(cluster: Cluster) -> None:

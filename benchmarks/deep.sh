@@ -6,7 +6,7 @@
 # The store is a scale model, unless SCALE is 1. journal/deep-stores.md compares the two.
 #
 #   STORE_GB     the size of the store that is modelled                            285
-#   MEMORY_GIB   the --memory of its leader                                        24
+#   MEMORY_MIB   the --memory of its leader                                        24576
 #   SCALE        what the store, the memory and RocksDB's sizes are divided by     128
 #   RATE         writes a second, of which each shard takes about 1,000            16000
 #   THREADS      the leader's workers at that rate                                 2
@@ -23,7 +23,7 @@ cd "$(dirname "$0")/.."
 . benchmarks/lib/memory-limit.sh
 
 export SCALE=${SCALE:-128} SERVER=${SERVER:-$liana}
-export LEADER_MIB=$((${MEMORY_GIB:-24} * 1024 / SCALE))
+export LEADER_MIB=$((${MEMORY_MIB:-24576} / SCALE))
 # The rest of the limit is the leader's margin. It is too little to cache the store, which is therefore read with direct I/O.
 limit_memory $((LEADER_MIB * 5 / 4 + 640))
 python3 benchmarks/python/deep.py "$liana" "$(confined "$SERVER")" "$scratch"

@@ -69,6 +69,7 @@ class Period:
     saved: list[int] = field(default_factory=list)
     disk_bytes: list[int] = field(default_factory=list)
     failed: int = 0
+    last_error: str = ""
     slowest_ms: int = 0
 
     def each(self, counter: str) -> float:
@@ -79,7 +80,7 @@ class Period:
             f"{mean(self.saved):,.0f} writes/s for {len(self.saved)} s, "
             f"and {min(self.saved):,} in the slowest second; "
             f"{self.cost['stalls']} stalls, {self.failed} failed, and the slowest took {self.slowest_ms} ms"
-        )
+        ) + (f". The last error was: {self.last_error}" if self.failed else "")
 
 
 class Writes:
@@ -106,6 +107,7 @@ class Writes:
         period.saved.append(report["saved"])
         period.disk_bytes.append(sum(files.values()))
         period.failed += report["failed"]
+        period.last_error = report["last_error"] or period.last_error
         period.slowest_ms = max(period.slowest_ms, report["slowest_ms"])
         return files
 

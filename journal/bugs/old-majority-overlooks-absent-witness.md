@@ -45,17 +45,16 @@ A node that an operator has excused or removed is not waited for either. If it s
 ## Vacant seats and leaving leaders
 
 These two were skipped as well, by choice and with no proof. A seat counts as vacant after six seconds of silence, which a partition gives it too, and a leader that is being replaced may only be cut off.
-Restarted voters now wait for every leader that has not been removed, and for every seat that may still run.
+Restarted voters now wait for every leader that has not been removed, and for every seat that is not [forgotten](../forgetting.md).
 
-- **A seat that stops in order says farewell** to its region's leaders. What it has seen ends with its process, so it need not be asked again. A leader forgets a farewell when the seat connects again, and the controller believes only most of the seat's leaders.
-- **Any other seat that loses its slots is recorded in the config** as silent, until it is taken again or removed.
+The first fix for seats had one say farewell when it stopped in order, and recorded any other that lost its slots as silent. It left a loss and made a refusal.
+A seat that no config showed as taken yet was still skipped: in its first seconds, while the catalog was out of reach, and in a joining region. And a leader that restarted forgot the farewell, so a later reboot waited for a seat that had stopped in order.
+Both came from guessing what a seat might know. Now a seat learns nothing until the config awaits it, and the config records all that it can know before it stops being awaited.
 
-We rejected three simpler rules. To wait for every seat would stop each cold start of a cluster that has spare ones. A refused or reset connection does not show that a process has ended, since a proxy or a firewall gives the same.
-And a leader's own record of its seats would go back with its disk, whereas the config survives in the cluster files and on every other node.
+**Cost.** A dead leader that is being replaced holds up a reboot as any dead node does. `liana status` warns of that. In format 12 a vacant seat is still skipped.
 
-**Cost.** A seat that is killed, or a dead leader that is being replaced, now holds up a reboot as any dead node does. `liana status` warns of that. Format 13 adds two messages and a field of the config, so in format 12 a vacant seat is still skipped.
+**Left, and not preventable.** The leaders go back to disks from a time at which the seat was vacant, every later config is lost too, and the seat is cut off. Each node in reach then has the same bytes as after a power cut at that time, when no process was in the seat.
+The cluster must serve after that power cut, or no cluster with a spare seat could ever start. It is the case of [no witness](#with-no-witness), and has an expected failure of its own.
 
-**Left.** A seat that no surviving config shows as taken looks like one that has never run. That lasts for a few seconds after its start, or for as long as the catalog is out of its region's reach, or if every later config has gone back too.
-
-**Tests.** Three stories in `seats.rs`, `old_disks_serve_nothing_while_the_leader_that_alone_shows_their_loss_is_cut_off_and_leaving`, three planted defects, and a test of processes in `seats.rs`.
+**Tests.** The stories in `seats.rs`, `old_disks_serve_nothing_while_the_leader_that_alone_shows_their_loss_is_cut_off_and_leaving`, four planted defects, and a test of processes in `seats.rs`.
 The story that had demanded service beside a dead leader which is leaving now demands the wait and its end.

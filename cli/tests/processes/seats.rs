@@ -60,7 +60,7 @@ fn a_seat_is_a_member_only_while_its_follower_runs_and_is_taken_again_after_a_si
 }
 
 #[test]
-fn a_rebooted_leader_waits_for_a_vacant_seat_unless_that_has_said_that_it_stops() {
+fn a_rebooted_leader_waits_for_a_dead_seat_only_until_that_is_forgotten() {
     let env = TestEnv::new();
     let [follower, leader, seat] = [0, 5, 10].map(|at| format!("127.0.0.1:{}", env.port + at));
     env.run(&format!(
@@ -73,18 +73,25 @@ fn a_rebooted_leader_waits_for_a_vacant_seat_unless_that_has_said_that_it_stops(
     let [mut leader, _follower] = ["eu-leader-1", "eu-follower-1"].map(start);
     env.run("bootstrap --cluster cluster.toml");
     let mut db = Client::connect(&follower);
-    let mut end_seat_and_reboot = |db: &mut Client, signal| {
+    let mut end_seat_and_reboot = |db: &mut Client, signal, awaits_vacancy: bool| {
         let mut seat = start(SEAT);
         eventually("the seat is taken", || members(db).is_some_and(|it| it.contains(SEAT)));
+        if !awaits_vacancy {
+            leader.stop(Signal::KILL);
+        }
         seat.stop(signal);
-        eventually("the seat is vacant", || members(db).is_some_and(|it| !it.contains(SEAT)));
-        leader.stop(Signal::KILL);
+        if awaits_vacancy {
+            eventually("the seat is vacant", || members(db).is_some_and(|it| !it.contains(SEAT)));
+            leader.stop(Signal::KILL);
+        }
         leader = start("eu-leader-1");
     };
-    end_seat_and_reboot(&mut db, Signal::TERM);
-    db.write_with_retries("OBJ.PUT 1 note first");
+    for signal in [Signal::TERM, Signal::KILL] {
+        end_seat_and_reboot(&mut db, signal, true);
+        db.write_with_retries("OBJ.PUT 1 note first");
+    }
 
-    end_seat_and_reboot(&mut db, Signal::KILL);
+    end_seat_and_reboot(&mut db, Signal::KILL, false);
     eventually("the status names the seat", || {
         let mut status = env.spawn(&format!("status --connect {follower}"));
         !status.wait().success() && status.output().contains(&format!("`liana reconfigure excuse {SEAT}`"))

@@ -12,6 +12,7 @@ use liana_protocol::peer::{AbsenceTimers, Survey, SurveyAnswer};
 use crate::absences::Absences;
 use crate::balance::Balance;
 use crate::broken_links::BrokenLinks;
+use crate::forgetting::Forgetting;
 use crate::moves::{self, Evidence};
 use crate::observations::Observations;
 use crate::reconciler::Reconciler;
@@ -32,6 +33,7 @@ pub struct Controller {
     absences: Absences,
     balance: Balance,
     broken_links: BrokenLinks,
+    forgetting: Forgetting,
     slots: Slots,
     reconciler: Reconciler,
     reporter: Reporter,
@@ -103,6 +105,7 @@ impl Controller {
             absences: Absences::default(),
             balance: Balance::default(),
             broken_links: BrokenLinks::default(),
+            forgetting: Forgetting::default(),
             slots: Slots::default(),
             reconciler: Reconciler::new(config),
             reporter: Reporter::default(),
@@ -135,6 +138,7 @@ impl Controller {
         self.reconciler.adopt(config.clone());
         answers.iter().filter(|answer| self.seen.note(answer)).for_each(|answer| self.balance.note(answer));
         self.absences.observe(&config, &self.seen, &excused);
+        self.forgetting.observe(&config, &self.seen, &excused);
         self.broken_links.observe(&config, &self.seen);
         self.reconciler.set_stalled(self.seen.stalled(&config));
         for (shard, (epoch, arrival)) in self.seen.primaries().filter_map(|it| Some((it.shard, it.arrival?)))
@@ -150,7 +154,9 @@ impl Controller {
         let encoded = change.as_ref().map(|change| change.config.encode());
         self.proposal = change.map(|change| (change, clock)).or(self.proposal.take());
 
-        let is_busy = self.reconciler.awaits_working_shard() || !self.seen.is_complete();
+        let is_busy = self.reconciler.awaits_working_shard()
+            || self.forgetting.is_busy(clock)
+            || !self.seen.is_complete();
         let evidence = Evidence { seen: &self.seen, absences: &self.absences, balance: &self.balance, now };
         let report = self.reporter.report(&self.reconciler, &evidence, wants_loads);
         Orders {
@@ -172,6 +178,7 @@ impl Controller {
         }
         self.absences
             .next(config, now)
+            .or_else(|| self.forgetting.next(config, &self.seen))
             .or_else(|| self.slots.next(config, &self.seen))
             .or_else(|| {
                 let evidence =

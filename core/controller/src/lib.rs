@@ -5,7 +5,8 @@
 //!
 //! ```text
 //!  leaders --- answers ---> observations ---> absences   who is away, overdue or back
-//!     ^                                  +--> slots      which followers have come or gone, and the next slots to hand over
+//!     ^                                  +--> forgetting for whom restarted voters need not wait
+//!     |                                  +--> slots      which followers have come or gone, and the next slots to hand over
 //!     |                                  +--> moves      the next step towards the placement that the config asks for
 //!     |                                  +--> balance    the measured loads, if they have long been uneven
 //!     +------------- gossip <--- catalog <--- compare-and-set
@@ -14,7 +15,7 @@
 //! **Its only lasting state is the config**, which the catalog replaces only by one of the next epoch. So a controller may
 //! die at any moment, and two may run at once. Its timers are only a hint, which it passes to those who may succeed it.
 //!
-//! **It decides nothing that safety depends on.** It changes a shard's *target*, and the shard's own primary gets there
+//! **None of its guesses can cost data.** It forgets a node only with floors that stand in for it. It changes a shard's *target*, and the shard's own primary gets there
 //! by joint consensus, with a majority. An old replica is deleted only once the shard has arrived. So a false suspicion
 //! costs copying and no data. The controller has no means to recover a shard or to trust a disk, and it removes no node.
 //!
@@ -24,6 +25,7 @@ mod absences;
 mod balance;
 mod broken_links;
 mod controller;
+mod forgetting;
 mod moves;
 mod observations;
 mod reconciler;

@@ -2,7 +2,7 @@
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::owners::{FollowerReport, SlotKeeper};
+use liana_model::owners::SlotKeeper;
 
 use crate::controller::Change;
 use crate::observations::Observations;
@@ -12,12 +12,7 @@ pub struct Slots(SlotKeeper);
 
 impl Slots {
     pub fn next(&mut self, config: &Topology, seen: &Observations) -> Option<Change> {
-        let reports = seen
-            .answers()
-            .map(|it| {
-                (it.leader, FollowerReport { attendees: &it.followers, stopped_seats: &it.stopped_seats })
-            })
-            .collect();
+        let reports = seen.answers().map(|it| (it.leader, &it.followers)).collect();
         let next = self.0.next_step(config, &reports, seen.clock)?;
         let has_slots =
             |config: &Topology, node| config.slot_owners(config.region_of(node)).cell_of(node).is_some();

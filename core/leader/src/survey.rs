@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::Arrival;
+use liana_model::format::Format;
 use liana_model::{Now, ShardId};
-use liana_protocol::peer::{Health, PrimaryState, ReplicaLoad, SurveyAnswer};
+use liana_protocol::peer::{Health, PrimaryState, ReplicaLoad, SurveyAnswer, SurveyDetails};
 use liana_store::{Replica, Store};
 
 /// What only the driver can know of a leader's disk.
@@ -33,8 +34,19 @@ pub fn part_of(store: &Store, disk: &DiskUsage, misses: Option<&[u64]>, now: Now
         room: if store.disk_is_nearly_full() { Some(0) } else { disk.room },
         primaries: store.replicas().filter(|replica| has_majority(replica, now)).map(state).collect(),
         loads: store.replicas().map(Replica::shard).map_while(load).collect(),
+        details: (store.topology().format() >= Format::EXACT).then(|| details(store, now)),
         ..SurveyAnswer::default()
     }
+}
+
+fn details(store: &Store, now: Now) -> SurveyDetails {
+    let config = store.topology();
+    let mut details = SurveyDetails { epoch: config.epoch(), ..SurveyDetails::default() };
+    if config.absentees_in_transit().next().is_some() {
+        let sound = store.replicas().filter(|it| it.applied().index > 0 && it.loss(now).is_none());
+        details.positions.extend(sound.map(|replica| (replica.shard(), replica.position())));
+    }
+    details
 }
 
 /// Whether the replica is a primary that can commit.

@@ -41,8 +41,6 @@ pub struct Lifecycle {
     leaving: AtomicBool,
     /// Whether the process has a leader that is not yet ready to stop.
     leader_is_busy: AtomicBool,
-    /// Whether the process is a seat that has yet to tell its leaders that it stops.
-    owes_farewell: AtomicBool,
 }
 
 async fn first_value(sender: &watch::Sender<Option<String>>) -> String {
@@ -58,7 +56,6 @@ impl Lifecycle {
             fork: watch::Sender::new(None),
             leaving: false.into(),
             leader_is_busy: false.into(),
-            owes_farewell: false.into(),
         }
     }
 
@@ -118,10 +115,6 @@ impl Lifecycle {
 
     pub fn set_leader_ready_to_stop(&self, is_ready: bool) {
         self.leader_is_busy.store(!is_ready, Relaxed);
-    }
-
-    pub fn set_owes_farewell(&self, owes: bool) {
-        self.owes_farewell.store(owes, Relaxed);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -202,8 +195,7 @@ impl Lifecycle {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let has_clients = metrics.client_connections.get() != 0;
-            let owes_peers = self.leader_is_busy.load(Relaxed) || self.owes_farewell.load(Relaxed);
-            if began.elapsed() >= grace_period(owes_peers, has_clients) {
+            if began.elapsed() >= grace_period(self.leader_is_busy.load(Relaxed), has_clients) {
                 return;
             }
         }
@@ -211,10 +203,10 @@ impl Lifecycle {
 }
 
 /// For how long after the signal a node with this unfinished work goes on.
-fn grace_period(owes_peers: bool, has_clients: bool) -> Duration {
+fn grace_period(leader_is_busy: bool, has_clients: bool) -> Duration {
     if has_clients {
         GRACE_PERIOD
-    } else if owes_peers {
+    } else if leader_is_busy {
         LEADER_GRACE_PERIOD
     } else {
         Duration::ZERO

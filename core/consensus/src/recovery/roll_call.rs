@@ -21,13 +21,16 @@ pub fn pause_between_calls(nodes: usize) -> Millis {
 
 impl LocalNode {
     /// The followers that restarted voters must hear. To give up all of a region's leaders is to give up its followers too.
-    pub fn awaited_followers(&self) -> BTreeSet<NodeId> {
+    /// A forgotten follower is heard too if it is `in_reach`, since the config that has recalled it may be lost.
+    pub fn awaited_followers(&self, in_reach: &[NodeId]) -> BTreeSet<NodeId> {
         let topology = &self.topology;
         let is_awaited = |node: &NodeId| !self.excused.contains(node);
         let leaders = witnesses(topology).filter(is_awaited);
         let regions = BTreeSet::from_iter(leaders.map(|leader| topology.region_of(leader)));
-        let followers =
-            topology.possible_witnesses().filter(|&node| topology.node(node).role == Tier::Follower);
+        let followers = topology
+            .possible_witnesses()
+            .chain(in_reach.iter().copied())
+            .filter(|&node| topology.node(node).role == Tier::Follower);
         followers.filter(|node| is_awaited(node) && regions.contains(&topology.region_of(*node))).collect()
     }
 }

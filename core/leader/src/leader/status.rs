@@ -83,10 +83,8 @@ impl Leader {
         report.awaited.extend(self.store().awaited_nodes().into_iter().filter_map(name));
         report.slow_witnesses.extend(self.store().slow_witnesses(now).into_iter().filter_map(name));
         report.excused.extend(self.store().excused().filter_map(name));
-        let silent_seats = self.topology.changes().silent_seats.iter().copied();
-        report
-            .silent_seats
-            .extend(silent_seats.filter(|&seat| self.topology.is_vacant(seat)).filter_map(name));
+        let silent_seats = self.topology.possible_witnesses().filter(|&seat| self.topology.is_vacant(seat));
+        report.silent_seats.extend(silent_seats.filter_map(name));
     }
 
     /// The condition of each of the worker's replicas, for `liana status` and the console.

@@ -22,6 +22,7 @@
 mod dispatcher;
 mod fence;
 mod lost_time;
+mod muted;
 mod peer_epochs;
 mod queues;
 mod roster;

@@ -22,8 +22,6 @@ pub struct Roster {
     members: BTreeMap<NodeId, u64>,
     /// Those of them that have last said that they can take no more slots.
     struggling: BTreeSet<NodeId>,
-    /// The seats whose last process to connect has said that it stops.
-    stopped_seats: BTreeSet<NodeId>,
     /// Whether the list must be sent on the next tick.
     has_changed: bool,
     /// The lists of other cells' leaders, each with the tick in which it last came.
@@ -34,17 +32,8 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(me: NodeId) -> Roster {
-        let (members, struggling, stopped_seats, lists) = Default::default();
-        Roster {
-            me,
-            ticks: 0,
-            members,
-            struggling,
-            stopped_seats,
-            has_changed: false,
-            lists,
-            counterparts: None,
-        }
+        let (members, struggling, lists) = Default::default();
+        Roster { me, ticks: 0, members, struggling, has_changed: false, lists, counterparts: None }
     }
 
     /// The follower must be of this leader's region.
@@ -57,15 +46,6 @@ impl Roster {
                     .send(follower, &Message::FollowersOf { leader, followers: Some(followers.clone()) });
             }
         }
-    }
-
-    pub fn note_farewell(&mut self, seat: NodeId) {
-        self.stopped_seats.insert(seat);
-    }
-
-    /// The seats that have stopped, and that the config does not show as vacant yet.
-    pub fn stopped_seats(&self, topology: &Topology) -> Vec<NodeId> {
-        self.stopped_seats.iter().copied().filter(|&seat| !topology.is_vacant(seat)).collect()
     }
 
     /// The followers that attend this leader.
@@ -89,10 +69,6 @@ impl Roster {
     /// Must be called whenever a connection has come up or gone down.
     pub fn connection_changed(&mut self, peer: NodeId, connections: &mut Connections) {
         self.has_changed |= self.members.remove(&peer).is_some();
-        if connections.is_up(peer) {
-            fail::fail_point!("farewell-outlasts-its-process", |_| ());
-            self.stopped_seats.remove(&peer);
-        }
         self.withdraw(peer, connections);
     }
 

@@ -44,6 +44,7 @@ impl Surveys {
             whole.primaries.extend(part.primaries);
             whole.is_read_only |= part.is_read_only;
             whole.loads.extend(part.loads);
+            whole.details = whole.details.zip(part.details).map(|(whole, part)| whole.join(part));
             whole
         };
         let mut whole =
@@ -51,6 +52,9 @@ impl Surveys {
         whole.leader = self.me;
         whole.neighbours =
             neighbours.iter().map(|&leader| (leader, mux.connections().is_up(leader))).collect();
+        if let Some(details) = &mut whole.details {
+            details.connected = mux.connections().connected();
+        }
         let answer = |(controller, (via, stamp))| (via, SurveyAnswer { controller, stamp, ..whole.clone() });
         std::mem::take(&mut self.askers).into_iter().map(answer).collect()
     }

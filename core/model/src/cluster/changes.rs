@@ -65,10 +65,9 @@ pub struct ConfigChanges {
     /// The [owners](super::owners) of each region's slots. Where there are none, its followers have even shares.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub slots: Vec<Vec<SlotRun>>,
-    /// The seats that have lost their slots without saying that they stop. Each may only be cut off, and be the one witness of a
-    /// write, so restarted voters wait for it. Formats before 13 have none.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub silent_seats: BTreeSet<NodeId>,
+    /// The nodes that are told nothing, and for which restarted voters may not need to wait.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub absentees: super::Absentees,
     /// The placement of each of the graph's shards, and last that of the catalog.
     #[serde(rename = "shard")]
     pub shards: Vec<Placement>,

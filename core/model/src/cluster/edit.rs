@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::absentees::AbsenteeStep;
 use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::failure_domains::FailureDomains;
 use super::owners::{self, SlotRun};
@@ -65,6 +66,8 @@ pub enum Edit {
     HasRoom(NodeId, bool),
     /// Records the shards' loads, and evens out the leaders' work by them.
     Measured(Loads),
+    /// Takes these nodes one step towards being forgotten, or back.
+    Absentees(AbsenteeStep, BTreeSet<NodeId>),
 }
 
 impl Edit {
@@ -81,6 +84,7 @@ impl Edit {
             Edit::Survive(_) | Edit::Copies(_) | Edit::Resume(_) => true,
             Edit::Move { .. } | Edit::Unpin(_) | Edit::Policy(_) | Edit::Hold | Edit::Measured(_) => false,
             Edit::Away(..) | Edit::Overdue(_) | Edit::Back(_) | Edit::HasRoom(..) => false,
+            Edit::Absentees(..) => false,
         }
     }
 }
@@ -161,16 +165,11 @@ impl Topology {
     }
 
     /// Returns the next config, in which these regions have these owners.
-    pub(super) fn with_slots(
-        &self,
-        tables: BTreeMap<RegionId, Vec<SlotRun>>,
-        silent_seats: BTreeSet<NodeId>,
-    ) -> Option<Topology> {
-        if tables.is_empty() && silent_seats == self.changes().silent_seats {
+    pub(super) fn with_slots(&self, tables: BTreeMap<RegionId, Vec<SlotRun>>) -> Option<Topology> {
+        if tables.is_empty() {
             return None;
         }
         let mut draft = Draft::of(self);
-        draft.changes.silent_seats = silent_seats;
         draft.changes.slots.resize(self.regions().len(), Vec::new());
         tables.into_iter().for_each(|(region, runs)| draft.changes.slots[usize::from(region)] = runs);
         self.successor(draft).expect("a step keeps a config valid")
@@ -275,6 +274,7 @@ impl Draft {
             }
             Edit::HasRoom(node, true) => _ = self.changes.upkeep.full.remove(&node),
             Edit::HasRoom(node, false) => _ = self.changes.upkeep.full.insert(node),
+            Edit::Absentees(ref step, ref nodes) => self.changes.absentees.take_step(step, nodes),
             Edit::Measured(ref loads) => {
                 self.changes.upkeep.loads = loads.clone();
                 self.rebalance(Rebalance::Replicas);
@@ -348,6 +348,7 @@ impl Draft {
             self.changes.follower_changes.push(self.spec.nodes.len() as NodeId);
         }
         self.spec.nodes.push(node.clone());
+        self.changes.absentees.note_new_node(self.spec.nodes.len() as NodeId - 1, &self.spec);
         Ok(())
     }
 
@@ -367,7 +368,7 @@ impl Draft {
         self.changes.removed.insert(node);
         self.changes.upkeep.away.retain(|absence| absence.node != node);
         self.changes.upkeep.full.remove(&node);
-        self.changes.silent_seats.remove(&node);
+        self.changes.absentees.note_removed(node);
         if self.node(node).role == Role::Follower {
             self.changes.follower_changes.push(node);
         }

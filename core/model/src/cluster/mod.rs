@@ -16,6 +16,7 @@
 //! The number of shards never changes, and nodes and regions are only ever appended, so an id means the same in
 //! every config.
 
+mod absentees;
 mod addresses;
 mod aftermath;
 mod balance;
@@ -42,6 +43,7 @@ mod validation;
 mod voter_changes;
 mod votes;
 
+pub use self::absentees::{AbsenteeStep, Absentees};
 pub use addresses::{host_and_port, is_loopback};
 pub use aftermath::Aftermath;
 pub use balance::{Measure, Shares};

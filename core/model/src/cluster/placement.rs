@@ -77,7 +77,14 @@ pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
         }
     };
     let shards = (0..=spec.shards).map(place).collect();
-    ConfigChanges { first_nodes: spec.nodes.len(), first_regions, shards, ..ConfigChanges::default() }
+    let absentees = super::Absentees::initial(spec);
+    ConfigChanges {
+        first_nodes: spec.nodes.len(),
+        first_regions,
+        absentees,
+        shards,
+        ..ConfigChanges::default()
+    }
 }
 
 /// Puts the first copy on the leader at `start`, and the others in its cell, unless hosts or zones call for another.

@@ -46,7 +46,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
-        SeenInEarlierEra { .. } | Attendance { .. } | Farewell | ContactRequest { .. } => Ok(()),
+        SeenInEarlierEra { .. } | Attendance { .. } | ContactRequest { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
         Fetch { .. } | Query { .. } | Hedge(_) | ClosedQuery { .. } | ReadFeed { .. } => Ok(()),
@@ -71,7 +71,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) | CatalogWord { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        SurveyAnswerWithSeats(..) => Err(Forbidden::LeadersOnly),
+        DetailedSurveyAnswer(..) => Err(Forbidden::LeadersOnly),
         DeliveryWatch(_) | AbsenceTimers(_) | Contacts { .. } => Err(Forbidden::LeadersOnly),
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }

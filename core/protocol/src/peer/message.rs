@@ -6,7 +6,7 @@
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
 //! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
-//! | Which followers work | `Attendance`, `Farewell` | `Followers`, `FollowersOf` |
+//! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
@@ -377,19 +377,17 @@ pub enum Message {
         /// If this is set, the replica refuses unless that very load has closed it.
         load: Option<u64>,
     },
-    /// A seat's process tells its region's leaders that it stops, from [`Format::EXACT`] on. All that it has seen ends with it.
-    Farewell,
-    /// `SurveyAnswer`, with its [stopped seats](SurveyAnswer::stopped_seats).
-    SurveyAnswerWithSeats(Box<SurveyAnswer>, Vec<NodeId>),
+    /// `SurveyAnswer`, with its [details](SurveyAnswer::details).
+    DetailedSurveyAnswer(Box<SurveyAnswer>, super::SurveyDetails),
     /// Takes the place of `Epoch` for a cluster config that names its history, which takes [`Format::EXACT`].
     ConfigVersion(ConfigVersion),
 }
 
 impl From<SurveyAnswer> for Message {
-    fn from(answer: SurveyAnswer) -> Message {
-        match answer.stopped_seats.clone() {
-            seats if seats.is_empty() => Message::SurveyAnswer(Box::new(answer)),
-            seats => Message::SurveyAnswerWithSeats(Box::new(answer), seats),
+    fn from(mut answer: SurveyAnswer) -> Message {
+        match answer.details.take() {
+            None => Message::SurveyAnswer(Box::new(answer)),
+            Some(details) => Message::DetailedSurveyAnswer(Box::new(answer), details),
         }
     }
 }
@@ -429,9 +427,7 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::Farewell | Message::SurveyAnswerWithSeats(..) | Message::ConfigVersion(_) => {
-                Format::EXACT
-            }
+            Message::DetailedSurveyAnswer(..) | Message::ConfigVersion(_) => Format::EXACT,
             Message::Group {
                 message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
             } => Format::EXACT,

@@ -46,6 +46,6 @@ pub use message::{
 };
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
-pub use survey::{AbsenceTimers, PrimaryState, ReplicaLoad, Survey, SurveyAnswer};
+pub use survey::{AbsenceTimers, PrimaryState, ReplicaLoad, Survey, SurveyAnswer, SurveyDetails};
 pub use validation::is_ahead_of_format;
 pub use visitor::{LostHistories, Visitor};

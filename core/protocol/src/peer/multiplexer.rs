@@ -114,16 +114,6 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         &mut self.connections
     }
 
-    /// Must be called on each tick once the process has begun to stop. A seat then says so, or restarted voters would wait for it.
-    pub fn say_farewell(&mut self) {
-        let (topology, me) = (&self.topology, self.me);
-        if topology.node(me).seat && topology.format() >= Format::EXACT {
-            let peers = self.connections.connected().into_iter();
-            self.connections
-                .broadcast(peers.filter(|&it| topology.distance(me, it) == 0), &Message::Farewell);
-        }
-    }
-
     /// The node's latest cluster config. Every worker has it too, once the worker has handled its inputs.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology

@@ -1,6 +1,7 @@
 //! What the controller asks every leader, and what each answers.
 
 use liana_model::cluster::Arrival;
+use liana_model::history::ShardPosition;
 use liana_model::owners::Attendees;
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -39,9 +40,29 @@ pub struct SurveyAnswer {
     pub loads: Vec<ReplicaLoad>,
     /// The followers that attend it.
     pub followers: Attendees,
-    /// The seats that have told it that they stop. Only [`Message::SurveyAnswerWithSeats`](super::Message::SurveyAnswerWithSeats) carries them.
+    /// Only [`Message::DetailedSurveyAnswer`](super::Message::DetailedSurveyAnswer) carries these.
     #[serde(skip)]
-    pub stopped_seats: Vec<NodeId>,
+    pub details: Option<SurveyDetails>,
+}
+
+/// What a leader adds to its answer from [`Format::EXACT`](liana_model::format::Format::EXACT) on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SurveyDetails {
+    /// The epoch of the cluster config that all of its workers have adopted. It is on the disk, unless that takes no writes.
+    pub epoch: u64,
+    /// The nodes that are connected to it.
+    pub connected: Vec<NodeId>,
+    /// Its replicas' positions, while a node may be about to be [forgotten](liana_model::cluster::Absentees).
+    pub positions: Vec<(ShardId, ShardPosition)>,
+}
+
+impl SurveyDetails {
+    /// Adds another worker's part.
+    pub fn join(mut self, part: SurveyDetails) -> SurveyDetails {
+        self.epoch = self.epoch.min(part.epoch);
+        self.positions.extend(part.positions);
+        self
+    }
 }
 
 /// One primary that has a working majority.

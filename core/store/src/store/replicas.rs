@@ -73,6 +73,9 @@ impl Store {
         if let Some(position) = topology.catalog_position() {
             self.observe_position(topology.catalog_shard(), position);
         }
+        for (shard, &floor) in topology.shards().zip(&topology.absentees().floors) {
+            self.observe_position(shard, floor);
+        }
         Ok(())
     }
 

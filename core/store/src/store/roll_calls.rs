@@ -13,7 +13,9 @@ impl Store {
     /// Must be called on each tick.
     pub(super) fn call_rolls(&mut self, connections: &mut Connections, now: Now) {
         let node = self.node.clone();
-        let awaited = LazyCell::new(|| node.awaited_followers());
+        let forgotten = node.topology.absentees().forgotten.iter().copied();
+        let in_reach = Vec::from_iter(forgotten.filter(|&it| connections.is_up(it)));
+        let awaited = LazyCell::new(|| node.awaited_followers(&in_reach));
         for &shard in &self.seeking_evidence {
             let replica = self.replicas.get_mut(&shard).filter(|it| it.consensus().is_calling_roll());
             let Some(replica) = replica else { continue };

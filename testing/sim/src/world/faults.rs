@@ -54,14 +54,10 @@ impl World {
         self.log_fault(node, "is gone for good").0.is_destroyed = true;
     }
 
-    /// Tells a leader to hand its shards over, or a seat to say farewell, as SIGTERM does. The process runs on until it is killed.
+    /// Tells a leader to hand its shards over, as SIGTERM does. The process runs on until it is killed.
     pub fn begin_shutdown(&mut self, node: NodeId) {
-        match &mut self.log_fault(node, "is about to stop").0.process {
-            Some(Process::Leader(process)) => {
-                process.leaders_mut().into_iter().for_each(|leader| leader.begin_stopping())
-            }
-            Some(Process::Follower(process)) => process.is_stopping = true,
-            None => {}
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, "is about to stop").0.process {
+            process.leaders_mut().into_iter().for_each(|leader| leader.begin_stopping());
         }
     }
 

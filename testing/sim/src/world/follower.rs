@@ -42,7 +42,6 @@ pub struct FollowerProcess {
     random: Random,
     /// The thread that owns the connections to the leaders gets no CPU, while the others run.
     pub is_network_starved: bool,
-    pub is_stopping: bool,
     /// The bytes that clients have sent, and that their sessions have not yet read.
     pub input: Vec<(ClientId, Vec<u8>, Option<Millis>)>,
     /// The bytes that the sessions have written to their clients.
@@ -90,7 +89,6 @@ impl FollowerProcess {
             answers_in_transit: Vec::new(),
             random,
             is_network_starved: false,
-            is_stopping: false,
             input: Vec::new(),
             output: Vec::new(),
         }
@@ -152,9 +150,6 @@ impl FollowerProcess {
         }
         if is_tick {
             self.dispatcher.mark_read_through(now.steady);
-        }
-        if is_tick && self.is_stopping {
-            self.dispatcher.mux.say_farewell();
         }
     }
 

@@ -5,6 +5,7 @@ use liana_model::slot::SLOTS;
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Proofs, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::engine::MemoryEngine;
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -74,13 +75,6 @@ fn a_region_that_is_cut_off_keeps_its_seats() -> Checked {
     Ok(())
 }
 
-fn stop_seat(cluster: &mut Cluster) -> Checked {
-    cluster.world.begin_shutdown(SEAT);
-    cluster.run_for(300 * MS)?;
-    cluster.world.kill(SEAT);
-    Ok(())
-}
-
 fn await_vacancy(cluster: &mut Cluster) -> Checked {
     assert!(cluster.run_until(20 * SECOND, |cluster| cluster.world.topology().is_vacant(SEAT))?);
     cluster.run_for(SECOND)
@@ -124,28 +118,100 @@ fn old_disks_serve_nothing_while_the_seat_that_alone_shows_their_loss_is_cut_off
     Ok(())
 }
 
-#[test]
-fn rebooted_voters_wait_for_a_seat_that_has_crashed_until_it_has_stopped_in_order_or_is_excused() -> Checked {
-    let (mut cluster, id) = start()?;
+/// Kills the seat, and waits until nobody would wait for it.
+fn vacate(cluster: &mut Cluster) -> Checked {
+    cluster.clients.allow_failures();
     cluster.world.kill(SEAT);
-    await_vacancy(&mut cluster)?;
-    let others = cluster.world.others(&[SEAT]);
-    let warning = format!("until these return: {}.", cluster.world.topology().node(SEAT).name);
-    assert!(cluster.world.status(&others).warnings.iter().any(|it| it.contains(&warning)));
-    assert!(!serves_after_reboot(&mut cluster, id)?);
-    let advice = format!("`liana reconfigure excuse {}`", cluster.world.topology().node(SEAT).name);
-    assert!(cluster.world.status(&cluster.world.nodes()).problems.iter().any(|it| it.contains(&advice)));
+    await_vacancy(cluster)?;
+    assert!(cluster.world.topology().is_forgotten(SEAT));
+    Ok(())
+}
 
+/// Cuts the seat off, and restarts every other node, the leaders on these disks. Returns what a `FRESH` read then gets.
+fn read_after_restore(cluster: &mut Cluster, old: Vec<(NodeId, MemoryEngine)>, id: Id) -> Checked<String> {
+    cluster.world.isolate(&[SEAT]);
+    let others = cluster.world.others(&[SEAT]);
+    others.iter().for_each(|&node| cluster.world.kill(node));
+    restore_old_disks(cluster, old)?;
+    others.iter().try_for_each(|&node| cluster.world.start(node))?;
+    cluster.run_for(20 * SECOND)?;
+    Ok(data_or_error(cluster.read(HOME.follower, get_fresh(id))?))
+}
+
+#[test]
+fn old_disks_serve_nothing_while_a_seat_that_has_seen_their_loss_in_its_first_moment_is_cut_off() -> Checked {
+    let (mut cluster, id) = start()?;
+    vacate(&mut cluster)?;
+    let old = back_up(&cluster, &cluster.world.tier(Role::Leader));
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
     cluster.world.start(SEAT)?;
-    assert!(cluster.run_until(20 * SECOND, |cluster| slots_of_seat(cluster) > 0)?);
-    stop_seat(&mut cluster)?;
-    await_vacancy(&mut cluster)?;
+    assert!((0..1000).any(|_| cluster.read(SEAT, get_fresh(id)).is_ok_and(|it| data_or_error(it) == "lost")));
+    cluster.world.renew_cluster_files();
+    assert_eq!(read_after_restore(&mut cluster, old, id)?, "UNAVAILABLE");
+    Ok(())
+}
+
+#[test]
+fn a_seat_learns_nothing_while_the_catalog_is_out_of_its_reach() -> Checked {
+    let (mut cluster, id) = start()?;
+    vacate(&mut cluster)?;
+    cluster.world.isolate(&cluster.world.region(2));
+    cluster.world.start(SEAT)?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(SEAT - 1, get(id))?), "first");
+    assert_ne!(data_or_error(cluster.read(SEAT, get(id))?), "first");
+
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(SEAT, get(id))?), "first");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn old_disks_from_before_a_seat_was_taken_wait_for_it_although_every_later_config_is_lost() -> Checked {
+    let (mut cluster, id) = start()?;
+    vacate(&mut cluster)?;
+    let old_config = cluster.world.topology().clone();
+    let old = back_up(&cluster, &cluster.world.tier(Role::Leader));
+    cluster.world.start(SEAT)?;
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, SEAT, put(id, "lost"))?;
+    for node in cluster.world.others(&[SEAT]) {
+        cluster.world.kill(node);
+        cluster.world.restore_cluster_file(node, old_config.clone());
+    }
+    let read = read_after_restore(&mut cluster, old, id);
+    assert!(read.is_ok_and(|it| it == "UNAVAILABLE"), "the defect: the old disks serve");
+    Ok(())
+}
+
+#[test]
+fn rebooted_voters_do_not_wait_for_a_seat_that_has_crashed_or_is_cut_off() -> Checked {
+    let (mut cluster, id) = start()?;
+    vacate(&mut cluster)?;
+    assert_eq!(cluster.world.status(&cluster.world.others(&[SEAT])).warnings, [""; 0]);
     assert!(serves_after_reboot(&mut cluster, id)?);
 
     cluster.world.start(SEAT)?;
     assert!(cluster.run_until(20 * SECOND, |cluster| slots_of_seat(cluster) > 0)?);
-    cluster.world.kill(SEAT);
+    cluster.world.isolate(&[SEAT]);
     await_vacancy(&mut cluster)?;
+    assert!(serves_after_reboot(&mut cluster, id)?);
+    Ok(())
+}
+
+#[test]
+fn a_seat_is_awaited_while_a_silent_leader_may_still_serve_it() -> Checked {
+    let (mut cluster, id) = start()?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&cluster.world.region(2));
+    assert!(!cluster.run_until(20 * SECOND, |cluster| cluster.world.topology().is_muted(SEAT))?);
+    cluster.world.kill(SEAT);
+    cluster.world.reconnect_all();
+    assert!(!serves_after_reboot(&mut cluster, id)?);
+    let advice = format!("`liana reconfigure excuse {}`", cluster.world.topology().node(SEAT).name);
+    assert!(cluster.world.status(&cluster.world.nodes()).problems.iter().any(|it| it.contains(&advice)));
     assert_eq!(cluster.world.excuse(SEAT)?, Ok(()));
     cluster.run_for(SECOND)?;
     assert!(serves_after_reboot(&mut cluster, id)?);
@@ -153,13 +219,15 @@ fn rebooted_voters_wait_for_a_seat_that_has_crashed_until_it_has_stopped_in_orde
 }
 
 #[test]
-fn a_seat_s_farewell_says_nothing_of_its_next_process() -> Checked {
-    let (mut cluster, id) = start()?;
-    stop_seat(&mut cluster)?;
-    cluster.world.start(SEAT)?;
-    cluster.run_for(SECOND)?;
-    cluster.world.isolate(&[SEAT]);
-    await_vacancy(&mut cluster)?;
-    assert!(!serves_after_reboot(&mut cluster, id)?);
+fn a_reboot_at_any_moment_of_a_seat_s_return_needs_no_operator() -> Checked {
+    for delay in (0..2000).step_by(200) {
+        let (mut cluster, id) = start()?;
+        vacate(&mut cluster)?;
+        cluster.world.start(SEAT)?;
+        cluster.run_for(delay * MS)?;
+        assert!(serves_after_reboot(&mut cluster, id)?);
+        cluster.run_for(2 * SECOND)?;
+        save(&mut cluster, SEAT, put(id, "through the seat"))?;
+    }
     Ok(())
 }

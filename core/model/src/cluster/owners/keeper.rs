@@ -2,15 +2,12 @@
 //!
 //! It acts only on what leaders report, so a follower can do no more than claim its own share. A wrong guess costs misses and
 //! nothing else: a follower without slots still answers whatever it is asked, and gains slots again once it is heard.
-//!
-//! Whether a seat has stopped is no such guess. A seat that only falls silent is recorded, and stays a [witness](Topology::possible_witnesses).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::pools::Holders;
 use super::table_of;
 use crate::cluster::{Role, Topology};
-use crate::format::Format;
 use crate::{Millis, NodeId, RegionId};
 
 /// About as often as Liana's own clients fetch the slots.
@@ -23,16 +20,7 @@ const SEAT_GONE_AFTER: Millis = 6000;
 /// The followers that attend one leader, each with whether it can take more slots.
 pub type Attendees = Vec<(NodeId, bool)>;
 
-/// What one leader says of the followers.
-#[derive(Clone, Copy)]
-pub struct FollowerReport<'a> {
-    /// Those that attend it.
-    pub attendees: &'a Attendees,
-    /// The seats that have said that they stop, and have not connected since.
-    pub stopped_seats: &'a [NodeId],
-}
-
-type Reports<'a> = BTreeMap<NodeId, FollowerReport<'a>>;
+type Reports<'a> = BTreeMap<NodeId, &'a Attendees>;
 
 /// All that it remembers is how long followers have been missed, so a new one merely waits longer.
 #[derive(Default)]
@@ -48,9 +36,9 @@ impl SlotKeeper {
             return None;
         }
         self.next_step_at = now + STEP_EVERY;
-        let attending = BTreeMap::from_iter(reports.values().flat_map(|it| it.attendees).copied());
+        let attending = BTreeMap::from_iter(reports.values().copied().flatten().copied());
         let mut missed_since = BTreeMap::new();
-        let (mut tables, mut silent_seats) = (BTreeMap::new(), config.changes().silent_seats.clone());
+        let mut tables = BTreeMap::new();
         for (region, _) in
             config.present_regions().filter(|(region, _)| !config.changes().joining.contains(region))
         {
@@ -65,17 +53,9 @@ impl SlotKeeper {
                 missed_since.get(&follower).is_some_and(|&since| now - since >= patience)
             };
             tables.extend(step(config, region, &attending, is_gone).map(|runs| (region, runs)));
-            let is_taken = |&node: &NodeId| config.node(node).seat && !config.is_vacant(node);
-            for seat in config.present_in(region, Role::Follower).filter(is_taken) {
-                match is_gone(seat) && !has_stopped(seat, config, reports) && config.format() >= Format::EXACT
-                {
-                    true => silent_seats.insert(seat),
-                    false => silent_seats.remove(&seat),
-                };
-            }
         }
         self.missed_since = missed_since;
-        config.with_slots(tables, silent_seats)
+        config.with_slots(tables)
     }
 }
 
@@ -84,13 +64,6 @@ fn is_watched(follower: NodeId, config: &Topology, reports: &Reports) -> bool {
     fail::fail_point!("unwatched-seat-given-up", |_| true);
     let leaders = config.leaders_of_follower(follower);
     2 * leaders.iter().filter(|leader| reports.contains_key(leader)).count() > leaders.len()
-}
-
-/// It takes most of the seat's leaders, since one may have missed that a later process has taken the seat.
-fn has_stopped(seat: NodeId, config: &Topology, reports: &Reports) -> bool {
-    let leaders = config.leaders_of_follower(seat);
-    let was_told = |leader: &&NodeId| reports.get(leader).is_some_and(|it| it.stopped_seats.contains(&seat));
-    2 * leaders.iter().filter(was_told).count() > leaders.len()
 }
 
 /// Returns the region's next table, if that differs.

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use self::assignment::{Shares, SlotAssignment, distribute};
-pub use self::keeper::{Attendees, FollowerReport, STEP_EVERY, SlotKeeper};
+pub use self::keeper::{Attendees, STEP_EVERY, SlotKeeper};
 use self::pools::Holders;
 pub use self::table::SlotRun;
 use self::table::SlotTable;
@@ -125,16 +125,6 @@ impl Topology {
     /// The nodes that should be running: all but the removed nodes and the vacant seats.
     pub fn expected_nodes(&self) -> impl Iterator<Item = NodeId> {
         (0..self.nodes().len() as NodeId).filter(|&node| !self.is_removed(node) && !self.is_vacant(node))
-    }
-
-    /// The nodes that may be running, and so may have seen a write: all but the removed nodes, and the seats that have never
-    /// been taken or are known to have stopped.
-    pub fn possible_witnesses(&self) -> impl Iterator<Item = NodeId> {
-        let may_run = |&node: &NodeId| {
-            fail::fail_point!("silent-seat-not-awaited", |_| !self.is_vacant(node));
-            !self.is_vacant(node) || self.changes().silent_seats.contains(&node)
-        };
-        (0..self.nodes().len() as NodeId).filter(|&node| !self.is_removed(node)).filter(may_run)
     }
 }
 

@@ -47,7 +47,7 @@ impl Region {
     fn step(&mut self) -> bool {
         let followers = self.topology.present_in(0, Role::Follower).filter(|it| !self.down.contains(it));
         let attendees = followers.map(|follower| (follower, !self.slow.contains(&follower))).collect();
-        let report = FollowerReport { attendees: &attendees, stopped_seats: &[] };
+        let report = &attendees;
         let reports = self.topology.present_in(0, Role::Leader).map(|leader| (leader, report)).collect();
         self.now += STEP_EVERY;
         let next = self.keeper.next_step(&self.topology, &reports, self.now);

@@ -56,7 +56,7 @@ fn settle(mut config: Topology) -> Topology {
 fn hand_over_slots(mut config: Topology) -> Topology {
     let nodes = || (0..).zip(config.nodes());
     let attendees = nodes().filter(|(_, it)| it.role == Role::Follower).map(|(id, _)| (id, true)).collect();
-    let report = crate::owners::FollowerReport { attendees: &attendees, stopped_seats: &[] };
+    let report = &attendees;
     let reports = config.staying_leaders().iter().map(|&leader| (leader, report)).collect();
     let mut keeper = SlotKeeper::default();
     for step in 0..100 {

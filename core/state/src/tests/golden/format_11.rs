@@ -152,9 +152,7 @@ fn cells_slots_seats_and_the_controllers_records_are_frozen() {
     ];
     let edited = first.edited(&edits).unwrap().unwrap();
     let attendees = Vec::from_iter(edited.present_in(0, Role::Follower).map(|follower| (follower, true)));
-    let reports = BTreeMap::from_iter(edited.present_in(0, Role::Leader).map(|leader| {
-        (leader, liana_model::owners::FollowerReport { attendees: &attendees, stopped_seats: &[] })
-    }));
+    let reports = BTreeMap::from_iter(edited.present_in(0, Role::Leader).map(|leader| (leader, &attendees)));
     let seated = SlotKeeper::default().next_step(&edited, &reports, 0).unwrap();
 
     let mut text = text_of(&seated);

@@ -1,5 +1,5 @@
-"""A seat stops in order, and its leader restarts before the cluster config shows it as vacant. The leader
-then has forgotten the farewell, so a later reboot waits for the seat. CONTROL=1 leaves out that restart.
+"""A seat stops in order, and its leader restarts before the cluster config shows it as vacant. A later
+reboot must not wait for the seat. CONTROL=1 leaves out that restart.
 """
 
 import os

@@ -1,0 +1,132 @@
+//! Takes the [absentees](liana_model::cluster::Absentees) through their steps.
+//!
+//! A node is *heard* while any leader that answers is connected to it. A wrong guess at that costs the node a pause, and nothing
+//! else. What must be right is the order: each step waits until the leaders have the config of the one before.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::cluster::{AbsenteeStep, Edit, Topology};
+use liana_model::format::Format;
+use liana_model::history::ShardPosition;
+use liana_model::{Millis, NodeId};
+
+use crate::controller::Change;
+use crate::observations::{Observations, leaders};
+
+/// A seat is not expected back. It is forgotten before it has lost its slots, and so before the status stops listing it.
+const SEAT_MUTED_AFTER: Millis = 4000;
+/// A step that has waited for longer is waiting for a leader that is down.
+const HURRIED_FOR: Millis = 3000;
+
+#[derive(Default)]
+pub struct Forgetting {
+    /// For how long each node has gone unheard. The others are heard.
+    unheard_for: BTreeMap<NodeId, Millis>,
+    in_transit: BTreeMap<NodeId, Transit>,
+    /// The epoch of the last round's config.
+    epoch: u64,
+    /// The leaders that may be running and serving, and do not answer.
+    silent_leaders: BTreeSet<NodeId>,
+}
+
+/// A node that is muted, and still awaited.
+struct Transit {
+    /// The first config that this controller has seen so, and when.
+    epoch: u64,
+    began_at: Millis,
+    /// Since when every leader that answers has had that config, and whether that has been all of them.
+    spread: Option<(Millis, bool)>,
+}
+
+impl Forgetting {
+    /// Must be called in each round.
+    pub fn observe(&mut self, config: &Topology, seen: &Observations, excused: &BTreeSet<NodeId>) {
+        let connected = seen.answers().flat_map(|it| &it.details).flat_map(|it| &it.connected).copied();
+        let heard = BTreeSet::from_iter(connected.chain(seen.answers().map(|it| it.leader)));
+        let unheard =
+            (0..config.nodes().len() as NodeId).filter(|it| !heard.contains(it) && !config.is_removed(*it));
+        let step = if config.format() >= Format::EXACT { seen.step } else { 0 };
+        self.unheard_for =
+            unheard.map(|node| (node, self.unheard_for.get(&node).map_or(0, |time| time + step))).collect();
+        self.silent_leaders = leaders(config)
+            .filter(|it| seen.answer(*it).is_none() && !excused.contains(it) && !config.is_muted(*it))
+            .collect();
+
+        let is_complete = self.silent_leaders.is_empty();
+        let mut earlier = std::mem::take(&mut self.in_transit);
+        // A config that this controller has not seen may have ended a transit.
+        if std::mem::replace(&mut self.epoch, config.epoch()) + 1 < config.epoch() {
+            earlier.clear();
+        }
+        for node in config.absentees_in_transit() {
+            let new = Transit { epoch: config.epoch(), began_at: seen.clock, spread: None };
+            let mut transit = earlier.remove(&node).unwrap_or(new);
+            let has_spread =
+                seen.answers().all(|it| it.details.as_ref().is_some_and(|it| it.epoch >= transit.epoch));
+            let unchanged = transit.spread.filter(|&(_, was_complete)| was_complete == is_complete);
+            transit.spread = has_spread.then(|| unchanged.unwrap_or((seen.clock, is_complete)));
+            self.in_transit.insert(node, transit);
+        }
+    }
+
+    /// Whether a node is waiting for the next round.
+    pub fn is_busy(&self, clock: Millis) -> bool {
+        self.in_transit.values().any(|transit| clock - transit.began_at < HURRIED_FOR)
+    }
+
+    pub fn next(&self, config: &Topology, seen: &Observations) -> Option<Change> {
+        let is_heard = |node: &NodeId| !self.unheard_for.contains_key(node);
+        let change = |step, nodes: BTreeSet<NodeId>, what| {
+            let names = Vec::from_iter(nodes.iter().map(|&it| config.node(it).name.clone()));
+            let reason = liana_health::problem_line(what, "node", &names)?;
+            let config = config.edited(&[Edit::Absentees(step, nodes)]).ok()??;
+            Some(Change { config, reason: Some(reason) })
+        };
+        let has_spread = |node: &NodeId| self.in_transit[node].spread.is_some();
+        let back = config.absentees_in_transit().filter(is_heard).filter(has_spread).collect();
+        let connected = config.absentees().forgotten.iter().copied().filter(is_heard).collect();
+        change(AbsenteeStep::Unmute, back, "being served")
+            .or_else(|| change(AbsenteeStep::Recall, connected, "connected, and awaited after a restart"))
+            .or_else(|| {
+                let due = self.due(config, seen);
+                // An earlier answer may lack what another leader has passed on since.
+                let asked_at = seen.answers().map(|it| it.stamp).min()?;
+                let is_covered = |node: &NodeId| {
+                    self.in_transit.get(node).and_then(|it| it.spread).is_some_and(|(at, _)| at <= asked_at)
+                };
+                let covered = BTreeSet::from_iter(due.iter().copied().filter(is_covered));
+                let floors = (!covered.is_empty()).then(|| floors(config, seen)).flatten();
+                let forget = |it| change(AbsenteeStep::Forget(it), covered, "gone, and no longer awaited");
+                let unmuted = due.into_iter().filter(|&it| !config.is_muted(it)).collect();
+                floors
+                    .and_then(forget)
+                    .or_else(|| change(AbsenteeStep::Mute, unmuted, "gone, and told nothing more"))
+            })
+    }
+
+    /// The nodes that should be forgotten, and can be. A silent leader might still serve a seat.
+    fn due(&self, config: &Topology, seen: &Observations) -> BTreeSet<NodeId> {
+        let is_due = |&(&node, &unheard_for): &(&NodeId, &Millis)| {
+            let is_watched = || {
+                fail::fail_point!("seat-forgotten-beside-silent-leader", |_| true);
+                self.silent_leaders.is_empty()
+            };
+            !config.is_forgotten(node)
+                && config.node(node).seat
+                && unheard_for >= SEAT_MUTED_AFTER
+                && is_watched()
+        };
+        let due = BTreeSet::from_iter(self.unheard_for.iter().filter(is_due).map(|(&node, _)| node));
+        if due.is_empty() || seen.stalled(config).is_empty() { due } else { BTreeSet::new() }
+    }
+}
+
+/// The furthest position of each shard. A secondary may have applied an entry before its primary has.
+fn floors(config: &Topology, seen: &Observations) -> Option<Vec<ShardPosition>> {
+    let mut furthest = BTreeMap::new();
+    for &(shard, position) in seen.answers().flat_map(|it| &it.details).flat_map(|it| &it.positions) {
+        let known = furthest.entry(shard).or_insert(position);
+        *known = std::cmp::max_by_key(*known, position, |it| (it.history, it.entry.index));
+    }
+    config.shards().map(|shard| furthest.get(&shard).copied()).collect()
+}

@@ -93,7 +93,7 @@ impl<'w, W: Words<'w>> Arguments<'_, 'w, W> {
     #[inline(always)]
     pub fn number(&mut self, what: &str) -> Parsed<u64> {
         let word = self.word(what)?;
-        decimal::parse(word).filter(|&number| number <= MAX_NUMBER).ok_or_else(|| not_a_number(what, word))
+        parse_number(word).ok_or_else(|| not_a_number(what, word))
     }
 
     #[inline(always)]
@@ -150,6 +150,12 @@ impl<'w, W: Words<'w>> Arguments<'_, 'w, W> {
             _ => invalid(error.to_string()),
         })
     }
+}
+
+/// Parses a number as a command may give it.
+#[inline(always)]
+pub fn parse_number(word: &[u8]) -> Option<u64> {
+    decimal::parse(word).filter(|&number| number <= MAX_NUMBER)
 }
 
 /// Sets an option, which may be given only once.

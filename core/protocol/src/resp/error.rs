@@ -108,7 +108,7 @@ pub(super) fn invalid(message: impl Into<Cow<'static, str>>) -> ParseError {
 }
 
 /// Shortens and escapes a client's bytes, so that an error message can quote them.
-pub(super) fn quoted(bytes: &[u8]) -> String {
+pub fn quoted(bytes: &[u8]) -> String {
     let more = if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" };
     format!("'{}{more}'", bytes[..bytes.len().min(MAX_QUOTED_BYTES)].escape_ascii())
 }

@@ -12,10 +12,10 @@ use liana_model::token_keys::TokenKeys;
 use smallvec::{SmallVec, smallvec};
 
 use super::arguments::Arguments;
-use super::{COMMANDS, CommandId, Error, ParseError, ReadRequest, Request};
+use super::{COMMANDS, CommandId, Error, Freshness, ParseError, ReadRequest, Request};
 
 /// What stands in for the cluster. It has the newest format, so no write is refused as too new.
-static NO_CLUSTER: LazyLock<(Catalog, Topology, TokenKeys)> = LazyLock::new(|| {
+pub(super) static NO_CLUSTER: LazyLock<(Catalog, Topology, TokenKeys)> = LazyLock::new(|| {
     let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region));
     (Catalog::default(), topology.expect("that is a valid cluster"), TokenKeys::default())
 });
@@ -79,6 +79,20 @@ fn flags_of(command: CommandId) -> &'static [&'static str] {
     COMMANDS.get(command.index()).map_or(&[], |info| info.flags)
 }
 
+impl Freshness {
+    /// The words before any `UPTO` option and those after it, of words that end with these options.
+    #[inline]
+    pub fn split_at_up_to<'a, 'w>(&self, words: Words<'a, 'w>) -> [Words<'a, 'w>; 2] {
+        // Only a link type or a token can look like the option. The first comes before it, and the second is then garbled.
+        let find_option =
+            |_| words[..words.len() - 1].iter().rposition(|word| word.eq_ignore_ascii_case(b"UPTO"));
+        match self.up_to.and_then(find_option) {
+            Some(at) => [&words[..at], &words[at + 2..]],
+            None => [words, &[]],
+        }
+    }
+}
+
 impl ReadRequest {
     /// Divides the `words` from which this was parsed into those of each item, and the options before and after any `UPTO`.
     /// The one item of a command other than `READ` has the command's name, and may have some of its options.
@@ -87,13 +101,7 @@ impl ReadRequest {
         &self,
         words: Words<'a, 'w>,
     ) -> (SmallVec<[Words<'a, 'w>; 8]>, [Words<'a, 'w>; 2]) {
-        // Only a link type or a token can look like the option. The first comes before it, and the second is then garbled.
-        let find_option =
-            |_| words[..words.len() - 1].iter().rposition(|word| word.eq_ignore_ascii_case(b"UPTO"));
-        let (before, after) = match self.freshness.up_to.and_then(find_option) {
-            Some(at) => (&words[..at], &words[at + 2..]),
-            None => (words, &[][..]),
-        };
+        let [before, after] = self.freshness.split_at_up_to(words);
         if !self.as_array {
             return (smallvec![before], [&[], after]);
         }

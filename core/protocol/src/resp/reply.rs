@@ -71,8 +71,9 @@ impl<'a> Reply<'a> {
         };
     }
 
+    /// Answers a query of a list with the links that it has selected.
     #[inline]
-    fn list(&mut self, query: &Query, list: &List, selection: &Selection) {
+    pub fn list(&mut self, query: &Query, list: &List, selection: &Selection) {
         self.list_head(query, list, selection.len);
         self.selection(selection);
     }

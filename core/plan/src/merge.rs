@@ -1,0 +1,79 @@
+//! `MERGE`: the first links of many lists together.
+//!
+//! The lists may come in any order. Only the links that can still be among the first are kept, so once a few lists have come,
+//! most of the others are dismissed at their first link.
+
+use liana_model::list::{Link, LinkPosition};
+use liana_model::{Id, Version};
+use liana_protocol::resp::Reply;
+
+#[derive(Debug)]
+pub struct Merge {
+    limit: usize,
+    candidates: Vec<Candidate>,
+    /// No link after this position can be among the first.
+    cutoff: Option<LinkPosition>,
+    data_bytes: usize,
+}
+
+/// One list of a merge.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    /// Of two links with the same position, that of the lower rank is kept.
+    pub rank: usize,
+    pub id1: Id,
+    pub version: Version,
+}
+
+#[derive(Debug)]
+struct Candidate {
+    source: Source,
+    position: LinkPosition,
+    data: Box<[u8]>,
+}
+
+impl Merge {
+    pub fn new(limit: u64) -> Merge {
+        Merge { limit: limit as usize, candidates: Vec::new(), cutoff: None, data_bytes: 0 }
+    }
+
+    /// Offers a list's next link. Returns false if neither it nor any later link of that list is wanted.
+    #[inline]
+    pub fn offer(&mut self, source: Source, Link { position, data }: Link) -> bool {
+        if self.cutoff.is_some_and(|cutoff| position > cutoff) {
+            return false;
+        }
+        self.data_bytes += data.len();
+        self.candidates.push(Candidate { source, position, data: data.into() });
+        if self.candidates.len() >= 2 * self.limit {
+            self.prune();
+        }
+        true
+    }
+
+    /// Leaves the first links of those that have been offered, in order.
+    pub fn prune(&mut self) {
+        self.candidates.sort_unstable_by_key(|it| (it.position, it.source.rank));
+        self.candidates.dedup_by_key(|it| it.position);
+        self.candidates.truncate(self.limit);
+        self.cutoff =
+            self.candidates.last().filter(|_| self.candidates.len() == self.limit).map(|it| it.position);
+        self.data_bytes = self.candidates.iter().map(|it| it.data.len()).sum();
+    }
+
+    pub fn id2s(&self) -> impl Iterator<Item = Id> {
+        self.candidates.iter().map(|it| it.position.id2)
+    }
+
+    pub fn write(&self, reply: &mut Reply) {
+        reply.array(self.candidates.len());
+        for Candidate { source, position, data } in &self.candidates {
+            reply.array(5).integer(source.id1).integer(source.version);
+            reply.integer(position.id2).integer(position.time).bulk(data);
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.candidates.capacity() * size_of::<Candidate>() + self.data_bytes
+    }
+}

@@ -1,0 +1,354 @@
+//! One execution of a plan: the present round's reads, and the answers so far.
+
+use std::ops::Range;
+
+use liana_model::list::{Link, List};
+use liana_model::query::Query;
+use liana_model::{Id, Key, Map, Version};
+use liana_protocol::resp::{Code, Error, Parsed, Protocol, Reply};
+
+use crate::merge::{Merge, Source};
+use crate::{Form, MAX_IDS, MAX_ITEMS, Plan, Ref, Step, links_in_reply};
+
+/// Up to this many ids, a search finds a repeated one faster than a table does.
+const FEW_IDS: usize = 32;
+
+/// The state of a plan that is being carried out. Each method must be given the plan with which it was started.
+#[derive(Debug, Default)]
+pub struct Run {
+    round: u8,
+    reads: Vec<(Key, Query)>,
+    unanswered: usize,
+    outcomes: Vec<Outcome>,
+    /// One for each read of each round so far. Those of the present round come last.
+    answers: Vec<Answer>,
+    /// The encoded answers that the reply will show, and all errors.
+    text: Vec<u8>,
+    /// The id2s that answers have returned, as far as a ref needs them.
+    id2s: Vec<Id>,
+    /// The lengths of `text` and of `id2s` before this round's first answer.
+    round_began: (usize, usize),
+    /// The ids of the ref that is being expanded.
+    expanded: Vec<Id>,
+}
+
+/// What has become of one step.
+#[derive(Debug, Default)]
+struct Outcome {
+    /// Its range of [`Run::answers`].
+    answers: Range<usize>,
+    /// The error in [`Run::text`] for which it read nothing.
+    refusal: Option<Range<usize>>,
+    merge: Option<Box<Merge>>,
+}
+
+#[derive(Debug)]
+struct Answer {
+    step: u8,
+    state: State,
+    id: Id,
+    text: Range<usize>,
+    id2s: Range<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Awaited,
+    Given,
+    Failed,
+}
+
+impl Run {
+    /// Forgets any earlier plan, and begins the first round of this one.
+    pub fn start(&mut self, plan: &Plan) {
+        self.round = 0;
+        self.unanswered = 0;
+        self.answers.clear();
+        self.text.clear();
+        self.id2s.clear();
+        self.outcomes.clear();
+        self.outcomes.resize_with(plan.steps.len(), Outcome::default);
+        self.next_round(plan);
+    }
+
+    /// The present round's reads. The host must answer all those of one key from one version.
+    #[inline]
+    pub fn reads(&self) -> &[(Key, Query)] {
+        &self.reads
+    }
+
+    /// Whether each read of the present round has its answer.
+    #[inline]
+    pub fn is_round_answered(&self) -> bool {
+        self.unanswered == 0
+    }
+
+    /// Answers the read with this index from its item's state, as [`Reply::answer`] would. Returns false, and changes nothing,
+    /// if the state holds too little of its list.
+    #[inline]
+    pub fn answer_from_state(
+        &mut self,
+        plan: &Plan,
+        index: usize,
+        state: &[u8],
+        protocol: Protocol,
+        absent_at: Option<Version>,
+    ) -> bool {
+        let (at, step) = self.awaited(plan, index);
+        let (query, start) = (&self.reads[index].1, self.text.len());
+        let mut reply = Reply::new(&mut self.text, protocol);
+        if matches!(query, Query::Object) {
+            if step.shows_answers() {
+                reply.object(state, absent_at);
+            }
+        } else {
+            let list = List::decode(state);
+            let Some(selection) = query.select(&list) else { return false };
+            if step.shows_answers() {
+                reply.list(query, &list, &selection);
+            }
+            self.take_links(at, step, list.version, selection.links().map(Ok)).expect("no link is an error");
+        }
+        self.settle(at, State::Given, start);
+        true
+    }
+
+    /// Answers the read with this index with what `READ` has replied for it, which may be an error. The reply is shown as it is,
+    /// so it must be in the client's protocol.
+    #[inline]
+    pub fn answer_from_reply(&mut self, plan: &Plan, index: usize, reply: &[u8]) {
+        let ((at, step), start) = (self.awaited(plan, index), self.text.len());
+        let has_failed = reply.first() == Some(&b'-');
+        if !has_failed
+            && (step.ids_needed > 0 || matches!(step.form, Form::Merge(_)))
+            && links_in_reply(reply)
+                .and_then(|(version, _, links)| self.take_links(at, step, version, links))
+                .is_err()
+        {
+            self.write_error(&Code::Unavailable.because("a follower's answer is malformed"));
+            return self.settle(at, State::Failed, start);
+        }
+        if has_failed || step.shows_answers() {
+            self.text.extend_from_slice(reply);
+        }
+        self.settle(at, if has_failed { State::Failed } else { State::Given }, start);
+    }
+
+    /// Takes back all the answers of the present round, for a host that finds that it cannot give an item one version.
+    pub fn restart_round(&mut self, plan: &Plan) {
+        let first = self.answers.len() - self.reads.len();
+        self.answers[first..].iter_mut().for_each(|answer| answer.state = State::Awaited);
+        self.unanswered = self.reads.len();
+        self.text.truncate(self.round_began.0);
+        self.id2s.truncate(self.round_began.1);
+        for (step, outcome) in plan.steps.iter().zip(&mut self.outcomes) {
+            if step.round == self.round {
+                outcome.merge = step.new_merge();
+            }
+        }
+    }
+
+    /// Ends a round that has been answered. Returns whether there is another, which then has at least one read.
+    pub fn next_round(&mut self, plan: &Plan) -> bool {
+        assert!(self.is_round_answered(), "a round ends only when it has been answered");
+        for (step, outcome) in plan.steps.iter().zip(&mut self.outcomes) {
+            if let Some(merge) = outcome.merge.as_mut().filter(|_| step.round == self.round) {
+                merge.prune();
+            }
+        }
+        self.reads.clear();
+        while self.reads.is_empty() && plan.steps.iter().any(|step| step.round > self.round) {
+            self.round += 1;
+            for (number, step) in plan.steps.iter().enumerate() {
+                if step.round == self.round {
+                    self.outcomes[number] = match self.add_reads(number, step) {
+                        Ok(answers) => Outcome { answers, refusal: None, merge: step.new_merge() },
+                        Err(error) => Outcome { refusal: Some(error), ..Outcome::default() },
+                    };
+                }
+            }
+        }
+        self.unanswered = self.reads.len();
+        self.round_began = (self.text.len(), self.id2s.len());
+        !self.reads.is_empty()
+    }
+
+    /// Appends the plan's reply, once [`Run::next_round`] has returned false.
+    pub fn write_reply(&self, plan: &Plan, out: &mut Vec<u8>, protocol: Protocol) {
+        assert!(self.reads.is_empty(), "only a plan that has ended has a reply");
+        let text = |range: &Range<usize>| &self.text[range.clone()];
+        out.reserve(self.text.len());
+        Reply::new(out, protocol).array(plan.steps.len());
+        for (step, outcome) in plan.steps.iter().zip(&self.outcomes) {
+            let answers = &self.answers[outcome.answers.clone()];
+            let error =
+                if step.shows_answers() { outcome.refusal.clone() } else { self.first_error(outcome) };
+            match (error, step.form, &outcome.merge) {
+                (Some(error), ..) => out.extend_from_slice(text(&error)),
+                _ if step.is_quiet => _ = Reply::new(out, protocol).nil(),
+                (_, _, Some(merge)) => merge.write(&mut Reply::new(out, protocol)),
+                (_, Form::ForEach(_), _) => {
+                    Reply::new(out, protocol).array(answers.len());
+                    for answer in answers {
+                        Reply::new(out, protocol).array(2).integer(answer.id);
+                        out.extend_from_slice(text(&answer.text));
+                    }
+                }
+                _ => out.extend_from_slice(text(&answers[0].text)),
+            }
+        }
+    }
+
+    /// The memory that the run holds. It grows with the answers, so the host must apply its limit on a reply to this.
+    pub fn bytes(&self) -> usize {
+        let merges = self.outcomes.iter().filter_map(|it| Some(it.merge.as_ref()?.bytes()));
+        let queries = self.reads.iter().map(|(_, query)| match query {
+            Query::ByIds(ids) => ids.len() * size_of::<Id>(),
+            _ => 0,
+        });
+        self.text.capacity()
+            + (self.id2s.capacity() + self.expanded.capacity()) * size_of::<Id>()
+            + self.answers.capacity() * size_of::<Answer>()
+            + self.reads.capacity() * size_of::<(Key, Query)>()
+            + merges.chain(queries).sum::<usize>()
+    }
+
+    /// The place of a read of this round in `answers`, and its step.
+    #[inline]
+    fn awaited<'p>(&self, plan: &'p Plan, index: usize) -> (usize, &'p Step) {
+        let at = self.answers.len() - self.reads.len() + index;
+        assert!(self.answers[at].state == State::Awaited, "a read is answered once");
+        (at, &plan.steps[usize::from(self.answers[at].step)])
+    }
+
+    #[inline]
+    fn take_links<'a>(
+        &mut self,
+        at: usize,
+        step: &Step,
+        version: Version,
+        links: impl Iterator<Item = Parsed<Link<'a>>>,
+    ) -> Parsed<()> {
+        let (answer, start) = (&mut self.answers[at], self.id2s.len());
+        if let Some(merge) = &mut self.outcomes[usize::from(answer.step)].merge {
+            for link in links {
+                if !merge.offer(Source { rank: at, id1: answer.id, version }, link?) {
+                    break;
+                }
+            }
+        } else {
+            // The id2s of one list are distinct, so no later one can be among the step's first.
+            for link in links.take(step.ids_needed) {
+                self.id2s.push(link?.position.id2);
+            }
+        }
+        answer.id2s = start..self.id2s.len();
+        Ok(())
+    }
+
+    #[inline]
+    fn settle(&mut self, at: usize, state: State, text_start: usize) {
+        self.answers[at].state = state;
+        self.answers[at].text = text_start..self.text.len();
+        self.unanswered -= 1;
+    }
+
+    /// Adds a step's reads to the round. Returns its range of `answers`, or else that of its error in `text`.
+    fn add_reads(&mut self, number: usize, step: &Step) -> Result<Range<usize>, Range<usize>> {
+        if let Some(reference) = step.form.reference() {
+            self.expand(reference)?;
+        }
+        let ids = match step.form {
+            Form::Plain | Form::LinksTo(_) => std::slice::from_ref(&step.key.id),
+            Form::ForEach(_) | Form::Merge(_) => &self.expanded,
+        };
+        let first = self.answers.len();
+        if first + ids.len() > MAX_ITEMS {
+            let reason = format!("this step would take the plan past {MAX_ITEMS} items read");
+            return Err(self.write_error(&Code::Err.because(reason)));
+        }
+        for &id in ids {
+            let query = match step.form {
+                Form::LinksTo(_) => Query::by_ids(self.expanded.iter().copied()),
+                _ => step.query.clone(),
+            };
+            self.reads.push((Key { id, ..step.key }, query));
+            self.answers.push(Answer {
+                step: number as u8,
+                state: State::Awaited,
+                id,
+                text: 0..0,
+                id2s: 0..0,
+            });
+        }
+        Ok(first..self.answers.len())
+    }
+
+    /// Puts the ids that a ref stands for in `expanded`.
+    fn expand(&mut self, Ref { step, offset, count }: Ref) -> Result<(), Range<usize>> {
+        let outcome = &self.outcomes[step];
+        if let Some(error) = self.first_error(outcome) {
+            return Err(error);
+        }
+        self.expanded.clear();
+        let wanted = offset.saturating_add(count);
+        match (&outcome.merge, &self.answers[outcome.answers.clone()]) {
+            (Some(merge), _) => first_distinct(merge.id2s(), wanted, &mut self.expanded),
+            (None, [only]) => self.expanded.extend(self.id2s[only.id2s.clone()].iter().take(wanted)),
+            (None, answers) => {
+                let id2s = answers.iter().flat_map(|answer| &self.id2s[answer.id2s.clone()]);
+                first_distinct(id2s.copied(), wanted, &mut self.expanded);
+            }
+        }
+        self.expanded.drain(..offset.min(self.expanded.len()));
+        if self.expanded.len() > MAX_IDS {
+            let reason = format!(
+                "this step's ref has over {MAX_IDS} ids; take a part of them with @step:offset:count"
+            );
+            return Err(self.write_error(&Code::Err.because(reason)));
+        }
+        Ok(())
+    }
+
+    fn first_error(&self, outcome: &Outcome) -> Option<Range<usize>> {
+        let failed = || self.answers[outcome.answers.clone()].iter().find(|it| it.state == State::Failed);
+        outcome.refusal.clone().or_else(|| Some(failed()?.text.clone()))
+    }
+
+    #[cold]
+    fn write_error(&mut self, error: &Error) -> Range<usize> {
+        let start = self.text.len();
+        // An error is the same in both protocols.
+        Reply::new(&mut self.text, Protocol::Resp2).error(error);
+        start..self.text.len()
+    }
+}
+
+impl Step {
+    /// Whether the reply has the answers to the step's reads as they are.
+    #[inline]
+    fn shows_answers(&self) -> bool {
+        !self.is_quiet && !matches!(self.form, Form::Merge(_))
+    }
+
+    fn new_merge(&self) -> Option<Box<Merge>> {
+        match (self.form, &self.query) {
+            (Form::Merge(_), &Query::After { limit, .. }) => Some(Merge::new(limit).into()),
+            _ => None,
+        }
+    }
+}
+
+/// Fills the empty `distinct` with the first `wanted` different ids.
+fn first_distinct(ids: impl Iterator<Item = Id>, wanted: usize, distinct: &mut Vec<Id>) {
+    let mut later = Map::default();
+    for id in ids {
+        if distinct.len() == wanted {
+            break;
+        }
+        let few = &distinct[..distinct.len().min(FEW_IDS)];
+        if !few.contains(&id) && (few.len() < FEW_IDS || later.insert(id, ()).is_none()) {
+            distinct.push(id);
+        }
+    }
+}

@@ -25,7 +25,7 @@ mod tests;
 
 use liana_model::Key;
 use liana_model::query::Query;
-use liana_protocol::resp::{Freshness, Priority};
+use liana_protocol::resp::ReadRequest;
 use smallvec::SmallVec;
 
 pub use links::links_in_reply;
@@ -44,10 +44,8 @@ pub const MAX_ITEMS: usize = 20_000;
 #[derive(Debug)]
 pub struct Plan {
     steps: SmallVec<[Step; 10]>,
-    /// The options for consistency, which apply to every round.
-    pub freshness: Freshness,
-    /// The `PRIORITY` option.
-    pub priority: Option<Priority>,
+    /// The options, which apply to every round. This has no items.
+    pub options: ReadRequest,
     /// How many of the command's last words are options.
     pub option_words: usize,
 }

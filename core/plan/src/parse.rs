@@ -22,9 +22,9 @@ impl Plan {
             require(steps.len() < MAX_STEPS, || format!("a plan has at most {MAX_STEPS} steps"))?;
             steps.push(step);
         }
-        let (freshness, priority) = parser.options(words)?;
+        let options = parser.options(words)?;
         require(!steps.is_empty(), || "a plan has at least one step".into())?;
-        Ok(Plan { steps, freshness, priority, option_words: words.len() })
+        Ok(Plan { steps, options, option_words: words.len() })
     }
 }
 

@@ -4,6 +4,7 @@ mod bulk_loads;
 mod fallback;
 mod feed;
 mod limits;
+mod plans;
 mod reads;
 mod socket;
 mod writes;

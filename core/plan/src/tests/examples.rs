@@ -50,7 +50,7 @@ fn a_bad_plan_is_refused_with_its_reason() {
 fn keywords_have_any_case_and_options_follow_the_steps() {
     let plan = parse("quiet range 7 a 0 1 Merge @1 b 5 5 5 maxage 30 priority 4").unwrap();
     assert_eq!(
-        (plan.first_id(), plan.freshness.max_age, plan.priority, plan.option_words),
+        (plan.first_id(), plan.options.freshness.max_age, plan.options.priority, plan.option_words),
         (7, Some(30), Some(4), 4)
     );
 }

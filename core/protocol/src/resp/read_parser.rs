@@ -7,9 +7,9 @@ use liana_model::query::Query;
 use liana_model::token_keys::TokenKeys;
 use smallvec::SmallVec;
 
-use super::arguments::{Arguments, Keyword, Parsed, Priority};
+use super::arguments::{Arguments, Keyword, Parsed};
 use super::outline::NO_CLUSTER;
-use super::read::{self, Freshness, ReadKind, ReadRequest};
+use super::read::{self, ReadKind, ReadRequest};
 
 /// Parses the items and the options of `READ`.
 pub struct ReadParser<'a, 'w> {
@@ -42,11 +42,11 @@ impl<'a, 'w> ReadParser<'a, 'w> {
         Ok(Some((key, query, words.len() - arguments.words.len())))
     }
 
-    /// Parses words that must all be options.
-    pub fn options(&mut self, words: &[&'w [u8]]) -> Parsed<(Freshness, Option<Priority>)> {
+    /// Parses words that must all be options, into a request without items.
+    pub fn options(&mut self, words: &[&'w [u8]]) -> Parsed<ReadRequest> {
         let mut read = ReadRequest::default();
         read.parse_clauses(&mut self.arguments(words))?;
-        Ok((read.freshness, read.priority))
+        Ok(read)
     }
 
     #[inline]

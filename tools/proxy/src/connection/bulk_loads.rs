@@ -7,11 +7,12 @@
 use liana_protocol::resp::Error;
 
 use super::Connection;
+use super::read::Read;
 use super::reads::read_of;
 use crate::upstream::{Answer, Upstream};
 
 /// Followers that disagree must not pass a read back and forth.
-const MAX_ROUNDS: u8 = 2;
+const MAX_RESTARTS: u8 = 2;
 
 /// The load that the follower has, if it has refused the read for that reason.
 pub(super) fn named_by(answer: &Answer) -> Option<u64> {
@@ -27,11 +28,10 @@ impl Connection {
             self.port.has_input_ended = true;
             return false;
         }
-        let read = read_of(&mut self.queue, number);
-        if read.round >= MAX_ROUNDS {
+        if read_of(&mut self.queue, number).restarts >= MAX_RESTARTS {
             return false;
         }
-        read.begin_next_round();
+        self.replace_parts(number, Read::restart);
         upstream.bulk_load = load;
         self.send_parts(number, upstream);
         true

@@ -3,7 +3,7 @@
 //! It [takes commands](input) in order, numbers them, and gives each a place in its [`Queue`]. Commands run concurrently,
 //! and replies leave from the front of the queue. A command is one of three kinds:
 //!
-//! - A [read](reads) is split by id, and each part may go to any follower.
+//! - A [read](reads) is split by id, and each part may go to any follower. A [plan](plans) is a read with several rounds.
 //! - A write, a [block] of writes, or any other command for a follower is [`ordered`].
 //! - A command about the connection itself is [answered here](control).
 
@@ -17,6 +17,8 @@ pub mod login;
 pub mod ordered;
 pub mod own_writes;
 mod pacing;
+mod plan_items;
+mod plans;
 mod queue;
 mod read;
 mod reads;

@@ -1,16 +1,18 @@
 //! The bytes of one read: how it is split into parts, and how their answers are joined again.
 //!
 //! A *part* has the items of one id. So the items of one list share a command, and a version, and each command has one
-//! owner and one shard, of which its `UPTO` option speaks.
+//! owner and one shard, of which its `UPTO` option speaks. Only a [plan](super::plans) can have too many of them for one part.
 
 use std::ops::Range;
 
 use liana_client::timeouts::SHORT_MAX_AGE;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::{Id, Millis, Version};
-use liana_protocol::resp::{CommandWriter, Protocol, ReadRequest, Reply};
+use liana_plan::Plan;
+use liana_protocol::resp::{CommandWriter, MAX_ITEMS, Protocol, ReadRequest, Reply};
 use smallvec::{SmallVec, smallvec};
 
+use super::plan_items::PlanItems;
 use crate::upstream::Tried;
 
 /// Room for a typical command and its answers, so that a read allocates once.
@@ -50,7 +52,10 @@ pub struct Read {
     pub is_started: bool,
     /// The [bulk load](super::bulk_loads) that all parts demand, and how often that has changed.
     pub bulk_load: u64,
+    pub restarts: u8,
+    /// How often the parts have been replaced. Answers to earlier ones are ignored.
     pub round: u8,
+    plan: Option<Box<PlanItems>>,
     /// The client's own `LOAD` option or `CLIENT LOAD`, which takes the place of the proxy's.
     pub own_load: Option<u64>,
 }
@@ -77,14 +82,20 @@ struct Words {
 }
 
 impl Words {
-    fn append(&mut self, words: &[&[u8]], text: &mut Vec<u8>) {
+    /// `encode` returns how many words it has appended.
+    #[inline]
+    fn append(&mut self, text: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>) -> usize) {
         if self.count == 0 {
             self.bytes.start = text.len() as u32;
         }
-        CommandWriter::without_header(text).words(words);
+        self.count += encode(text) as u32;
         self.bytes.end = text.len() as u32;
-        self.count += words.len() as u32;
     }
+}
+
+fn copy_words(words: &[&[u8]], text: &mut Vec<u8>) -> usize {
+    CommandWriter::without_header(text).words(words);
+    words.len()
 }
 
 impl Part {
@@ -96,17 +107,81 @@ impl Part {
 impl Read {
     #[inline]
     pub fn new(words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
-        let (items, option_words) = request.split_words(words);
+        let (items, options) = request.split_words(words);
+        let mut read = Read::without_parts(options, request, is_private);
+        read.as_array = request.as_array;
+        read.set_parts(items.len(), |at| request.items[at].0.id, |at, text| copy_words(items[at], text));
+        read
+    }
+
+    /// `words` are those from which the plan was parsed, and `link_types` are its types' names.
+    pub fn of_plan(
+        plan: Plan,
+        words: &[&[u8]],
+        link_types: &[&[u8]],
+        is_private: bool,
+        protocol: Protocol,
+    ) -> Read {
+        let options = plan.options.freshness.split_at_up_to(&words[words.len() - plan.option_words..]);
+        let mut read = Read::without_parts(options, &plan.options, is_private);
+        let mut items = PlanItems::new(plan, link_types, is_private, protocol);
+        items.start();
+        read.take_items(items);
+        read
+    }
+
+    #[inline]
+    fn without_parts(option_words: [&[&[u8]]; 2], request: &ReadRequest, is_private: bool) -> Read {
+        let freshness = &request.freshness;
         let mut text = Vec::with_capacity(TYPICAL_BYTES);
         let mut options = Words::default();
-        option_words.into_iter().for_each(|words| options.append(words, &mut text));
-        let id_at = |position: u16| request.items[usize::from(position)].0.id;
-        let mut positions = SmallVec::from_iter(0..items.len() as u16);
+        option_words.into_iter().for_each(|words| options.append(&mut text, |text| copy_words(words, text)));
+        let is_short = |age| u128::from(age) < SHORT_MAX_AGE.as_millis();
+        Read {
+            text,
+            options,
+            unanswered_parts: 0,
+            sent_parts: 0,
+            parts: SmallVec::new(),
+            answers: SmallVec::new(),
+            positions: SmallVec::new(),
+            as_array: true,
+            up_to: freshness.up_to.unwrap_or(0),
+            sees_own_writes: freshness.session.is_none(),
+            may_cross_regions: freshness.fresh || freshness.max_age.is_some_and(is_short),
+            has_priority: request.priority.is_some(),
+            awaited_until: Millis::MAX,
+            is_private,
+            is_unpaced: false,
+            was_stuck: false,
+            is_started: false,
+            bulk_load: 0,
+            restarts: 0,
+            round: 0,
+            plan: None,
+            own_load: freshness.load,
+        }
+    }
+
+    /// Replaces the parts with those of this many items. `encode` appends an item's words, and returns how many they are.
+    #[inline]
+    fn set_parts(
+        &mut self,
+        items: usize,
+        id_of: impl Fn(usize) -> Id,
+        encode: impl Fn(usize, &mut Vec<u8>) -> usize,
+    ) {
+        let Read { text, options, parts, positions, .. } = self;
+        let id_at = |position: u16| id_of(position.into());
+        text.truncate(options.bytes.end as usize);
+        parts.clear();
+        *positions = SmallVec::from_iter(0..items as u16);
         positions.sort_unstable_by_key(|&position| id_at(position));
-        let mut parts = SmallVec::<[Part; 1]>::new();
-        for group in positions.chunk_by(|&a, &b| id_at(a) == id_at(b)) {
+        for group in
+            positions.chunk_by(|&a, &b| id_at(a) == id_at(b)).flat_map(|group| group.chunks(MAX_ITEMS))
+        {
             let mut words = Words::default();
-            group.iter().for_each(|&position| words.append(items[usize::from(position)], &mut text));
+            group.iter().for_each(|&position| words.append(text, |text| encode(position.into(), text)));
             let (id, start) = (id_at(group[0]), parts.last().map_or(0, |last| last.items.end));
             parts.push(Part {
                 id,
@@ -120,35 +195,37 @@ impl Read {
                 is_answered: false,
             });
         }
-        let freshness = &request.freshness;
-        let is_short = |age| u128::from(age) < SHORT_MAX_AGE.as_millis();
-        Read {
-            text,
-            options,
-            unanswered_parts: parts.len(),
-            sent_parts: 0,
-            parts,
-            answers: smallvec![0..0; positions.len()],
-            positions,
-            as_array: request.as_array,
-            up_to: freshness.up_to.unwrap_or(0),
-            sees_own_writes: freshness.session.is_none(),
-            may_cross_regions: freshness.fresh || freshness.max_age.is_some_and(is_short),
-            has_priority: request.priority.is_some(),
-            awaited_until: Millis::MAX,
-            is_private,
-            is_unpaced: false,
-            was_stuck: false,
-            is_started: false,
-            bulk_load: 0,
-            round: 0,
-            own_load: freshness.load,
-        }
+        self.answers = smallvec![0..0; items];
+        (self.unanswered_parts, self.sent_parts) = (self.parts.len(), 0);
+    }
+
+    fn take_items(&mut self, items: Box<PlanItems>) {
+        self.set_parts(items.len(), |at| items.id(at), |at, text| items.encode(at, text));
+        self.plan = Some(items);
+    }
+
+    pub fn is_plan(&self) -> bool {
+        self.plan.is_some()
+    }
+
+    /// Replaces a plan's answered parts with those of its next round. Returns whether there is one.
+    pub fn advance_plan(&mut self) -> bool {
+        let mut items = self.plan.take().expect("the caller has seen a plan");
+        let was_divided = self.parts.windows(2).any(|pair| pair[0].id == pair[1].id);
+        let has_more = items.take_answers(|at| self.slice(&self.answers[at]), was_divided);
+        self.round = self.round.wrapping_add(1);
+        self.take_items(items);
+        has_more
     }
 
     /// Forgets every attempt and every answer.
-    pub fn begin_next_round(&mut self) {
-        self.round += 1;
+    pub fn restart(&mut self) {
+        self.restarts = self.restarts.saturating_add(1);
+        self.round = self.round.wrapping_add(1);
+        if let Some(mut items) = self.plan.take() {
+            items.start();
+            return self.take_items(items);
+        }
         self.sent_parts = 0;
         self.unanswered_parts = self.parts.len();
         for part in &mut self.parts {
@@ -156,8 +233,14 @@ impl Read {
         }
     }
 
+    pub fn items(&self) -> usize {
+        self.positions.len()
+    }
+
     pub fn bytes(&self) -> usize {
-        self.text.capacity() + self.parts.capacity() * size_of::<Part>()
+        self.text.capacity()
+            + self.parts.capacity() * size_of::<Part>()
+            + self.plan.as_ref().map_or(0, |it| it.bytes())
     }
 
     /// The size of the options, which the command of each part repeats.
@@ -207,6 +290,9 @@ impl Read {
     /// Appends the reply, once every part has been answered.
     #[inline]
     pub fn render(&self, out: &mut Vec<u8>) {
+        if let Some(plan) = &self.plan {
+            return plan.write_reply(out);
+        }
         if self.as_array {
             Reply::new(out, Protocol::Resp2).array(self.answers.len());
         }

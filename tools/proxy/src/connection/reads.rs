@@ -2,7 +2,7 @@
 
 use liana_client::timeouts::READ_TIMEOUT;
 use liana_model::Millis;
-use liana_protocol::resp::{Code, Error, ReadRequest, Reply, ReplyReader};
+use liana_protocol::resp::{Code, Error, Reply, ReplyReader};
 
 use super::input::{MAX_BYTES, Step};
 use super::queue::{DEADLINE, Queue, State};
@@ -50,7 +50,7 @@ impl ReadWindow {
 pub(super) fn unanswered(queue: &mut Queue, waiter: Waiter) -> Option<(&mut Read, usize)> {
     let Some(State::Read(read)) = queue.get(waiter.number) else { return None };
     let at = usize::from(waiter.part.unwrap_or(0));
-    (!read.parts[at].is_answered && waiter.round == read.round).then_some((read, at))
+    (waiter.round == read.round && !read.parts[at].is_answered).then_some((read, at))
 }
 
 #[inline]
@@ -64,21 +64,19 @@ pub(super) fn read_of(queue: &mut Queue, number: u64) -> &mut Read {
 impl Connection {
     pub(super) fn take_read(
         &mut self,
-        words: &[&[u8]],
-        request: &ReadRequest,
-        is_private: bool,
+        mut read: Read,
+        timeout: Option<Millis>,
         upstream: &mut Upstream,
     ) -> Step {
         upstream.metrics.reads.inc();
-        upstream.hedges.note_reads(request.items.len());
+        upstream.hedges.note_reads(read.items());
         if !self.intake.has_backlog() && self.pacing.backlog.is_empty() {
             self.pacing.shunned.clear();
         }
-        let mut read = Read::new(words, request, is_private);
-        read.is_unpaced = !is_private && self.outruns_pacing(upstream);
+        read.is_unpaced = !read.is_private && self.outruns_pacing(upstream);
         read.own_load = read.own_load.or(self.pinned_load);
         read.awaited_until =
-            request.timeout.map_or(Millis::MAX, |timeout| self.intake.arrived_at.saturating_add(timeout));
+            timeout.map_or(Millis::MAX, |timeout| self.intake.arrived_at.saturating_add(timeout));
         self.window.parts += read.parts.len();
         let (bytes, is_blocked) =
             (read.bytes(), read.sees_own_writes && !self.own_writes.unanswered.is_empty());
@@ -94,7 +92,7 @@ impl Connection {
     /// Discards the answers of a read that has finished.
     pub(super) fn start_read_again(&mut self, number: u64, upstream: &mut Upstream) {
         let read = read_of(&mut self.queue, number);
-        read.begin_next_round();
+        read.restart();
         self.window.parts += read.parts.len();
         self.start_read(number, upstream);
     }
@@ -109,10 +107,23 @@ impl Connection {
         self.send_parts(number, upstream);
     }
 
+    /// Lets `replace` give a read that has been started other parts.
+    pub(super) fn replace_parts<T>(&mut self, number: u64, replace: impl FnOnce(&mut Read) -> T) -> T {
+        let read = read_of(&mut self.queue, number);
+        read.parts.iter_mut().for_each(|part| self.pacing.release(part));
+        let (parts, bytes) = (read.parts.len(), read.bytes());
+        let outcome = replace(read);
+        self.window.parts = self.window.parts + read.parts.len() - parts;
+        self.window.option_bytes =
+            self.window.option_bytes + read.parts.len() * read.option_bytes() - parts * read.option_bytes();
+        let growth = read.bytes().saturating_sub(bytes);
+        self.queue.charge(number, growth);
+        outcome
+    }
+
     pub(super) fn send_parts(&mut self, number: u64, upstream: &mut Upstream) {
         let read = read_of(&mut self.queue, number);
         read.bulk_load = read.own_load.unwrap_or(upstream.bulk_load.max(self.shown_load));
-        read.parts.iter_mut().for_each(|part| self.pacing.release(part));
         self.pacing.backlog.push_back(number);
         self.send_backlog(upstream);
     }
@@ -342,7 +353,7 @@ impl Connection {
         read.answer(at, |index, out| write(index, out, upstream));
         let (growth, is_complete) = (read.bytes() - before, read.unanswered_parts == 0);
         self.queue.charge(number, growth);
-        if is_complete {
+        if is_complete && !self.continue_plan(number, upstream) {
             self.finish_read(number, None, upstream);
         }
     }

@@ -52,7 +52,7 @@ pub struct Waiter {
     /// For a `READ`, which of its parts this is. Each of its items may get a ticket. For an `XREAD`, which of its
     /// words is the `$` whose position has been asked for.
     pub part: Option<u16>,
-    /// For a read, how often it had been [started again](crate::connection::bulk_loads).
+    /// For a read, how often its parts had been replaced, by a plan or for [a bulk load](crate::connection::bulk_loads).
     pub round: u8,
 }
 

@@ -8,6 +8,7 @@
 #   BUILDS      `earlier` to run only that one
 #   RUNS        of each build, shape and count, each on a new cluster                   1
 #   RATE        renders/s                                                               see rate_for_core
+#   PLANS       if set, this build is sent each render as one PLAN, for which SHAPES must be proxy
 #   SOCKETS     if set, the clients reach their proxies over Unix sockets
 #   HOST_RATE   the most renders/s through one proxy                                    6,000
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15
@@ -110,6 +111,8 @@ measure() {
         generators=$(ceil $((clients * followers)) $generator_connections)
         [ "$shape" = own ] || flags=(--stock-cluster)
     fi
+
+    [ "$1" = earlier ] || flags+=(${PLANS:+--plans})
 
     local number start_at=$(($(date +%s) + 2)) reports=() running=()
     for ((number = 0; number < generators; number++)); do

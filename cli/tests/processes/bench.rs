@@ -93,6 +93,20 @@ fn a_stock_cluster_client_is_never_redirected_and_gets_right_answers() {
 }
 
 #[test]
+fn renders_as_plans_read_as_much_as_others_and_get_right_answers() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let graph = format!("--address {} --users 2000", env.address());
+    env.run(&format!("bench load {graph}"));
+    let proxy = crate::proxy::Proxy::start(&env, "", &[]);
+    let load = "--clients 40 --rate 300 --warm-up 0 --seconds 5 --plans --json fleet.json";
+    let text = env.run(&format!("bench fleet {graph} --proxy {} {load}", proxy.address));
+    assert!(text.contains(" in 5 s, 0 failed") && text.contains("answers:   0 wrong"), "{text}");
+    let each: f64 = text.split_once("reads:     ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
+    assert!(each > 9.5, "{text}");
+}
+
+#[test]
 fn a_fleet_renders_in_one_region_and_writes_in_all() {
     let env = TestEnv::new();
     let _dev = DevCluster::start(&env, &["a", "b"], 0, "--survive nothing --followers 2");

@@ -38,6 +38,9 @@ pub(crate) struct FleetRun {
     /// there are faults, since the other clients do not hedge
     #[arg(long, conflicts_with_all = ["stock_cluster", "proxy", "clients"])]
     rust_client: bool,
+    /// Send each render as one PLAN
+    #[arg(long, requires = "proxy")]
+    plans: bool,
     /// The threads among which the clients are divided
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     threads: usize,
@@ -68,7 +71,8 @@ impl FleetRun {
             [] => Shape::Own,
             proxies => Shape::Proxied(proxies.into()),
         };
-        let target = &Fleet::discover(self.address, shape, self.clients.div_ceil(self.threads))?;
+        let target = &mut Fleet::discover(self.address, shape, self.clients.div_ceil(self.threads))?;
+        target.takes_plans = self.plans;
         let workload = &self.workload.workload();
         let graph = &Graph::new(workload.spec);
         // Without an interval, a thread sends each request as soon as it can, as its client would.

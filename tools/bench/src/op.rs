@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
+
 use crate::graph::{Id, LinkPosition, LinkType, List};
 
 /// The most reads in one round of a render.
@@ -48,6 +50,49 @@ impl Read {
             Read::Object(id) => id.0,
             Read::List(list, _) => list.key(),
         }
+    }
+}
+
+/// The most steps in a plan.
+pub const MAX_STEPS: usize = 10;
+
+/// A whole render, to be sent as one request.
+pub type Plan = ArrayVec<Step, MAX_STEPS>;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// Its id or its id2 is only a guess if there is a ref.
+    pub read: Read,
+    pub reference: Option<Ref>,
+    /// The round of the render from which it comes, and the plan's round, which may be earlier.
+    pub group: u8,
+    pub round: u8,
+}
+
+/// Stands for the id2 of one link of an earlier step's answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Ref {
+    pub step: usize,
+    pub offset: usize,
+    /// Whether it replaces the read's id2, and not its subject.
+    pub is_id2: bool,
+}
+
+impl Step {
+    /// What the step must have read, given one answer for each step. It is nothing if its ref was empty.
+    pub fn read_given(&self, answers: &Answers) -> Option<Read> {
+        let Some(Ref { step, offset, is_id2 }) = self.reference else { return Some(self.read) };
+        let id = answers.links_of(&answers.items[step]).get(offset)?.position.id2;
+        Some(match self.read {
+            Read::Object(_) => Read::Object(id),
+            Read::List(list, _) if is_id2 => Read::List(list, Query::Link(id)),
+            Read::List(list, query) => Read::List(list.link_type.of(id), query),
+        })
+    }
+
+    /// Whether the reply names the id for which the step was read.
+    pub fn names_id(&self) -> bool {
+        self.reference.is_some_and(|it| !it.is_id2)
     }
 }
 

@@ -102,6 +102,7 @@ impl<T: Target> Bench<'_, T> {
         let drive = |number: usize, region: usize| {
             let client = self.target.connect(&regions[region], &self.graph.payloads)?;
             let (task, share) = match has_renders(region) {
+                true if self.target.takes_plans() => (Task::Plans, share),
                 true => (Task::Renders, share),
                 false => (Task::Writes, share * self.threads as f64 * self.workload.writes_per_render()),
             };

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use arrayvec::ArrayVec;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -15,7 +16,7 @@ use super::schedule::Schedule;
 use super::users::{Session, Users};
 use crate::check::{Checker, OwnWrite, Round};
 use crate::graph::{Id, Kind, mix};
-use crate::op::Write;
+use crate::op::{Answers, MAX_READS, MAX_STEPS, Plan, Read, Write};
 use crate::prefetch::Prefetchable;
 use crate::report::Stats;
 use crate::targets::{Client, Failure, ReadReply, Replies, RequestId, WriteReply, WriteSession};
@@ -27,9 +28,11 @@ const MAX_IN_FLIGHT: usize = 1 << 15;
 const DRAIN: Duration = Duration::from_secs(7);
 /// A render that keeps losing its connection gives up after this long.
 const RETRY_FOR: Duration = Duration::from_secs(1);
+const WRONG: Failure = Failure::Refused(b"an answer was wrong");
 
 struct PendingRender {
     render: Render,
+    plan: Option<Box<Plan>>,
     session: Session,
     route: usize,
     due: Duration,
@@ -48,6 +51,8 @@ struct PendingWrite {
 pub enum Task {
     /// A render and, now and then, a write.
     Renders,
+    /// The same, with each render as one plan.
+    Plans,
     Writes,
 }
 
@@ -65,6 +70,8 @@ pub struct Worker<'a> {
     writes: Slab<PendingWrite>,
     /// Renders with a round to send.
     ready: Vec<RequestId>,
+    /// Scratch space for plans.
+    answers: Answers,
     stats: Stats,
     rng: SmallRng,
 }
@@ -93,6 +100,7 @@ impl<'a> Worker<'a> {
             renders: Slab::new(),
             writes: Slab::new(),
             ready: Vec::new(),
+            answers: Answers::default(),
             stats: Stats::default(),
             rng,
         }
@@ -144,9 +152,11 @@ impl<'a> Worker<'a> {
         }
         let (session, reloads) = self.users.next_reader();
         let verifying_read = if reloads { session.own().map(|own| own.write.verifying_read()) } else { None };
-        let render = self.planner.begin(session.viewer, verifying_read, self.shared_post(), unix_ms);
+        let mut render = self.planner.begin(session.viewer, verifying_read, self.shared_post(), unix_ms);
         let route = self.rng.random::<u32>() as usize;
-        let pending = PendingRender { render, session, route, due, round_sent: now };
+        let plan = matches!(self.task, Task::Plans)
+            .then(|| self.planner.plan(&mut render, &mut self.answers).into());
+        let pending = PendingRender { render, plan, session, route, due, round_sent: now };
         let request_id = self.renders.insert(Prefetchable::new(pending));
         if self.window.contains(&due) {
             self.stats.record_start(due - self.window.start, now - due);
@@ -187,7 +197,13 @@ impl<'a> Worker<'a> {
             let request_id = self.ready[index];
             let pending = &mut self.renders[request_id];
             pending.round_sent = now;
-            if !client.read(request_id, pending.route, &pending.render.reads, pending.session.token()) {
+            let is_sent = match &pending.plan {
+                Some(plan) => client.plan(request_id, plan, pending.session.token()),
+                None => {
+                    client.read(request_id, pending.route, &pending.render.reads, pending.session.token())
+                }
+            };
+            if !is_sent {
                 self.end_render(request_id, Err(Failure::Refused(b"no follower of the region was up")));
             }
         }
@@ -203,10 +219,56 @@ impl<'a> Worker<'a> {
     }
 
     fn check_and_advance(&mut self, request_id: RequestId, reply: ReadReply, now: Duration) {
-        let PendingRender { render, session, due, round_sent, .. } = &mut *self.renders[request_id];
+        let reads = self.renders[request_id].render.reads.clone();
+        if !self.check(request_id, &reads, &reply, now) {
+            self.end_render(request_id, Err(WRONG));
+        } else if self.planner.advance(&mut self.renders[request_id].render, reply.answers) {
+            self.ready.push(request_id);
+        } else {
+            self.end_render(request_id, Ok(now));
+        }
+    }
+
+    /// Checks that each step has read what its ref stands for, and then checks the answers as rounds.
+    fn check_plan(
+        &mut self,
+        request_id: RequestId,
+        reply: ReadReply,
+        ids: &[Option<Id>],
+        now: Duration,
+    ) -> bool {
+        let plan = self.renders[request_id].plan.take().expect("only a plan gets this reply");
+        let mut read = ArrayVec::<_, MAX_STEPS>::new();
+        for ((step, &id), answer) in plan.iter().zip(ids).zip(&reply.answers.items) {
+            let given = step.read_given(reply.answers);
+            let has_stray_links = given.is_none() && !reply.answers.links_of(answer).is_empty();
+            if has_stray_links || id != given.filter(|_| step.names_id()).map(|it| it.subject()) {
+                self.stats.record_wrong(|| format!("{step:?} was answered for {id:?} with {answer:?}"));
+                return false;
+            }
+            read.extend(given.map(|given| ((step.group, step.round), given, answer)));
+        }
+        // Only the reads of one of the plan's rounds are sure to see one version.
+        read.sort_by_key(|it| it.0);
+        let mut answers = std::mem::take(&mut self.answers);
+        answers.links.clone_from(&reply.answers.links);
+        let ReadReply { bytes, connection_ids, .. } = reply;
+        let is_right = read.chunk_by(|a, b| a.0 == b.0).all(|round| {
+            answers.items.clear();
+            answers.items.extend(round.iter().map(|it| it.2.clone()));
+            let reads = ArrayVec::<_, MAX_READS>::from_iter(round.iter().map(|it| it.1));
+            self.check(request_id, &reads, &ReadReply { answers: &answers, bytes, connection_ids }, now)
+        });
+        self.answers = answers;
+        is_right
+    }
+
+    /// Checks and counts one round's answers. Returns whether they are right.
+    fn check(&mut self, request_id: RequestId, reads: &[Read], reply: &ReadReply, now: Duration) -> bool {
+        let PendingRender { session, due, round_sent, .. } = &*self.renders[request_id];
         let is_consistent = self.shared.consistent;
         let round = Round {
-            reads: &render.reads,
+            reads,
             answers: reply.answers,
             bytes: reply.bytes,
             own: if is_consistent { session.own() } else { None },
@@ -216,20 +278,17 @@ impl<'a> Worker<'a> {
         };
         match self.checker.check(&round) {
             Ok(staleness) if self.window.contains(due) => {
-                self.stats.record_staleness(staleness, is_consistent)
+                self.stats.record_staleness(staleness, is_consistent);
+                self.stats.record_reads(reads);
             }
             Ok(_) => {}
             Err((index, wrong)) => {
-                let (read, answer) = (render.reads[index], reply.answers.items.get(index));
+                let (read, answer) = (reads[index], reply.answers.items.get(index));
                 self.stats.record_wrong(|| format!("{wrong}: {read:?} was answered with {answer:?}"));
-                return self.end_render(request_id, Err(Failure::Refused(b"an answer was wrong")));
+                return false;
             }
         }
-        if self.planner.advance(render, reply.answers) {
-            self.ready.push(request_id);
-        } else {
-            self.end_render(request_id, Ok(now));
-        }
+        true
     }
 }
 
@@ -247,6 +306,17 @@ impl Replies for Worker<'_> {
                 self.ready.push(request_id);
             }
             Err(failure) => self.end_render(request_id, Err(failure)),
+        }
+    }
+
+    fn planned(&mut self, request_id: RequestId, reply: Result<(ReadReply, &[Option<Id>]), Failure>) {
+        let now = self.shared.now();
+        match reply {
+            Ok((reply, ids)) => {
+                let is_right = self.check_plan(request_id, reply, ids, now);
+                self.end_render(request_id, if is_right { Ok(now) } else { Err(WRONG) });
+            }
+            Err(failure) => self.read(request_id, Err(failure)),
         }
     }
 

@@ -66,6 +66,9 @@ impl Report {
         if let Some(error) = &total.first_error {
             writeln!(out, "           the first error: {error}")?;
         }
+        let reads = total.reads.iter().sum::<u64>() as f64;
+        let mix = total.reads.map(|of_kind| format!("{:.1}", 100.0 * of_kind as f64 / reads)).join(",");
+        writeln!(out, "reads:     {:.2} for each render, in the mix {mix}", reads / renders as f64)?;
         writeln!(
             out,
             "answers:   {} wrong; {} stale ({:.4}% of reads), by {:.3} s at most",

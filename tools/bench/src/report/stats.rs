@@ -6,6 +6,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::check::Staleness;
+use crate::op::{Query, Read};
 use crate::targets::{Failure, Hedges};
 
 pub const DEADLINE: Duration = Duration::from_millis(100);
@@ -23,6 +24,9 @@ pub struct Stats {
     /// The renders of only those seconds in which their own thread of the load generator did not stall.
     #[serde(default)]
     pub without_generator_stalls: Second,
+    /// The reads that were answered, in the order of `--mix`.
+    #[serde(default)]
+    pub reads: [u64; 5],
     pub failed: u64,
     pub first_error: Option<String>,
     pub retried_rounds: u64,
@@ -94,6 +98,18 @@ impl Stats {
         );
     }
 
+    pub fn record_reads(&mut self, reads: &[Read]) {
+        for read in reads {
+            self.reads[match read {
+                Read::List(_, Query::Range { .. } | Query::Page { .. }) => 0,
+                Read::Object(_) => 1,
+                Read::List(_, Query::Link(_)) => 2,
+                Read::List(_, Query::Count) => 3,
+                Read::List(_, Query::Since { .. }) => 4,
+            }] += 1;
+        }
+    }
+
     pub fn note_error(&mut self, failure: Failure) {
         self.first_error.get_or_insert_with(|| failure.message());
     }
@@ -137,6 +153,7 @@ impl Stats {
         self.latency.add(&other.latency);
         (0..).zip(&other.seconds).for_each(|(index, &second)| self.add_second(index, second));
         self.without_generator_stalls = self.without_generator_stalls.plus(other.without_generator_stalls);
+        self.reads.iter_mut().zip(other.reads).for_each(|(reads, more)| *reads += more);
         self.failed += other.failed;
         self.first_error = self.first_error.take().or(other.first_error.clone());
         self.retried_rounds += other.retried_rounds;

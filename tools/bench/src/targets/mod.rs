@@ -13,8 +13,8 @@ pub use liana::{Fleet, Liana, Requests, Shape, StockCluster};
 pub use lookaside::LookAside;
 pub use process::{ProcessMetrics, process_tree_usage};
 
-use crate::graph::Payloads;
-use crate::op::{Answers, MAX_READS, Read, Write};
+use crate::graph::{Id, Payloads};
+use crate::op::{Answers, MAX_READS, Plan, Read, Write};
 
 /// The caller's identifier for a round of reads or for a write, while it is in flight.
 pub type RequestId = usize;
@@ -38,6 +38,11 @@ pub trait Target: Sync {
         true
     }
 
+    /// Whether each render is sent as one plan.
+    fn takes_plans(&self) -> bool {
+        false
+    }
+
     /// Creates the link types or tables that loading needs.
     fn prepare(&self) -> anyhow::Result<()>;
 
@@ -54,6 +59,11 @@ pub trait Target: Sync {
 pub trait Client {
     /// Queues a round at the server that `route` picks. Returns false if none is up.
     fn read(&mut self, request_id: RequestId, route: usize, reads: &[Read], token: &[u8]) -> bool;
+
+    /// Queues a whole render. Returns false if the client cannot.
+    fn plan(&mut self, _request_id: RequestId, _plan: &Plan, _token: &[u8]) -> bool {
+        false
+    }
 
     /// Queues a write. Returns false if no server is up.
     fn write(&mut self, request_id: RequestId, write: Write, session: Option<WriteSession>) -> bool;
@@ -106,6 +116,8 @@ pub trait Replies {
     /// A hint that the read is about to be answered.
     fn prefetch(&self, _request_id: RequestId) {}
     fn read(&mut self, request_id: RequestId, reply: Result<ReadReply, Failure>);
+    /// The reply has an answer for each step, and `ids` has the id that it names for that step, if any.
+    fn planned(&mut self, _request_id: RequestId, _reply: Result<(ReadReply, &[Option<Id>]), Failure>) {}
     fn written(&mut self, request_id: RequestId, reply: Result<WriteReply, Failure>);
 }
 

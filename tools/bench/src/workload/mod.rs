@@ -1,5 +1,6 @@
 //! What the simulated users do. `journal/benchmark-workload.md` gives the reasons.
 
+mod plan;
 mod render;
 mod writer;
 

@@ -22,7 +22,7 @@ pub struct Render {
     /// The reads of the present round.
     pub reads: ArrayVec<Read, MAX_READS>,
     rounds_done: u8,
-    viewer: Id,
+    pub(super) viewer: Id,
     posts: Ids,
 }
 
@@ -41,7 +41,7 @@ const OPERATIONS: [Operation; 5] =
 
 /// Draws the reads of renders.
 pub struct Planner<'a> {
-    graph: &'a Graph,
+    pub(super) graph: &'a Graph,
     workload: &'a Workload,
     popularity: Popularity,
     operations: WeightedIndex<f64>,

@@ -17,7 +17,7 @@ use super::stock::cluster_ports;
 use super::{Liana, text};
 use crate::graph::Payloads;
 use crate::net::{Address, call};
-use crate::op::{Read, Write};
+use crate::op::{Plan, Read, Write};
 use crate::targets::{Client, Hedges, ProcessMetrics, Replies, RequestId, Target, WriteSession};
 
 /// How the clients reach the followers.
@@ -35,6 +35,7 @@ pub struct Fleet {
     shape: Shape,
     clients_per_thread: usize,
     bulk_load: u64,
+    pub takes_plans: bool,
 }
 
 pub enum FleetClient<'a> {
@@ -51,6 +52,7 @@ impl Fleet {
             liana: Liana { routed: true, hedges: false, ..Liana::discover(seed, &[], 1)? },
             region: info_field(&info, "region")?.into(),
             shape,
+            takes_plans: false,
             clients_per_thread,
             bulk_load: info_field(&info, "bulk_load")?.parse()?,
         })
@@ -68,6 +70,10 @@ impl Target for Fleet {
 
     fn has_renders(&self, region: &str) -> bool {
         region == self.region
+    }
+
+    fn takes_plans(&self) -> bool {
+        self.takes_plans
     }
 
     fn prepare(&self) -> anyhow::Result<()> {
@@ -123,6 +129,10 @@ impl Client for FleetClient<'_> {
 
     fn write(&mut self, request_id: RequestId, write: Write, session: Option<WriteSession>) -> bool {
         delegate!(self.write(request_id, write, session))
+    }
+
+    fn plan(&mut self, request_id: RequestId, plan: &Plan, token: &[u8]) -> bool {
+        delegate!(self.plan(request_id, plan, token))
     }
 
     fn send(&mut self) {

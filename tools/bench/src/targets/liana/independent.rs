@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use arrayvec::ArrayVec;
 use liana_client::routing::Routes;
-use liana_protocol::resp::{Parsed, ReplyReader};
+use liana_protocol::resp::{Parsed, ReplyReader, Unreadable};
 
 use super::client::take_all;
 use super::protocol::{self, ReadOptions};
@@ -18,7 +18,7 @@ use super::reply_parser::{self, ReplyParser};
 use super::rounds::{Part, ReadIndexes, Rounds};
 use crate::graph::{Id, Payloads};
 use crate::net::{Address, Connection, ConnectionPool};
-use crate::op::{MAX_READS, Read, Write};
+use crate::op::{Answers, MAX_READS, Plan, Read, Write};
 use crate::targets::{Client, Failure, ReadReply, Replies, RequestId, WriteSession};
 
 /// How often every connection is checked for silence, and opened again if it has been closed.
@@ -37,7 +37,15 @@ pub enum Splitting {
 
 enum Job {
     Round(RequestId),
-    Write(RequestId, Id, Vec<u8>),
+    /// An encoded command, for the owner of that id.
+    Command(RequestId, Id, Vec<u8>, Doing),
+}
+
+#[derive(Clone)]
+enum Doing {
+    Rounds,
+    Plan(Box<Plan>),
+    Write,
 }
 
 pub struct IndependentClients<'a> {
@@ -47,7 +55,7 @@ pub struct IndependentClients<'a> {
     routes: Routes,
     splitting: Splitting,
     idle: Vec<usize>,
-    is_writing: Vec<bool>,
+    doing: Vec<Doing>,
     /// The clients whose round has just been answered, each with its render's request and route. Those that get no further
     /// round before the next send become idle.
     between_rounds: Vec<(usize, RequestId, usize)>,
@@ -58,6 +66,7 @@ pub struct IndependentClients<'a> {
     next_upkeep: Instant,
     rounds: Rounds,
     reply_parser: ReplyParser,
+    answers: Answers,
     payloads: &'a Payloads,
 }
 
@@ -86,13 +95,14 @@ impl<'a> IndependentClients<'a> {
             routes,
             splitting,
             idle: (0..clients).collect(),
-            is_writing: vec![false; clients],
+            doing: vec![Doing::Rounds; clients],
             between_rounds: Vec::new(),
             waiting: VecDeque::new(),
             active: Vec::new(),
             next_upkeep: Instant::now(),
             rounds: Rounds::default(),
             reply_parser: ReplyParser::new(takes_tickets),
+            answers: Answers::default(),
             payloads,
         })
     }
@@ -158,6 +168,30 @@ impl<'a> IndependentClients<'a> {
         Ok(())
     }
 
+    fn take_plan(&mut self, index: usize, replies: &mut impl Replies) -> anyhow::Result<()> {
+        let (client, connection) = (index / self.connections_each, &mut self.pool.all[index]);
+        let Doing::Plan(plan) = &self.doing[client] else { unreachable!("the caller has seen a plan") };
+        let connection_ids = [u64::from(connection.openings) << 32 | index as u64; MAX_READS];
+        let was_awaited = connection.in_flight() > 0;
+        take_all(connection, |connection| {
+            let (part, bytes) = connection.reply().ok_or(Unreadable::Incomplete)?;
+            let mut reader = ReplyReader::new(bytes);
+            let ids = protocol::parse_plan(&mut reader, plan, &mut self.answers)?;
+            let reply = ReadReply { answers: &self.answers, bytes, connection_ids };
+            replies.planned(part.request_id, ids.as_ref().map(|ids| (reply, &ids[..])).map_err(|it| *it));
+            connection.consume(reader.consumed());
+            Ok(())
+        })?;
+        if let Some(part) = connection.lost() {
+            replies.planned(part.request_id, Err(Failure::Lost));
+        }
+        if was_awaited && connection.in_flight() == 0 {
+            self.doing[client] = Doing::Rounds;
+            self.idle.push(client);
+        }
+        Ok(())
+    }
+
     fn take_write(&mut self, index: usize, replies: &mut impl Replies) -> anyhow::Result<()> {
         let (client, connection) = (index / self.connections_each, &mut self.pool.all[index]);
         let was_awaited = connection.awaited().next().is_some();
@@ -169,7 +203,7 @@ impl<'a> IndependentClients<'a> {
             replies.written(write.request_id, Err(Failure::Lost));
         }
         if was_awaited && connection.awaited().next().is_none() {
-            self.is_writing[client] = false;
+            self.doing[client] = Doing::Rounds;
             self.idle.push(client);
         }
         Ok(())
@@ -204,7 +238,24 @@ impl Client for IndependentClients<'_> {
     fn write(&mut self, request_id: RequestId, write: Write, session: Option<WriteSession>) -> bool {
         let mut command = Vec::new();
         protocol::encode_write(&mut command, write, session, self.payloads);
-        self.waiting.push_back(Job::Write(request_id, write.verifying_read().subject(), command));
+        self.waiting.push_back(Job::Command(
+            request_id,
+            write.verifying_read().subject(),
+            command,
+            Doing::Write,
+        ));
+        true
+    }
+
+    fn plan(&mut self, request_id: RequestId, plan: &Plan, token: &[u8]) -> bool {
+        let mut command = Vec::with_capacity(1024);
+        protocol::encode_plan(&mut command, plan, ReadOptions { token, ..ReadOptions::default() });
+        self.waiting.push_back(Job::Command(
+            request_id,
+            plan[0].read.subject(),
+            command,
+            Doing::Plan(plan.clone().into()),
+        ));
         true
     }
 
@@ -216,9 +267,9 @@ impl Client for IndependentClients<'_> {
             let client = self.idle.swap_remove(rand::random_range(0..self.idle.len()));
             match job {
                 Job::Round(request_id) => self.send_round(client, request_id),
-                Job::Write(request_id, id, command) => {
+                Job::Command(request_id, id, command, doing) => {
                     let connection = client * self.connections_each + self.routes.owner(id.0);
-                    self.is_writing[client] = true;
+                    self.doing[client] = doing;
                     self.pool.all[connection].request(Part { request_id, ..Part::default() }).extend(command);
                     self.flush(connection);
                 }
@@ -235,9 +286,10 @@ impl Client for IndependentClients<'_> {
         self.pool.wait_for_some(timeout, &mut self.active)?;
         for at in 0..self.active.len() {
             let index = self.active[at];
-            match self.is_writing[index / self.connections_each] {
-                true => self.take_write(index, replies)?,
-                false => self.take_reads(index, replies)?,
+            match self.doing[index / self.connections_each] {
+                Doing::Rounds => self.take_reads(index, replies)?,
+                Doing::Plan(_) => self.take_plan(index, replies)?,
+                Doing::Write => self.take_write(index, replies)?,
             }
         }
         self.active.retain(|&index| self.pool.has_more_input(index));

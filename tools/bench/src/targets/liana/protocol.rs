@@ -1,9 +1,10 @@
 //! Liana's commands and replies.
 
+use arrayvec::ArrayVec;
 use liana_protocol::resp::{CommandWriter, Parsed, ReplyReader, Unreadable};
 
 use crate::graph::{Id, LinkPosition, List, Payloads};
-use crate::op::{Answer, Answers, Link, Query, Read, Write};
+use crate::op::{Answer, Answers, Link, MAX_STEPS, Plan, Query, Read, Ref, Write};
 use crate::targets::{Failure, WriteReply, WriteSession};
 
 /// Sent first on a connection, so that its hits do not wait behind its misses.
@@ -27,47 +28,80 @@ pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: O
 pub fn encode_reads_with<'r>(
     out: &mut Vec<u8>,
     reads: impl Iterator<Item = &'r Read> + Clone,
-    ReadOptions { token, priority, is_fresh, load }: ReadOptions,
+    options: ReadOptions,
 ) {
-    let words = |read: &Read| match read {
+    let command =
+        &mut CommandWriter::new(out, 1 + reads.clone().map(words_of).sum::<usize>() + options.words());
+    command.word("READ");
+    reads.for_each(|read| encode_item(command, read, None));
+    options.encode(command);
+}
+
+pub fn encode_plan(out: &mut Vec<u8>, plan: &Plan, options: ReadOptions) {
+    let words: usize = plan.iter().map(|step| words_of(&step.read)).sum();
+    let command = &mut CommandWriter::new(out, 1 + words + options.words());
+    command.word("PLAN");
+    plan.iter().for_each(|step| encode_item(command, &step.read, step.reference));
+    options.encode(command);
+}
+
+fn words_of(read: &Read) -> usize {
+    match read {
         Read::Object(_) => 2,
         Read::List(_, Query::Count) => 3,
         Read::List(_, Query::Link(_)) => 4,
         Read::List(_, Query::Range { .. }) => 5,
         Read::List(_, Query::Since { .. } | Query::Page { .. }) => 6,
+    }
+}
+
+#[inline]
+fn encode_item(command: &mut CommandWriter, read: &Read, reference: Option<Ref>) {
+    let id = |command: &mut CommandWriter, id: Id, is_id2| match reference {
+        Some(Ref { step, offset, is_id2: its }) if its == is_id2 => {
+            let (mut first, mut second) = (itoa::Buffer::new(), itoa::Buffer::new());
+            command
+                .joined(&["@", first.format(step + 1), ":", second.format(offset), ":1"].map(str::as_bytes));
+        }
+        _ => _ = command.number(id.0),
     };
-    let pairs =
-        usize::from(!token.is_empty()) + usize::from(priority.is_some()) + usize::from(load.is_some());
-    let options = 2 * pairs + usize::from(is_fresh);
-    let command = &mut CommandWriter::new(out, 1 + reads.clone().map(words).sum::<usize>() + options);
-    command.word("READ");
-    for read in reads {
-        match *read {
-            Read::Object(id) => command.word("OBJ").number(id.0),
-            Read::List(list, Query::Count) => on_list(command, "COUNT", list),
-            Read::List(list, Query::Link(id2)) => on_list(command, "LINK", list).number(id2.0),
-            Read::List(list, Query::Range { offset, limit }) => {
-                on_list(command, "RANGE", list).number(offset).number(limit)
-            }
-            Read::List(list, Query::Since { low, limit }) => {
-                on_list(command, "TIMERANGE", list).number(i64::MAX as u64).number(low).number(limit)
-            }
-            Read::List(list, Query::Page { after, limit }) => {
-                on_list(command, "PAGE", list).number(after.time).number(after.id2.0).number(limit)
-            }
-        };
+    let Read::List(list, query) = *read else { return id(command.word("OBJ"), read.subject(), false) };
+    let (keyword, numbers): (_, &[u64]) = match query {
+        Query::Count => ("COUNT", &[]),
+        Query::Link(_) => ("LINK", &[]),
+        Query::Range { offset, limit } => ("RANGE", &[offset, limit]),
+        Query::Since { low, limit } => ("TIMERANGE", &[i64::MAX as u64, low, limit]),
+        Query::Page { after, limit } => ("PAGE", &[after.time, after.id2.0, limit]),
+    };
+    id(command.word(keyword), list.id1, false);
+    command.word(list.link_type.name());
+    numbers.iter().for_each(|&number| _ = command.number(number));
+    if let Query::Link(id2) = query {
+        id(command, id2, true);
     }
-    if !token.is_empty() {
-        command.word("SESSION").word(token);
+}
+
+impl ReadOptions<'_> {
+    fn words(&self) -> usize {
+        let pairs = [!self.token.is_empty(), self.priority.is_some(), self.load.is_some()];
+        2 * pairs.into_iter().map(usize::from).sum::<usize>() + usize::from(self.is_fresh)
     }
-    if is_fresh {
-        command.word("FRESH");
-    }
-    if let Some(load) = load {
-        command.word("LOAD").number(load);
-    }
-    if let Some(priority) = priority {
-        command.word("PRIORITY").number(priority);
+
+    #[inline]
+    fn encode(self, command: &mut CommandWriter) {
+        let ReadOptions { token, priority, is_fresh, load } = self;
+        if !token.is_empty() {
+            command.word("SESSION").word(token);
+        }
+        if is_fresh {
+            command.word("FRESH");
+        }
+        if let Some(load) = load {
+            command.word("LOAD").number(load);
+        }
+        if let Some(priority) = priority {
+            command.word("PRIORITY").number(priority);
+        }
     }
 }
 
@@ -129,6 +163,38 @@ pub fn parse_reads_or_tickets<'a>(
     }
     answers.clear();
     (0..reply.array()?).try_fold(Ok(()), |outcome, _| Ok(parse_item(reply, answers)?.and(outcome)))
+}
+
+/// Reads the reply to a plan into `answers`, with a placeholder for a step that read nothing. Returns the id that the reply
+/// names for each step. An error in any step fails the plan.
+pub fn parse_plan<'a>(
+    reply: &mut ReplyReader<'a>,
+    plan: &Plan,
+    answers: &mut Answers,
+) -> Parsed<Result<ArrayVec<Option<Id>, MAX_STEPS>, Failure<'a>>> {
+    if let Some(message) = reply.error()? {
+        return Ok(Err(Failure::Refused(message)));
+    }
+    answers.clear();
+    reply.array_of(plan.len() as u64)?;
+    let (mut ids, mut outcome) = (ArrayVec::new(), Ok(()));
+    for step in plan {
+        let mut id = None;
+        if step.names_id() && !reply.is_next(b'-')? {
+            match reply.array()? {
+                0 => {
+                    answers.items.push(Answer::Absent);
+                    ids.push(None);
+                    continue;
+                }
+                1 => id = Some(Id(reply.array_of(2).and_then(|()| reply.integer())?)),
+                _ => return Err(Unreadable::Malformed),
+            }
+        }
+        ids.push(id);
+        outcome = outcome.and(parse_item(reply, answers)?);
+    }
+    if answers.tickets.is_empty() { Ok(outcome.map(|()| ids)) } else { Err(Unreadable::Malformed) }
 }
 
 /// Reads the push that answers a ticket into `answers`. Returns the ticket too.

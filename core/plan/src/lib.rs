@@ -44,6 +44,8 @@ pub const MAX_ITEMS: usize = 20_000;
 #[derive(Debug)]
 pub struct Plan {
     steps: SmallVec<[Step; 10]>,
+    /// Whether the reply ends with the versions of the lists that its steps do not show.
+    shows_versions: bool,
     /// The options, which apply to every round. This has no items.
     pub options: ReadRequest,
     /// How many of the command's last words are options.

@@ -22,9 +22,11 @@ impl Plan {
             require(steps.len() < MAX_STEPS, || format!("a plan has at most {MAX_STEPS} steps"))?;
             steps.push(step);
         }
+        let shows_versions = begins_with(words, b"VERSIONS");
+        let words = &words[usize::from(shows_versions)..];
         let options = parser.options(words)?;
         require(!steps.is_empty(), || "a plan has at least one step".into())?;
-        Ok(Plan { steps, options, option_words: words.len() })
+        Ok(Plan { steps, shows_versions, options, option_words: words.len() })
     }
 }
 
@@ -34,8 +36,6 @@ fn take_step<'w>(
     earlier: &mut [Step],
     parser: &mut ReadParser<'_, 'w>,
 ) -> Parsed<Option<Step>> {
-    let begins_with =
-        |words: &[&[u8]], keyword| words.first().is_some_and(|it| it.eq_ignore_ascii_case(keyword));
     let is_quiet = begins_with(words, b"QUIET");
     let given = &words[usize::from(is_quiet)..];
     let is_merge = begins_with(given, b"MERGE");
@@ -73,6 +73,10 @@ fn take_step<'w>(
     Ok(Some(Step { key, query, form, is_quiet, round, ids_needed: 0 }))
 }
 
+fn begins_with(words: &[&[u8]], keyword: &[u8]) -> bool {
+    words.first().is_some_and(|it| it.eq_ignore_ascii_case(keyword))
+}
+
 fn is_ref(word: &[u8]) -> bool {
     word.first() == Some(&b'@')
 }
@@ -98,7 +102,7 @@ fn parse_ref(word: &[u8], earlier: &mut [Step]) -> Parsed<Ref> {
     Ok(reference)
 }
 
-fn returns_links(query: &Query) -> bool {
+pub fn returns_links(query: &Query) -> bool {
     match query {
         Query::Object | Query::Count => false,
         Query::Range { .. } | Query::After { .. } | Query::ByIds(_) => true,

@@ -8,6 +8,7 @@ use liana_model::{Id, Key, Map, Version};
 use liana_protocol::resp::{Code, Error, Parsed, Protocol, Reply};
 
 use crate::merge::{Merge, Source};
+use crate::parse::returns_links;
 use crate::{Form, MAX_IDS, MAX_ITEMS, Plan, Ref, Step, links_in_reply};
 
 /// Up to this many ids, a search finds a repeated one faster than a table does.
@@ -47,6 +48,8 @@ struct Answer {
     step: u8,
     state: State,
     id: Id,
+    /// The list's version. It is kept only if the links were looked at.
+    version: Version,
     text: Range<usize>,
     id2s: Range<usize>,
 }
@@ -120,7 +123,7 @@ impl Run {
         let ((at, step), start) = (self.awaited(plan, index), self.text.len());
         let has_failed = reply.first() == Some(&b'-');
         if !has_failed
-            && (step.ids_needed > 0 || matches!(step.form, Form::Merge(_)))
+            && (step.ids_needed > 0 || step.hides_lists())
             && links_in_reply(reply)
                 .and_then(|(version, _, links)| self.take_links(at, step, version, links))
                 .is_err()
@@ -178,7 +181,7 @@ impl Run {
         assert!(self.reads.is_empty(), "only a plan that has ended has a reply");
         let text = |range: &Range<usize>| &self.text[range.clone()];
         out.reserve(self.text.len());
-        Reply::new(out, protocol).array(plan.steps.len());
+        Reply::new(out, protocol).array(plan.steps.len() + usize::from(plan.shows_versions));
         for (step, outcome) in plan.steps.iter().zip(&self.outcomes) {
             let answers = &self.answers[outcome.answers.clone()];
             let error =
@@ -196,6 +199,20 @@ impl Run {
                 }
                 _ => out.extend_from_slice(text(&answers[0].text)),
             }
+        }
+        if plan.shows_versions {
+            self.write_versions(plan, &mut Reply::new(out, protocol));
+        }
+    }
+
+    /// A client that uses several connections needs these to tell that no list has gone back.
+    fn write_versions(&self, plan: &Plan, reply: &mut Reply) {
+        reply.array(plan.steps.len());
+        for (step, outcome) in plan.steps.iter().zip(&self.outcomes) {
+            let has_versions = step.hides_lists() && self.first_error(outcome).is_none();
+            let answers = if has_versions { &self.answers[outcome.answers.clone()] } else { &[] };
+            reply.array(2 * answers.len());
+            answers.iter().for_each(|answer| _ = reply.integer(answer.id).integer(answer.version));
         }
     }
 
@@ -242,6 +259,7 @@ impl Run {
                 self.id2s.push(link?.position.id2);
             }
         }
+        answer.version = version;
         answer.id2s = start..self.id2s.len();
         Ok(())
     }
@@ -277,6 +295,7 @@ impl Run {
                 step: number as u8,
                 state: State::Awaited,
                 id,
+                version: 0,
                 text: 0..0,
                 id2s: 0..0,
             });
@@ -329,6 +348,12 @@ impl Step {
     #[inline]
     fn shows_answers(&self) -> bool {
         !self.is_quiet && !matches!(self.form, Form::Merge(_))
+    }
+
+    /// Whether the step reads links, and the reply does not have those answers as they are.
+    #[inline]
+    fn hides_lists(&self) -> bool {
+        !self.shows_answers() && returns_links(&self.query)
     }
 
     fn new_merge(&self) -> Option<Box<Merge>> {

@@ -123,3 +123,23 @@ fn a_merge_of_many_long_lists_holds_little_more_than_its_limit() {
     (0..500).for_each(|index| graph.answer(&mut run, &plan, index, None));
     assert!(run.bytes() - before < 20_000, "{}", run.bytes() - before);
 }
+
+#[test]
+fn versions_are_those_of_the_lists_that_the_steps_hide() {
+    let lists = [((0, 0), [(1, 9), (2, 8)].into()), ((1, 1), [(7, 7)].into())];
+    let graph = Graph { lists: lists.into(), unavailable: [5].into() };
+    let steps = "QUIET RANGE 0 a 0 5 MERGE @1 b 99 0 5 RANGE @1 b 0 1 QUIET OBJ 2 QUIET RANGE 5 a 0 1";
+    let plan = parse(&format!("{steps} versions FRESH")).unwrap();
+    assert_eq!(plan.option_words, 1);
+    for newest in [None, Some(10)] {
+        let mut run = Run::default();
+        run.start(&plan);
+        while !run.reads().is_empty() {
+            (0..run.reads().len()).for_each(|index| graph.answer(&mut run, &plan, index, newest));
+            run.next_round(&plan);
+        }
+        let reply = reply_of(&run, &plan).replace("\r\n", " ");
+        assert!(reply.starts_with("*6 _ "), "{reply}");
+        assert!(reply.ends_with("away *5 *2 :0 :100 *4 :1 :101 :2 :102 *0 *0 *0 "), "{reply}");
+    }
+}

@@ -23,6 +23,7 @@ paths:
         - &session {$ref: "#/components/parameters/session"}
         - &once {$ref: "#/components/parameters/once"}
         - &priority {$ref: "#/components/parameters/priority"}
+        - &timeout {$ref: "#/components/parameters/timeout_ms"}
       requestBody: &newObject
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NewObject"}}}
@@ -45,7 +46,7 @@ paths:
     post:
       operationId: newId
       summary: Get a new id that has no object yet, to use in a block (OBJ.NEWID)
-      parameters: [*home, *near, *session, *once, *priority]
+      parameters: [*home, *near, *session, *once, *priority, *timeout]
       responses:
         "200":
           description: The id.
@@ -62,13 +63,14 @@ paths:
         - &maxAge {$ref: "#/components/parameters/max_age_ms"}
         - &fresh {$ref: "#/components/parameters/fresh"}
         - *priority
+        - *timeout
       responses:
         "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/Object"}}}}
         <<: *errors
     put:
       operationId: putObject
       summary: Create or replace an object (OBJ.PUT)
-      parameters: &conditional [{$ref: "#/components/parameters/if_version"}, *session, *once, *priority]
+      parameters: &conditional [{$ref: "#/components/parameters/if_version"}, *session, *once, *priority, *timeout]
       requestBody: *newObject
       responses: &createdOrReplaced
         "200": {description: Replaced., content: &written {application/json: {schema: *writtenSchema}}}
@@ -115,7 +117,7 @@ paths:
     post:
       operationId: purgeObject
       summary: Delete an object, and in the background all of its links and their inverses (OBJ.PURGE)
-      parameters: [*session, *once, *priority]
+      parameters: [*session, *once, *priority, *timeout]
       responses:
         "200":
           description: Whether the object existed. Its lists are cleared in both cases.
@@ -136,13 +138,14 @@ paths:
         - *maxAge
         - *fresh
         - *priority
+        - *timeout
       responses: &links
         "200": {description: The links., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
         <<: *errors
     delete:
       operationId: clearList
       summary: Delete a list's links and their inverses, in the background (LINK.CLEAR)
-      parameters: [*session, *once, *priority]
+      parameters: [*session, *once, *priority, *timeout]
       responses:
         "200":
           description: How many links the list had.
@@ -172,6 +175,7 @@ paths:
         - *maxAge
         - *fresh
         - *priority
+        - *timeout
       responses: *links
 
   /v1/lists/{id1}/{type}/page:
@@ -187,6 +191,7 @@ paths:
         - *maxAge
         - *fresh
         - *priority
+        - *timeout
       responses: *links
 
   /v1/lists/{id1}/{type}/to/{ids}:
@@ -205,7 +210,7 @@ paths:
     put:
       operationId: addLink
       summary: Add a link and its inverse, or replace their time and data (LINK.ADD)
-      parameters: &writeOptions [*session, *once, *priority]
+      parameters: &writeOptions [*session, *once, *priority, *timeout]
       requestBody:
         required: true
         content:
@@ -292,13 +297,53 @@ paths:
                 properties:
                   items:
                     type: array
-                    items:
+                    items: &answer
                       anyOf:
                         - {type: "null"}
                         - {$ref: "#/components/schemas/Object"}
                         - {$ref: "#/components/schemas/List"}
                         - {$ref: "#/components/schemas/Count"}
                         - {type: object, required: [error], properties: {error: &error {$ref: "#/components/schemas/Error"}}}
+        <<: *errors
+
+  /v1/plan:
+    post:
+      operationId: plan
+      summary: Make reads that depend on each other's answers (PLAN)
+      description: |
+        A step is an item of `/v1/read`, or a `merge`. Steps count from 1. The ref `@k` stands for the id2s that the earlier
+        step `k` returned, and `@k:offset:count` for a part of them. It may replace `id` or `id1`, or the `id2` of a `link`.
+      parameters: *readOptions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {steps: [{read: range, id1: "1", type: friend, limit: 10}, {read: object, id: "@1"}]}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [steps]
+              properties: {steps: {type: array, minItems: 1, maxItems: 32, items: {$ref: "#/components/schemas/Step"}}}
+      responses:
+        "200":
+          description: An element for each step. A quiet one has null, or its first error.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [steps]
+                properties:
+                  steps:
+                    type: array
+                    items:
+                      anyOf:
+                        - *answer
+                        - {$ref: "#/components/schemas/Merge"}
+                        - type: object
+                          description: The answers of a step whose `id` or `id1` is a ref, in the ref's order.
+                          required: [each]
+                          properties:
+                            each: {type: array, items: {type: object, required: [id, answer], properties: {id: *decimal, answer: *answer}}}
         <<: *errors
 
   /v1/write:
@@ -509,6 +554,11 @@ components:
       in: query
       description: An overloaded follower sheds the lowest priorities first. Use the same priority for all requests of one page.
       schema: {type: integer, minimum: 0, maximum: 99}
+    timeout_ms:
+      name: timeout_ms
+      in: query
+      description: How long the client will wait. After that, the follower begins no more work for the request, and may answer 503.
+      schema: *decimal
     if_version:
       name: if_version
       in: query
@@ -574,6 +624,17 @@ components:
         links:
           type: array
           items: {type: object, required: [id2, time], properties: {id2: *decimal, time: *decimal, <<: *data}, oneOf: *oneForm}
+    Merge:
+      type: object
+      required: [links]
+      properties:
+        links:
+          type: array
+          items:
+            type: object
+            required: [id1, version, id2, time]
+            properties: {id1: *decimal, version: *decimal, id2: *decimal, time: *decimal, <<: *data}
+            oneOf: *oneForm
     Written:
       type: object
       required: [version, token]
@@ -617,6 +678,34 @@ components:
         - <<: *closed
           required: [read, id1, type, id2]
           properties: {read: {const: link}, <<: *ofList, id2: *decimal}
+    IdOrRef: {type: string, pattern: "^([0-9]{1,19}|@[0-9]{1,19}(:[0-9]{1,19}:[0-9]{1,19})?)$"}
+    Step:
+      oneOf:
+        - <<: *closed
+          required: [read, id]
+          properties:
+            read: {const: object}
+            id: &idOrRef {$ref: "#/components/schemas/IdOrRef"}
+            quiet: &quiet {type: boolean, description: The step is only for later ones to refer to.}
+        - <<: *closed
+          required: [read, id1, type]
+          properties: {read: {const: count}, <<: &ofLists {id1: *idOrRef, type: *name, quiet: *quiet}}
+        - <<: *closed
+          required: [read, id1, type]
+          properties: {read: {const: range}, <<: *ofLists, offset: *offset, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, high, low]
+          properties: {read: {const: timerange}, <<: *ofLists, high: *decimal, low: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, time, id2]
+          properties: {read: {const: page}, <<: *ofLists, time: *decimal, id2: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, id2]
+          properties: {read: {const: link}, <<: *ofLists, id2: *idOrRef}
+        - <<: *closed
+          description: The first links of all the lists of the ref `id1` together, or those after the position `time` and `id2`.
+          required: [read, id1, type]
+          properties: {read: {const: merge}, <<: *ofLists, time: *decimal, id2: *decimal, limit: *limit}
     Write:
       oneOf:
         - <<: *closed

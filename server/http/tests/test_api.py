@@ -123,6 +123,50 @@ def test_a_list_is_read_in_every_way(server):
     assert (absent, count["count"], link["links"]) == (None, 1, [{"id2": "7", "time": "110", "data": ""}])
 
 
+def test_a_plan_follows_links(server):
+    server("PUT", "/v1/link-types/wrote", {})
+    for id1, id2, at in (801, 802, 2), (801, 803, 1), (802, 804, 5), (803, 805, 6):
+        server("PUT", f"/v1/links/{id1}/wrote/{id2}", {"time": str(at)})
+    server("PUT", "/v1/objects/805", {"type": "post", "data": "Hello"})
+    steps = [
+        {"read": "range", "id1": "801", "type": "wrote", "quiet": True},
+        {"read": "merge", "id1": "@1", "type": "wrote"},
+        {"read": "object", "id": "@2"},
+        {"read": "link", "id1": "802", "type": "wrote", "id2": "@2"},
+        {"read": "count", "id1": "@1:1:5", "type": "wrote"},
+        {"read": "object", "id": "805"},
+    ]
+    quiet, merge, posts, mine, counts, post = server("POST", "/v1/plan", {"steps": steps}).json()["steps"]
+    assert quiet is None and post["data"] == "Hello"
+    assert [(it["id1"], it["id2"], it["time"]) for it in merge["links"]] == [("803", "805", "6"), ("802", "804", "5")]
+    assert posts == {"each": [{"id": "805", "answer": post}, {"id": "804", "answer": None}]}
+    assert [link["id2"] for link in mine["links"]] == ["804"]
+    assert counts == {"each": [{"id": "803", "answer": {"version": merge["links"][0]["version"], "count": 1}}]}
+
+
+def test_a_bad_plan_is_refused(server):
+    first = {"read": "range", "id1": "7", "type": "likes"}
+    for steps, status in (
+        ([], 400),
+        ([first] * 33, 400),
+        ([first | {"quite": True}], 400),
+        ([first, {"read": "object", "id": "@1:2"}], 400),
+        ([first, {"read": "object", "id": "@2"}], 422),
+        ([first | {"read": "merge"}], 422),
+    ):
+        assert server("POST", "/v1/plan", {"steps": steps}).status_code == status, steps
+    for item in {"read": "object", "id": "@1"}, first | {"read": "merge"}:
+        assert server("POST", "/v1/read", {"items": [first, item]}).status_code == 400
+
+
+def test_a_write_whose_timeout_has_passed_never_takes_effect(server):
+    body, block = {"type": "post", "data": ""}, {"writes": [{"write": "put", "id": "78", "type": "post", "data": ""}]}
+    for late in server("PUT", "/v1/objects/78", body, timeout_ms=0), server("POST", "/v1/write", block, timeout_ms=0):
+        assert late.status_code == 503 and "timeout passed" in late.json()["message"]
+    assert server("GET", "/v1/objects/78", fresh="true", timeout_ms=4000).status_code == 404
+    assert server("PUT", "/v1/objects/78", body, timeout_ms=4000).status_code == 201
+
+
 def test_a_write_sent_again_with_its_key_takes_effect_once(server):
     first, second = (server("POST", "/v1/objects", {"type": "post", "data": ""}, once="k") for _ in range(2))
     assert first.json()["id"] == second.json()["id"]

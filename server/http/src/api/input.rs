@@ -49,6 +49,7 @@ pub struct ReadOptions {
     #[serde(default)]
     fresh: bool,
     priority: Option<Decimal>,
+    timeout_ms: Option<Decimal>,
 }
 
 #[derive(Deserialize)]
@@ -58,6 +59,7 @@ pub struct WriteOptions {
     #[serde(skip)]
     once: Option<Vec<u8>>,
     priority: Option<Decimal>,
+    timeout_ms: Option<Decimal>,
 }
 
 /// The options of a route that takes none.
@@ -73,20 +75,21 @@ impl Options for NoOptions {
 }
 
 impl Options for ReadOptions {
-    const NAMES: &[&str] = &["session", "max_age_ms", "fresh", "priority"];
+    const NAMES: &[&str] = &["session", "max_age_ms", "fresh", "priority", "timeout_ms"];
 
     fn add_to(self, command: Command) -> Command {
         let command = command.option("SESSION", self.session).option("MAXAGE", self.max_age_ms);
-        let command = command.option("PRIORITY", self.priority);
+        let command = command.option("PRIORITY", self.priority).option("TIMEOUT", self.timeout_ms);
         if self.fresh { command.word("FRESH") } else { command }
     }
 }
 
 impl Options for WriteOptions {
-    const NAMES: &[&str] = &["session", "once", "priority"];
+    const NAMES: &[&str] = &["session", "once", "priority", "timeout_ms"];
 
     fn add_to(self, command: Command) -> Command {
-        command.option("SESSION", self.session).option("ONCE", self.once).option("PRIORITY", self.priority)
+        let command = command.option("SESSION", self.session).option("ONCE", self.once);
+        command.option("PRIORITY", self.priority).option("TIMEOUT", self.timeout_ms)
     }
 
     fn from_pairs(pairs: &[&str]) -> Result<Self> {

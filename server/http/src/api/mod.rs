@@ -6,10 +6,12 @@ mod block;
 mod cluster;
 mod feed;
 mod input;
+mod item;
 mod json_limits;
 mod links;
 mod objects;
 mod output;
+mod plan;
 mod values;
 
 use std::sync::{Arc, LazyLock};
@@ -53,6 +55,7 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
         .route("/v1/links/{id1}/{type}/{id2}/increment", post(links::increment))
         .route("/v1/read", post(batch::read))
+        .route("/v1/plan", post(plan::run))
         .route("/v1/write", post(block::write))
         .route("/v1/ids", post(objects::new_id))
         .route("/v1/changes", get(feed::shards))

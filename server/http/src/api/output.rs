@@ -40,6 +40,15 @@ struct Link {
     data: Data,
 }
 
+/// A link of a merge, with the list that it is from.
+#[derive(Serialize)]
+pub struct MergedLink {
+    id1: Decimal,
+    version: Decimal,
+    #[serde(flatten)]
+    link: Link,
+}
+
 #[derive(Serialize)]
 pub struct WriteResult {
     /// The first field of a write's reply: a new id, or 1 or 0, depending on the command.
@@ -91,8 +100,19 @@ impl List {
 
 impl Link {
     fn from_reply(reply: Reply) -> Result<Link> {
-        let [id2, time, data] = reply.fields()?;
+        Link::from_fields(reply.fields()?)
+    }
+
+    fn from_fields([id2, time, data]: [Reply; 3]) -> Result<Link> {
         Ok(Link { id2: id2.number()?.into(), time: time.number()?.into(), data: data.bytes()?.into() })
+    }
+}
+
+impl MergedLink {
+    pub fn from_reply(reply: Reply) -> Result<MergedLink> {
+        let [id1, version, link @ ..] = reply.fields::<5>()?;
+        let (id1, version) = (id1.number()?.into(), version.number()?.into());
+        Ok(MergedLink { id1, version, link: Link::from_fields(link)? })
     }
 }
 

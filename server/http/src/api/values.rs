@@ -34,6 +34,12 @@ pub enum Data {
     Base64(String),
 }
 
+impl Decimal {
+    pub fn largest() -> Decimal {
+        Decimal(i64::MAX.to_string())
+    }
+}
+
 impl TryFrom<String> for Decimal {
     type Error = &'static str;
 

@@ -1,0 +1,115 @@
+//! `POST /v1/plan`, which makes reads that depend on each other with one `PLAN` command.
+
+use axum::response::Response;
+use serde::{Deserialize, Serialize};
+
+use super::Follower;
+use super::input::{Body, NoParameters, Options, Query, ReadOptions};
+use super::item::{Answer, Item, Shape};
+use super::values::Decimal;
+use crate::error::{ApiError, Result};
+use crate::gateway::{Command, Reply};
+
+/// The follower has the same limit, but it closes the connection instead of answering if a command is far too long.
+const MAX_STEPS: usize = 32;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    steps: Vec<Step>,
+}
+
+/// The item refuses any other field.
+#[derive(Deserialize)]
+struct Step {
+    #[serde(default)]
+    quiet: bool,
+    #[serde(flatten)]
+    item: Item<IdOrRef>,
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+enum IdOrRef {
+    Id(Decimal),
+    Ref(String),
+}
+
+#[derive(Serialize)]
+struct Elements {
+    steps: Vec<Element>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Element {
+    Quiet,
+    One(Answer),
+    Many { each: Vec<AnswerForId> },
+}
+
+#[derive(Serialize)]
+struct AnswerForId {
+    id: Decimal,
+    answer: Answer,
+}
+
+pub async fn run(
+    follower: Follower,
+    Query(_, options): Query<NoParameters, ReadOptions>,
+    Body(Plan { steps }): Body<Plan>,
+) -> Result<Response> {
+    if !(1..=MAX_STEPS).contains(&steps.len()) {
+        return Err(ApiError::malformed(format!("a plan has 1 to {MAX_STEPS} steps")));
+    }
+    let add = |command: Command, step: &Step| step.item.add_to(command.flag("QUIET", step.quiet));
+    let command = steps.iter().fold(Command::new("PLAN"), add);
+    let convert = move |reply: Reply| {
+        let elements = steps.iter().zip(reply.items()?).map(|(step, reply)| step.element(reply));
+        Ok(Elements { steps: elements.collect::<Result<_>>()? })
+    };
+    follower.read(options.add_to(command), convert).await
+}
+
+impl Step {
+    fn element(&self, reply: Reply) -> Result<Element> {
+        let shape = self.item.shape();
+        let reply = match reply.or_error() {
+            Err(error) => return Ok(Element::One(Answer::Failed { error })),
+            Ok(_) if self.quiet => return Ok(Element::Quiet),
+            Ok(reply) => reply,
+        };
+        let for_id = |pair: Reply| {
+            let [id, answer] = pair.fields()?;
+            let id = id.number()?.into();
+            Ok(AnswerForId { answer: shape.answer(&id, answer)?, id })
+        };
+        match (self.item.id(), shape) {
+            (IdOrRef::Id(id), _) => shape.answer(id, reply).map(Element::One),
+            (IdOrRef::Ref(_), Shape::Merge) => Answer::merge(reply).map(Element::One),
+            (IdOrRef::Ref(_), _) => Ok(Element::Many { each: reply.each(for_id)? }),
+        }
+    }
+}
+
+impl TryFrom<String> for IdOrRef {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<IdOrRef, Self::Error> {
+        let Some(numbers) = text.strip_prefix('@') else { return text.try_into().map(IdOrRef::Id) };
+        let numbers = Vec::from_iter(numbers.split(':').map(|it| Decimal::try_from(it.to_owned())));
+        match numbers[..] {
+            [Ok(_)] | [Ok(_), Ok(_), Ok(_)] => Ok(IdOrRef::Ref(text)),
+            _ => Err("a ref is @step or @step:offset:count"),
+        }
+    }
+}
+
+impl AsRef<[u8]> for IdOrRef {
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            IdOrRef::Id(id) => id.as_ref(),
+            IdOrRef::Ref(text) => text.as_bytes(),
+        }
+    }
+}

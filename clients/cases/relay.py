@@ -17,6 +17,7 @@ MARK_REPLY = b"$%d\r\n%s\r\n" % (len(MARK), MARK)
 UNKNOWN_OPTION = b"NO-SUCH-OPTION"
 # The answer to a write, or to the first of a block, begins so.
 WRITE_ANSWER = b"*3\r\n:"
+EMPTY_COUNT = b"*2\r\n:0\r\n:0\r\n"
 
 
 class _Connection:
@@ -26,6 +27,7 @@ class _Connection:
         self.fault = ""
         self.held = b""
         self.refusals: list[str] = []
+        self.count_refusal = ""
 
     def reset(self) -> None:
         with suppress(OSError):
@@ -53,7 +55,7 @@ class Relay:
 
     def _inject(self, step: dict[str, Any]) -> None:
         match step["fault"]:
-            case "refuse" | "lose_answer" | "stall":
+            case "refuse" | "refuse_empty_count" | "lose_answer" | "stall":
                 self._armed += [step] * step.get("times", 1)
             case "forget" | "reset":
                 for connection in self._connections:
@@ -108,6 +110,8 @@ class Relay:
             if step["fault"] == "refuse":
                 connection.refusals.append(step["code"])
                 words = [b"ECHO", MARK]
+            elif step["fault"] == "refuse_empty_count":
+                connection.count_refusal = step["code"]
             else:
                 connection.fault = step["fault"]
         connection.far.write(hiredis.pack_command(cast(Any, tuple(words))))
@@ -120,6 +124,11 @@ class Relay:
                     data = data.replace(
                         MARK_REPLY, b"-%s %s\r\n" % (connection.refusals.pop(0).encode(), MARK), 1
                     )
+                if connection.count_refusal and EMPTY_COUNT in data:
+                    data = data.replace(
+                        EMPTY_COUNT, b"-%s by the relay\r\n" % connection.count_refusal.encode(), 1
+                    )
+                    connection.count_refusal = ""
                 if connection.fault == "stall":
                     connection.held += data
                 elif connection.fault == "lose_answer" and WRITE_ANSWER in data:

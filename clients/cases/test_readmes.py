@@ -65,7 +65,7 @@ def test_go(address, app):
     (app / "main.go").write_text(blocks("go", "go")[0].replace("127.0.0.1:7379", address))
     run("go mod init app", app)
     install("go", app.parent)
-    assert run("CGO_ENABLED=0 go run .", app) == "Hello 1 true\n"
+    assert run("CGO_ENABLED=0 go run .", app).startswith("Hello 1 true\nHello 1\n")
 
 
 def test_rust(address, app):

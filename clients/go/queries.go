@@ -53,11 +53,7 @@ func (q *Query[T]) Do(ctx context.Context, session *Session) (T, error) {
 // Obj reads an object, or nil if there is none.
 func Obj(id int64) *Query[*Object] {
 	return &Query[*Object]{words: []any{"OBJ", id}, decode: func(d *decoder, reply any) *Object {
-		if reply == nil {
-			return nil
-		}
-		fields := d.list(reply, 3)
-		return &Object{id, d.number(fields[0]), d.text(fields[1]), []byte(d.text(fields[2]))}
+		return d.object(id, reply)
 	}}
 }
 
@@ -125,13 +121,24 @@ func (d *decoder) text(reply any) string {
 	return text
 }
 
+func (d *decoder) object(id int64, reply any) *Object {
+	if reply == nil {
+		return nil
+	}
+	fields := d.list(reply, 3)
+	return &Object{id, d.number(fields[0]), d.text(fields[1]), []byte(d.text(fields[2]))}
+}
+
+func (d *decoder) link(fields []any) Link {
+	return Link{d.number(fields[0]), d.number(fields[1]), []byte(d.text(fields[2]))}
+}
+
 func (d *decoder) page(reply any) Page {
 	fields := d.list(reply, 3)
 	rows := d.list(fields[2], 0)
 	links := make([]Link, len(rows))
 	for at, row := range rows {
-		link := d.list(row, 3)
-		links[at] = Link{d.number(link[0]), d.number(link[1]), []byte(d.text(link[2]))}
+		links[at] = d.link(d.list(row, 3))
 	}
 	return Page{d.number(fields[0]), d.number(fields[1]), links}
 }

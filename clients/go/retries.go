@@ -25,6 +25,8 @@ const (
 	// A follower hangs up on a longer command.
 	maxCommandBytes = 16 << 20
 	wordOverhead    = 32
+	// A plan's reply has steps, which may have pairs of an id and an error.
+	deepestError = 3
 )
 
 // A request is one command, or those of a block from MULTI to EXEC. It is safe to repeat.
@@ -133,13 +135,8 @@ func (c *Client) awaitConnection(ctx context.Context) *Error {
 
 func (c *Client) attempt(ctx context.Context, r request) outcome {
 	reply, err := c.sendWithTimeout(ctx, r)
-	// READ puts the error of a single item among the other items' answers.
-	if items, isList := reply.([]any); isList {
-		for _, item := range items {
-			if failure, isError := item.(error); isError && err == nil {
-				err = failure
-			}
-		}
+	if err == nil {
+		err = errorIn(reply, deepestError)
 	}
 	if err == nil {
 		return outcome{reply: reply}
@@ -153,6 +150,21 @@ func (c *Client) attempt(ctx context.Context, r request) outcome {
 	var network *net.OpError
 	isUnsent := errors.Is(err, redis.ErrPoolTimeout) || (errors.As(err, &network) && network.Op == "dial")
 	return outcome{err: &Error{Code: ErrUnavailable, Message: err.Error(), cause: err}, mayHaveApplied: !isUnsent}
+}
+
+// errorIn finds the error of a single item, which READ and PLAN put among the other items' answers.
+func errorIn(reply any, depth int) error {
+	items, isList := reply.([]any)
+	if !isList || depth == 0 {
+		err, _ := reply.(error)
+		return err
+	}
+	for _, item := range items {
+		if err := errorIn(item, depth-1); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sendWithTimeout passes the context's deadline on, so that the server drops what nobody awaits.

@@ -58,6 +58,20 @@ func (s *Session) ReadWith(ctx context.Context, options ReadOptions, queries ...
 	for _, query := range queries {
 		words = append(words, query.item()...)
 	}
+	reply, err := s.read(ctx, words, options)
+	if err != nil {
+		return err
+	}
+	var d decoder
+	replies := d.list(reply, len(queries))
+	for at, query := range queries {
+		query.setAnswer(&d, replies[at])
+	}
+	return d.err
+}
+
+// read adds the options to a READ or a PLAN, and sends it.
+func (s *Session) read(ctx context.Context, words []any, options ReadOptions) (any, error) {
 	words = append(words, "SESSION", s.Token())
 	if options.Fresh {
 		words = append(words, "FRESH")
@@ -68,16 +82,7 @@ func (s *Session) ReadWith(ctx context.Context, options ReadOptions, queries ...
 	if options.Priority != nil {
 		words = append(words, "PRIORITY", *options.Priority)
 	}
-	reply, err := s.client.call(ctx, request{commands: [][]any{words}, takesTimeout: true, failsIfShed: options.Priority != nil})
-	if err != nil {
-		return err
-	}
-	var d decoder
-	replies := d.list(reply, len(queries))
-	for at, query := range queries {
-		query.setAnswer(&d, replies[at])
-	}
-	return d.err
+	return s.client.call(ctx, request{commands: [][]any{words}, takesTimeout: true, failsIfShed: options.Priority != nil})
 }
 
 // EachLink walks a whole list, newest first, a page at a time, until visit returns false. Each link that does not

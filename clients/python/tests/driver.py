@@ -30,9 +30,26 @@ def write(writer, call, **fields):
 
 def query(query, **fields):
     fields = arguments(fields, **({} if query == "obj" else {"id": "id1"}))
-    if query == "page":
+    return getattr(liana.query, query)(**positioned(fields))
+
+
+def plan(steps):
+    made = []
+    for fields in steps:
+        fields = {name: it for name, it in fields.items() if name != "quiet"}
+        made.append(step(made, **fields) if "each" in fields else query(**fields))
+    return [it for it, fields in zip(made, steps, strict=True) if "quiet" not in fields]
+
+
+def step(earlier, query, each, skip=0, take=None, **fields):
+    ids = liana.each(earlier[int(each) - 1], take and int(take), offset=int(skip))
+    return getattr(ids, query)(**positioned(arguments(fields, id="id1")))
+
+
+def positioned(fields):
+    if "time" in fields and "id2" in fields:
         fields["after"] = liana.Link(fields.pop("id2"), fields.pop("time"), b"")
-    return getattr(liana.query, query)(**fields)
+    return fields
 
 
 async def settled(value):
@@ -41,7 +58,7 @@ async def settled(value):
     return await value if inspect.isawaitable(value) else value
 
 
-async def run(graph, session, call, queries=(), writes=(), **fields):
+async def run(graph, session, call, queries=(), writes=(), steps=(), **fields):
     match call:
         case "define_link" | "link_types":
             return await settled(getattr(graph, call)(**arguments(fields)))
@@ -51,6 +68,9 @@ async def run(graph, session, call, queries=(), writes=(), **fields):
             return list(await settled(session.links(**arguments(fields, id="id1"))))
         case "read":
             return await settled(session.read(*[query(**each) for each in queries], **arguments(fields)))
+        case "plan":
+            answers = await settled(session.plan(*plan(steps), **arguments(fields)))
+            return [list(it.items()) if isinstance(it, dict) else it for it in answers]
         case "cursor":
             return (await settled(graph.changes(**arguments(fields)))).cursor
         case "changes":

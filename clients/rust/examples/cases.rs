@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use liana_client::{
-    ChangeOp, Client, Error, Link, Page, Result, Session, Start, Write, Written, item, key_id, verb::Verb,
+    ById, ChangeOp, Client, Count, Error, Ids, Item, Link, MergedLink, Object, Page, Read, Result, Session,
+    Start, Write, Written, each, item, key_id, verb::Verb,
 };
 use serde_json::{Value, json};
 
@@ -101,16 +102,17 @@ async fn run(client: &Client, session: &mut Session, call: &Value) -> Result<Val
             Value::Array(links.map_ok(link).try_collect().await?)
         }
         "read" => read(client, session, call).await?,
+        "plan" => plan(client, session, call).await?,
         "cursor" => json!(client.changes(Start::Now).await?.cursor()),
         "changes" => changes(client, call).await?,
         "block" => {
             let mut block = with(client.block(), call["once"].as_str(), |block, key| block.once(key));
-            writes.for_each(|each| with_write!(client, each, |write| block.push(write)));
+            writes.for_each(|it| with_write!(client, it, |write| block.push(write)));
             block.commit(session).await?.into_iter().map(written).collect()
         }
         "batch" => {
             let mut batch = client.batch();
-            writes.for_each(|each| with_write!(client, each, |write| batch.push(write)));
+            writes.for_each(|it| with_write!(client, it, |write| batch.push(write)));
             batch.send(session).await.into_iter().map(|it| it.map_or_else(failure, written)).collect()
         }
         _ => with_write!(client, call, |write| send(write, session).await?),
@@ -126,37 +128,107 @@ async fn read(client: &Client, session: &Session, call: &Value) -> Result<Value>
     let (mut objects, mut counts, mut links, mut pages) = (vec![], vec![], vec![], vec![]);
     let queries = call["queries"].as_array().unwrap();
     for it in queries {
-        let (id, kind, id2, limit) =
-            (number(it, "id"), text(it, "type"), number(it, "id2"), number(it, "limit"));
+        let (id, kind, id2) = (number(it, "id"), text(it, "type"), number(it, "id2"));
         match text(it, "query") {
             "obj" => objects.push(item::object(id)),
             "count" => counts.push(item::count(id, kind)),
             "link" => links.push(item::link(id, kind, id2)),
-            "newest" => pages.push(item::range(id, kind, number(it, "offset"), limit)),
-            "between" => {
-                pages.push(item::time_range(id, kind, number(it, "low")..=number(it, "high"), limit))
-            }
-            "page" => pages.push(item::after(
-                id,
-                kind,
-                &Link { id2, time: number(it, "time"), data: vec![] },
-                limit,
-            )),
-            other => panic!("there is no query {other}"),
+            _ => pages.push(page_item(it)),
         }
     }
-    let read = client.read((objects, counts, links, pages)).session(session).without_priority();
-    let read = with(read, call["fresh"].as_bool(), |read, _| read.fresh());
-    let read = with(read, optional(call, "max_age_ms"), |read, ms| read.max_age(Duration::from_millis(ms)));
-    let read = with(read, optional(call, "priority"), |read, priority| read.priority(priority as u8));
+    let read = with_options(client.read((objects, counts, links, pages)), session, call);
     let (mut objects, mut counts, mut links, mut pages) = read.await?;
     let answer = |query: &Value| match text(query, "query") {
-        "obj" => json!(objects.remove(0).map(|it| (number(query, "id"), it.version, it.kind, utf8(it.data)))),
-        "count" => Some(counts.remove(0)).map(|it| json!([it.version, it.count])).into(),
+        "obj" => object(number(query, "id"), objects.remove(0)),
+        "count" => count(counts.remove(0)),
         "link" => links.remove(0).map(link).into(),
         _ => page(pages.remove(0)),
     };
     Ok(queries.iter().map(answer).collect())
+}
+
+fn with_options<'a, B>(read: Read<'a, B>, session: &'a Session, call: &Value) -> Read<'a, B> {
+    let read = read.session(session).without_priority();
+    let read = with(read, call["fresh"].as_bool(), |read, _| read.fresh());
+    let read = with(read, optional(call, "max_age_ms"), |read, ms| read.max_age(Duration::from_millis(ms)));
+    with(read, optional(call, "priority"), |read, priority| read.priority(priority as u8))
+}
+
+fn position(it: &Value) -> Link {
+    Link { id2: number(it, "id2"), time: number(it, "time"), data: vec![] }
+}
+
+fn page_item(it: &Value) -> Item<Page> {
+    let (id, kind, limit) = (number(it, "id"), text(it, "type"), number(it, "limit"));
+    match text(it, "query") {
+        "newest" => item::range(id, kind, number(it, "offset"), limit),
+        "between" => item::time_range(id, kind, number(it, "low")..=number(it, "high"), limit),
+        "page" => item::after(id, kind, &position(it), limit),
+        other => panic!("there is no query {other}"),
+    }
+}
+
+/// As in [`read`], the steps go in one list for each type of answer. One without `each` must give a page.
+async fn plan(client: &Client, session: &Session, call: &Value) -> Result<Value> {
+    let mut batch = (vec![], vec![], vec![], vec![], vec![], vec![], vec![]);
+    let (mut sources, mut lists) = (Vec::<Option<Ids>>::new(), vec![]);
+    for it in call["steps"].as_array().unwrap() {
+        macro_rules! push {
+            ($list:tt, $step:expr, $source:expr) => {{
+                let step = $step;
+                sources.push($source(&step));
+                if it["quiet"] != true {
+                    batch.$list.push(step);
+                    lists.push($list);
+                }
+            }};
+            ($list:tt, $step:expr) => {
+                push!($list, $step, |step| Some(each(step)))
+            };
+        }
+        let Some(source) = optional(it, "each") else {
+            push!(0, page_item(it));
+            continue;
+        };
+        let ids = sources[source as usize - 1].clone().unwrap();
+        let ids = ids.part(number(it, "skip"), optional(it, "take").unwrap_or(u64::MAX));
+        let (kind, limit, last) = (text(it, "type"), number(it, "limit"), position(it));
+        match text(it, "query") {
+            "obj" => push!(1, ids.object(), |_| None),
+            "count" => push!(2, ids.count(kind), |_| None),
+            "newest" => push!(3, ids.range(kind, number(it, "offset"), limit)),
+            "between" => push!(3, ids.time_range(kind, number(it, "low")..=number(it, "high"), limit)),
+            "page" => push!(3, ids.after(kind, &last, limit)),
+            "link" => push!(4, ids.link(kind, last.id2)),
+            "linked_from" => push!(5, ids.linked_from(number(it, "id"), kind)),
+            "merge" => push!(6, ids.merge(kind, optional(it, "time").map(|_| &last), limit)),
+            other => panic!("there is no step {other}"),
+        }
+    }
+    let mut answers = with_options(client.plan(batch), session, call).await?;
+    let merged = |it: MergedLink| json!([it.id1, it.version, it.link.id2, it.link.time, utf8(it.link.data)]);
+    let answer = |list| match list {
+        0 => page(answers.0.remove(0)),
+        1 => answers.1.remove(0).into_iter().map(|(id, it)| json!([id, object(id, it)])).collect(),
+        2 => pairs(answers.2.remove(0), count),
+        3 => pairs(answers.3.remove(0), page),
+        4 => pairs(answers.4.remove(0), |it| it.map(link).into()),
+        5 => pairs(answers.5.remove(0), link),
+        _ => answers.6.remove(0).into_iter().map(merged).collect(),
+    };
+    Ok(lists.into_iter().map(answer).collect())
+}
+
+fn pairs<T>(answers: ById<T>, plain: fn(T) -> Value) -> Value {
+    answers.into_iter().map(|(id, it)| json!([id, plain(it)])).collect()
+}
+
+fn object(id: u64, object: Option<Object>) -> Value {
+    json!(object.map(|it| (id, it.version, it.kind, utf8(it.data))))
+}
+
+fn count(count: Count) -> Value {
+    json!([count.version, count.count])
 }
 
 async fn changes(client: &Client, call: &Value) -> Result<Value> {

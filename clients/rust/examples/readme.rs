@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use liana_client::{Client, Error, Session, Start, item};
+use liana_client::{Client, Error, Session, Start, each, item};
 
 #[tokio::main]
 async fn main() -> liana_client::Result<()> {
@@ -25,6 +25,11 @@ async fn main() -> liana_client::Result<()> {
     let batch = (item::object(post), item::count(post, "liked_by"), item::link(7, "likes", post));
     let (body, likes, mine) = page.read(batch).session(&session).await?; // one round trip
     println!("{} {} {}", String::from_utf8_lossy(&body.unwrap().data), likes.count, mine.is_some());
+
+    // A plan makes reads that depend on each other in one round trip.
+    let liked = each(&item::range(7, "likes", 0, 10));
+    let (posts, counts) = page.plan((liked.object(), liked.count("liked_by"))).session(&session).await?;
+    assert!(posts[&post].is_some() && counts[&post].count == 1);
 
     // A write that is cut short gives its key, with which it is safe to repeat.
     let liked = match page.add_link(8, "likes", post).session(&mut session).await {

@@ -11,7 +11,7 @@ use crate::feed::{Changes, Start};
 use crate::graph::{Id, LinkType};
 use crate::hedging::Counts;
 use crate::pool::{Deadline, Pool, earlier};
-use crate::read::{Batch, List, Read};
+use crate::read::{Batch, Dependent, List, Plan, Read};
 use crate::reply::parse;
 use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, IncrementLink, PurgeObject};
 use crate::write::{Block, Write, WriteBatch};
@@ -51,6 +51,23 @@ impl Client {
     /// options, the answers may miss other users' most recent writes.
     pub fn read<B: Batch>(&self, batch: B) -> Read<'_, B> {
         Read::new(self, batch)
+    }
+
+    /// Reads items, and [steps](crate::Step) that take their ids from others, in one round trip. A source that is
+    /// not in the batch itself is read, but not returned.
+    ///
+    /// ```no_run
+    /// # use liana_client::{Client, each, item};
+    /// # async fn page(client: &Client) -> liana_client::Result<()> {
+    /// let posts = each(&item::range(7, "feed", 0, 10));
+    /// let (posts, liked) = client.plan((posts.object(), posts.linked_from(7, "likes"))).await?;
+    /// for (id, post) in posts {
+    ///     println!("{post:?} {}", liked.contains_key(&id));
+    /// }
+    /// # Ok(()) }
+    /// ```
+    pub fn plan<B: Batch<Dependent>>(&self, batch: B) -> Read<'_, Plan<B>> {
+        Read::new(self, Plan(batch))
     }
 
     /// Reads a whole list, of any length, as a [`stream`](Read::stream).

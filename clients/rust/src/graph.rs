@@ -27,6 +27,17 @@ pub struct Link {
     pub data: Vec<u8>,
 }
 
+/// A link of a [merge](crate::Ids::merge), with the list that it is from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MergedLink {
+    /// The id whose list has the link.
+    pub id1: Id,
+    /// That list's version.
+    pub version: Version,
+    /// The link itself.
+    pub link: Link,
+}
+
 /// The length of a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Count {

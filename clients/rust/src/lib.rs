@@ -26,6 +26,8 @@
 //! cluster then refuses all the reads of some pages, with [`Error::Overloaded`], and serves the other pages on time.
 //! [`Read::priority`] has the details.
 //!
+//! [`Client::plan`] makes reads that depend on each other in one round trip.
+//!
 //! Several writes can go in one round trip, as an atomic [`Block`] or as a [`WriteBatch`] of independent writes.
 //! [`Changes`] follows the change feed.
 //!
@@ -56,12 +58,12 @@ pub use client::Client;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use feed::{Change, ChangeOp, Changes, Start};
-pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
+pub use graph::{Count, Id, Link, LinkType, MergedLink, Object, Page, Version};
 pub use keys::key_id;
 /// What `liana proxy` shares with the client. It is not part of the client's stable interface.
 #[doc(hidden)]
 pub use pool::{Directory, Discovery, Stopwatch, check_region, info_field, timeouts};
-pub use read::{Batch, Item, List, Read, item};
+pub use read::{Batch, ById, Dependent, Ids, Independent, Item, List, Plan, Read, Source, Step, each, item};
 pub use session::Session;
 pub use window::{Sequence, Window};
 pub use write::{Block, Write, WriteBatch, Written, verb};

@@ -3,15 +3,26 @@
 use redis::{FromRedisValue, Value};
 
 use crate::error::{Error, Result};
-use crate::graph::{Count, Link, Object, Page};
+use crate::graph::{Count, Link, MergedLink, Object, Page};
 use crate::hedging::Shown;
 
-/// Turns an error reply, or the first error among the items of a `READ`, into an [`Error`].
+/// Turns an error reply, or the first error among the items of a `READ` or a `PLAN`, into an [`Error`].
 pub fn checked(reply: Value) -> Result<Value> {
     let parts = if let Value::Array(items) = &reply { items } else { std::slice::from_ref(&reply) };
-    match parts.iter().find(|part| matches!(part, Value::ServerError(_))) {
+    match parts.iter().find_map(error_in) {
         Some(Value::ServerError(error)) => Err(Error::from_code(error.code(), error.details().unwrap_or(""))),
         _ => Ok(reply),
+    }
+}
+
+/// A plan's step that reads each of many ids gives pairs of an id and an answer.
+fn error_in(part: &Value) -> Option<&Value> {
+    let is_error = |value: &&Value| matches!(value, Value::ServerError(_));
+    match part {
+        Value::Array(pairs) if matches!(pairs.first(), Some(Value::Array(_))) => {
+            pairs.iter().filter_map(|pair| pair.as_sequence()?.get(1)).find(is_error)
+        }
+        _ => Some(part).filter(is_error),
     }
 }
 
@@ -47,4 +58,13 @@ pub fn page(reply: Value) -> Result<Page> {
     let (version, count, links): (_, _, Vec<Value>) = parse(reply)?;
     let link = |link| parse(link).map(|(id2, time, data)| Link { id2, time, data });
     Ok(Page { version, count, links: links.into_iter().map(link).collect::<Result<_>>()? })
+}
+
+pub fn link(reply: Value) -> Result<Option<Link>> {
+    Ok(page(reply)?.links.pop())
+}
+
+pub fn merge(reply: Value) -> Result<Vec<MergedLink>> {
+    let link = |(id1, version, id2, time, data)| MergedLink { id1, version, link: Link { id2, time, data } };
+    parse::<Vec<Value>>(reply)?.into_iter().map(|fields| parse(fields).map(link)).collect()
 }

@@ -5,8 +5,10 @@ import { Attempts } from "./attempts.js";
 import type { ConnectionKind, Queued } from "./connections.js";
 import type { Deadline } from "./deadline.js";
 import { CutShort, LianaError, NoAnswer, UnknownOutcome } from "./errors.js";
+import type { AnyStep } from "./plan-command.js";
+import { PlanReads } from "./plan-reads.js";
 import type { Query } from "./query.js";
-import { type Options, Reads } from "./reads.js";
+import type { Options } from "./reads.js";
 import type { Region } from "./region.js";
 import { MAX_ITEMS } from "./splitting.js";
 import type { Reply, Word } from "./wire.js";
@@ -22,7 +24,7 @@ const MERGE_GRACE_MS = 100;
 type AskOptions = { isWrite?: boolean; once?: string; queued?: Queued; deadline?: Deadline };
 
 export class Calls {
-  readonly #reads: Reads;
+  readonly #reads: PlanReads;
 
   constructor(
     private readonly region: Region,
@@ -30,13 +32,17 @@ export class Calls {
   ) {
     if (!(retryForMs >= 0 && retryForMs <= MAX_RETRY_MS))
       throw new RangeError(`retryForMs must be from 0 to ${MAX_RETRY_MS}`);
-    this.#reads = new Reads(region);
+    this.#reads = new PlanReads(region);
   }
 
   read(queries: readonly Query<unknown>[], options: Options, deadline?: Deadline): Promise<unknown[]> {
     const attempts = new Attempts(this.retryForMs, READ_REFUSALS, deadline);
     if (queries.length > MAX_ITEMS) return this.#reads.readLarge(queries, options, attempts);
     return this.#reads.read(queries, options, attempts);
+  }
+
+  plan(steps: readonly AnyStep[], options: Options, deadline?: Deadline): Promise<unknown[]> {
+    return this.#reads.plan(steps, options, new Attempts(this.retryForMs, READ_REFUSALS, deadline));
   }
 
   /** Every attempt carries the same key, so at most one of them takes effect. */

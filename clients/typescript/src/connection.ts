@@ -370,8 +370,13 @@ function newAttempt(call: Call, sentAt: number): Attempt {
   return { call, sentAt, isHedged: false, acknowledged: 0, openTickets: 0, reply: null };
 }
 
-/** Finds an error in a reply. READ puts the error of a single item among the other items' answers. */
+/** Finds an error in a reply. READ and PLAN put the error of a single item among the other items' answers. */
 function errorIn(reply: Reply): Error | undefined {
-  const error = Array.isArray(reply) ? reply.find((item) => item instanceof Error) : reply;
-  return error instanceof Error ? errorFor(error.message) : undefined;
+  for (let part of Array.isArray(reply) ? reply : [reply]) {
+    // A plan's step that reads each of many ids gives pairs of an id and an answer.
+    if (Array.isArray(part) && Array.isArray(part[0]))
+      part = part.find((pair) => pair?.[1] instanceof Error)?.[1];
+    if (part instanceof Error) return errorFor(part.message);
+  }
+  return undefined;
 }

@@ -10,12 +10,17 @@ import type { Version } from "./versions.js";
 export class Floors {
   /** Each slot's floor, and the one connection that has shown its items, until there is a second. */
   readonly #slots = new Map<number, { floor: Version; only?: Origin }>();
+  /** The same for all slots together. */
+  #highest: Version = 0;
+  #only?: Origin;
 
   get isEmpty(): boolean {
     return this.#slots.size === 0;
   }
 
   note(slot: number, version: Version, origin: Origin): void {
+    this.#only = this.isEmpty || this.#only === origin ? origin : undefined;
+    if (version > this.#highest) this.#highest = version;
     const { floor, only } = this.#slots.get(slot) ?? { floor: 0, only: origin };
     this.#slots.set(slot, {
       floor: version > floor ? version : floor,
@@ -29,11 +34,20 @@ export class Floors {
     return !entry || entry.only ? 0 : entry.floor;
   }
 
+  /** The same for a read that may touch any slot. */
+  get demandOfAll(): Version {
+    return this.#only ? 0 : this.#highest;
+  }
+
+  areAllMet(upTo: Version, origin: Origin): boolean {
+    return upTo >= this.#highest || this.#only === origin;
+  }
+
   /** `reached` is the answer's version, or its UPTO if that is higher. A refusal raises the demand. */
   admit(slot: number, reached: Version, origin: Origin): boolean {
     const entry = this.#slots.get(slot);
     if (!entry || reached >= entry.floor || entry.only === origin) return true;
-    entry.only = undefined;
+    entry.only = this.#only = undefined;
     return false;
   }
 }

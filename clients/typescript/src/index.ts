@@ -15,6 +15,7 @@ export {
   WrongPassword,
 } from "./errors.js";
 export { keyId } from "./keys.js";
+export { type Ids, type MergedLink, type Source, type Step, each } from "./plans.js";
 export * as query from "./query.js";
 export type { Query } from "./query.js";
 export type { Batch, Block } from "./collectors.js";

@@ -1,5 +1,6 @@
 // The things that a session can read, alone or in a batch. Each knows the type of its answer.
 
+import { decodeCount, decodeLinks, decodeObject } from "./answers.js";
 import { type Count, type GraphObject, type Int, type Link, type Links, exact } from "./values.js";
 import type { Reply, Word } from "./wire.js";
 
@@ -13,9 +14,7 @@ export interface Query<T> {
 
 /** The object, or null if there is none. */
 export function obj(id: Int): Query<GraphObject | null> {
-  return item("OBJ", id, [], (reply) =>
-    reply?.[1] ? { id: exact(id), version: BigInt(reply[0]), type: String(reply[1]), data: reply[2] } : null,
-  );
+  return item("OBJ", id, [], (reply) => decodeObject(reply, exact(id)));
 }
 
 /** The length of a list. */
@@ -53,18 +52,4 @@ function item<T>(kind: string, subject: Int, rest: Word[], decode: (reply: Reply
     words: [kind, digits, ...rest],
     decode,
   };
-}
-
-// These run for every link, and destructuring or spreading costs several times as much as indexing.
-
-function decodeCount(reply: Reply): Count {
-  return { version: BigInt(reply[0]), count: Number(reply[1]) };
-}
-
-function decodeLinks(reply: Reply): Links {
-  return { version: BigInt(reply[0]), count: Number(reply[1]), links: reply[2].map(decodeLink) };
-}
-
-function decodeLink(fields: Reply): Link {
-  return { id2: BigInt(fields[0]), time: BigInt(fields[1]), data: fields[2] };
 }

@@ -36,25 +36,27 @@ type Part = {
   readonly upTo: Version;
 };
 
+type Named = Pick<Query<unknown>, "item">;
+
 export class Reads {
-  readonly #budget = new Budget();
-  readonly #floors = new Floors();
-  readonly #versions = new Versions((item, { version, origin }) =>
-    this.#floors.note(slotOf(item.split(" ", 1)[0]!), version, origin),
+  protected readonly budget = new Budget();
+  protected readonly floors = new Floors();
+  protected readonly versions = new Versions((item, { version, origin }) =>
+    this.floors.note(slotOfItem(item), version, origin),
   );
 
-  constructor(private readonly region: Region) {}
+  constructor(protected readonly region: Region) {}
 
   async read(queries: readonly Query<unknown>[], options: Options, attempts: Attempts): Promise<unknown[]> {
     if (!this.region.isKnown) await this.region.discover(attempts);
-    this.#budget.noteReads(queries.length);
+    this.budget.noteReads(queries.length);
     const batch = { queries, options, load: this.region.load, answers: new Array(queries.length) };
     try {
       await this.#scatter(batch, [...queries.keys()], attempts, 0);
     } catch (error) {
       // An earlier load is named only when the retries have found no follower that has ours.
       this.region.load = loadNamedBy(error) ?? this.region.load;
-      if (namesLaterLoad(error, batch)) return this.read(queries, options, attempts);
+      if (namesLaterLoad(error, batch.load)) return this.read(queries, options, attempts);
       throw error;
     }
     this.region.succeeded(attempts);
@@ -99,7 +101,7 @@ export class Reads {
     for (const place of places) {
       const { id } = batch.queries[place]!;
       const address = choose(id);
-      const upTo = this.#floors.isEmpty ? 0 : this.#floors.demand(slotOf(id));
+      const upTo = this.floors.isEmpty ? 0 : this.floors.demand(slotOf(id));
       const part = parts.find((part) => part.address === address && part.upTo === upTo);
       if (part) part.places.push(place);
       else parts.push({ address, places: [place], attempts, discards, upTo });
@@ -117,13 +119,11 @@ export class Reads {
     const fresh = batch.options.fresh || discards > RETRIES_BEFORE_FRESH;
     const words: Word[] = ["READ"];
     for (const query of queries) words.push(...query.words);
-    words.push(...batch.options.words);
-    if (fresh) words.push("FRESH");
-    if (upTo > 0) words.push("UPTO", BigInt(upTo));
-    if (batch.load !== undefined) words.push("LOAD", batch.load);
+    words.push(...optionWords(batch.options, fresh, upTo, batch.load));
     const kind = fresh ? "write" : batch.options.kind;
-    const before = fresh ? queries.map((query) => this.#versions.known(query.item)) : undefined;
-    const chooseSecond = kind === "read" ? (late: string) => this.#chooseSecond(queries, late) : undefined;
+    const before = fresh ? queries.map((query) => this.versions.known(query.item)) : undefined;
+    const chooseSecond =
+      kind === "read" ? (late: string) => this.chooseSecond(queries[0]!.id, queries.length, late) : undefined;
 
     const { error, reply, origin } = await this.region.send(
       address,
@@ -134,7 +134,7 @@ export class Reads {
       attempts.deadline,
     );
     if (error) {
-      if (namesLaterLoad(error, batch)) throw error;
+      if (namesLaterLoad(error, batch.load)) throw error;
       // Another follower would miss, and add to the load.
       if (batch.options.failsIfShed && error instanceof Overloaded) throw error;
       const own = attempts.fork(attempts.deadline);
@@ -142,31 +142,31 @@ export class Reads {
       await this.#scatter(batch, places, own, discards);
       return this.region.succeeded(own);
     }
-    const ahead = this.#admit(queries, reply, origin, before);
+    const ahead = this.admit(queries, reply, origin, before);
     if (ahead) return this.#scatter(batch, places, attempts, discards + 1, ahead.address);
     // This comes second, since the table may just have forgotten one of these very items.
-    if (!fresh && !this.#meetsFloors(queries, reply, origin, upTo))
+    if (!fresh && !this.meetsFloors(queries, reply, origin, upTo))
       return this.#scatter(batch, places, attempts, discards + 1);
     queries.forEach((query, at) => (batch.answers[places[at]!] = query.decode(reply[at])));
   }
 
-  #meetsFloors(queries: Query<unknown>[], replies: Reply[], origin: Origin, upTo: Version): boolean {
-    if (this.#floors.isEmpty) return true;
-    const admitted = queries.map(({ id }, at) => {
+  protected meetsFloors(queries: Named[], replies: Reply[], origin: Origin, upTo: Version): boolean {
+    if (this.floors.areAllMet(upTo, origin)) return true;
+    const admitted = queries.map(({ item }, at) => {
       const version = replies[at]?.[0] ?? 0;
-      return this.#floors.admit(slotOf(id), version > upTo ? version : upTo, origin);
+      return this.floors.admit(slotOfItem(item), version > upTo ? version : upTo, origin);
     });
     return !admitted.includes(false);
   }
 
-  #chooseSecond(queries: Query<unknown>[], late: string): string | undefined {
-    const second = this.region.secondChoice(queries[0]!.id, late);
-    return second && this.#budget.tryHedge(queries.length) ? second : undefined;
+  protected chooseSecond(firstId: bigint, items: number, late: string): string | undefined {
+    const second = this.region.secondChoice(firstId, late);
+    return second && this.budget.tryHedge(items) ? second : undefined;
   }
 
   /** If a reply is older than an answer that was already returned, returns that answer's origin. */
-  #admit(
-    queries: Query<unknown>[],
+  protected admit(
+    queries: Named[],
     replies: Reply[],
     origin: Origin,
     beforeFresh?: (Known | undefined)[],
@@ -176,20 +176,32 @@ export class Reads {
       const version = replies[at]?.[0];
       const isAbsent = (replies[at]?.[1] ?? null) === null;
       const ahead = beforeFresh
-        ? this.#versions.admitFresh(item, version, origin, beforeFresh[at], isAbsent)
-        : this.#versions.admit(item, version, origin, isAbsent);
+        ? this.versions.admitFresh(item, version, origin, beforeFresh[at], isAbsent)
+        : this.versions.admit(item, version, origin, isAbsent);
       if (ahead) return ahead;
     }
     return undefined;
   }
 }
 
+export function optionWords(options: Options, fresh: boolean, upTo: Version, load?: bigint): Word[] {
+  const words = [...options.words];
+  if (fresh) words.push("FRESH");
+  if (upTo > 0) words.push("UPTO", BigInt(upTo));
+  if (load !== undefined) words.push("LOAD", load);
+  return words;
+}
+
+function slotOfItem(item: string): number {
+  return slotOf(item.split(" ", 1)[0]!);
+}
+
 /** The bulk load that a follower has, if it has refused a read that demanded another. */
-function loadNamedBy(error: unknown): bigint | undefined {
+export function loadNamedBy(error: unknown): bigint | undefined {
   const number = error instanceof Unavailable && /last load here is (\d+)$/.exec(error.message)?.[1];
   return number ? BigInt(number) : undefined;
 }
 
-function namesLaterLoad(error: unknown, { load = 0n }: Batch): boolean {
+export function namesLaterLoad(error: unknown, load = 0n): boolean {
   return (loadNamedBy(error) ?? 0n) > load;
 }

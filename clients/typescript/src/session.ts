@@ -2,7 +2,9 @@ import type { Calls } from "./calls.js";
 import { Batch, Block } from "./collectors.js";
 import { Deadline, type Limits } from "./deadline.js";
 import { LianaError } from "./errors.js";
+import type { Step } from "./plans.js";
 import { type Query, page } from "./query.js";
+import type { Options } from "./reads.js";
 import { sizeOf } from "./resp.js";
 import type { Int, Link } from "./values.js";
 import { intOption, option } from "./wire.js";
@@ -30,7 +32,9 @@ export interface ReadOptions extends Limits {
   priority?: number;
 }
 
-export type Answers<Q> = { -readonly [At in keyof Q]: Q[At] extends Query<infer T> ? T : never };
+export type Answers<Q> = {
+  -readonly [At in keyof Q]: Q[At] extends { decode(reply: never): infer T } ? T : never;
+};
 
 /** One user's view of the graph, in which they always see their own writes. */
 export class Session extends Writes<"sends"> {
@@ -59,15 +63,19 @@ export class Session extends Writes<"sends"> {
     queries: Q,
     options: ReadOptions = {},
   ): Promise<Answers<Q>> {
-    const { fresh, maxAgeMs, priority } = options;
-    const words = option("SESSION", this.#token || undefined);
-    words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
-    // A short MAXAGE is met in the same way as FRESH.
-    const kind = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
-    const read = { kind, words, fresh, failsIfShed: priority !== undefined } as const;
+    const read = this.#readOptions(options);
     return (await Deadline.run(options, (deadline) =>
       this.calls.read(queries, read, deadline),
     )) as Answers<Q>;
+  }
+
+  /** Answers queries, and steps that take their ids from others with `each`, in one round trip. */
+  async plan<const Q extends readonly (Query<unknown> | Step<unknown>)[]>(
+    steps: Q,
+    options: ReadOptions = {},
+  ): Promise<Answers<Q>> {
+    const read = this.#readOptions(options);
+    return (await Deadline.run(options, (deadline) => this.calls.plan(steps, read, deadline))) as Answers<Q>;
   }
 
   /** Walks a whole list, newest first. Each link that does not change meanwhile comes exactly once. */
@@ -105,6 +113,14 @@ export class Session extends Writes<"sends"> {
       this.#token = String(reply[2]);
       return decode(BigInt(reply[0]), BigInt(reply[1]));
     });
+  }
+
+  #readOptions({ fresh, maxAgeMs, priority }: ReadOptions): Options {
+    const words = option("SESSION", this.#token || undefined);
+    words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
+    // A short MAXAGE is met in the same way as FRESH.
+    const kind = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
+    return { kind, words, fresh, failsIfShed: priority !== undefined };
   }
 
   async #writeBlock(

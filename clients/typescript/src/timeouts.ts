@@ -23,7 +23,8 @@ export class Timeouts {
     const option = ["TIMEOUT", BigInt(Math.ceil(Math.max(deadline - now, 0)))];
     if (queued) return [words, queued.map((command, at) => (at === 1 ? [...command, ...option] : command))];
     // Reads and writes take the option, and every write ends with its key.
-    return words[0] === "READ" || words.at(-2) === "ONCE" ? [[...words, ...option]] : undefined;
+    const takesOption = words[0] === "READ" || words[0] === "PLAN" || words.at(-2) === "ONCE";
+    return takesOption ? [[...words, ...option]] : undefined;
   }
 
   /** Returns whether the error is a refusal of the option, after which nothing has changed. */

@@ -6,7 +6,7 @@ import { randomBytes } from "node:crypto";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
-import { Client, type ClientOptions } from "../src/index.js";
+import { Client, type ClientOptions, query } from "../src/index.js";
 
 export const { LIANA_ADDR = "", LIANA_BIN = "", LIANA_DIR = "" } = process.env;
 
@@ -66,4 +66,10 @@ export async function during<T>(
       );
     }
   }
+}
+
+/** Connects to both followers, and earns a budget. */
+export async function warmUp(graph: Client): Promise<void> {
+  const queries = newIds(1000).map(query.obj);
+  for (let round = 0; round < 20; round++) await graph.session().read(queries);
 }

@@ -1,7 +1,16 @@
 // The TypeScript client's driver for the scripted cases. clients/cases/README.md describes its input and output.
 
 import { createInterface } from "node:readline";
-import { Client, LianaError, type Session, TimedOut, UnknownOutcome, keyId, query } from "../src/index.js";
+import {
+  Client,
+  LianaError,
+  type Session,
+  TimedOut,
+  UnknownOutcome,
+  each,
+  keyId,
+  query,
+} from "../src/index.js";
 
 type Fields = Record<string, any>;
 
@@ -25,7 +34,7 @@ function options(it: Fields): Fields {
 function write(writer: any, it: Fields): unknown {
   const method = it.call.replace(/_(.)/, (_: string, letter: string) => letter.toUpperCase());
   if (method === "addLink") return writer.addLink(it.id, it.type, it.id2, { ...options(it), data: it.data });
-  const given = [it.id, it.type, it.id2, it.new_type, it.delta, it.data].filter((each) => each !== undefined);
+  const given = [it.id, it.type, it.id2, it.new_type, it.delta, it.data].filter((word) => word !== undefined);
   return writer[method](...given, options(it));
 }
 
@@ -36,6 +45,23 @@ function item({ query: kind, id, type, id2, time, high, low, limit, offset }: Fi
   if (kind === "between") return query.between(id, type, Number(limit), { high, low });
   if (kind === "page") return query.page(id, type, Number(limit), { time, id2 });
   return query.link(id, type, id2);
+}
+
+function plan(steps: Fields[]) {
+  const all: any[] = [];
+  for (const it of steps) all.push(it.each ? step(all[it.each - 1], it) : item(it));
+  return all.filter((_, at) => !steps[at]!.quiet);
+}
+
+function step(source: any, { query: kind, id, type, id2, time, high, low, limit, offset, ...part }: Fields) {
+  const ids = each(source, { offset: part.skip, limit: part.take });
+  if (kind === "obj") return ids.obj();
+  if (kind === "count") return ids.count(type);
+  if (kind === "newest") return ids.newest(type, Number(limit), { offset: number(offset) });
+  if (kind === "between") return ids.between(type, Number(limit), { high, low });
+  if (kind === "page") return ids.page(type, Number(limit), { time, id2 });
+  if (kind === "merge") return ids.merge(type, Number(limit), time && { time, id2 });
+  return kind === "link" ? ids.link(type, id2) : ids.linkedFrom(id, type);
 }
 
 async function run(session: Session, it: Fields): Promise<unknown> {
@@ -52,6 +78,10 @@ async function run(session: Session, it: Fields): Promise<unknown> {
       return all;
     case "read":
       return session.read(it.queries.map(item), options(it));
+    case "plan":
+      return (await session.plan(plan(it.steps), options(it))).map((it) =>
+        it instanceof Map ? [...it] : it,
+      );
     case "cursor":
       return (await graph.changes(null, options(it))).cursor;
     case "changes":
@@ -61,7 +91,7 @@ async function run(session: Session, it: Fields): Promise<unknown> {
     case "block":
     case "batch":
       const collector = it.call === "block" ? session.block() : session.batch();
-      for (const each of it.writes) write(collector, each);
+      for (const fields of it.writes) write(collector, fields);
       const results = await ("commit" in collector
         ? collector.commit(options(it))
         : collector.send(options(it)));

@@ -3,10 +3,10 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, Unavailable, query } from "../src/index.js";
+import { Unavailable, query } from "../src/index.js";
 import { Budget, Monitor } from "../src/monitor.js";
 import { KEPT, Versions } from "../src/versions.js";
-import { connect, during, followers, newId, newIds, injectFault, until } from "./cluster.js";
+import { connect, during, followers, newId, newIds, injectFault, until, warmUp } from "./cluster.js";
 
 const [A, B] = [{ address: "a" }, { address: "b" }];
 
@@ -100,12 +100,6 @@ test("many old items do not push out a recent one", () => {
   for (let item = 1; item < 5 * KEPT; item++) versions.admit(String(item), item, A);
   deepEqual([versions.admit("recent", 1, B), versions.known("1")], [A, undefined]);
 });
-
-/** Connects to both followers, and earns a budget. */
-async function warmUp(graph: Client): Promise<void> {
-  const queries = newIds(1000).map(query.obj);
-  for (let round = 0; round < 20; round++) await graph.session().read(queries);
-}
 
 test("a read that waits for a paused follower is answered by another", async () => {
   const graph = connect({ socketTimeout: 60_000, retryForMs: 0 });

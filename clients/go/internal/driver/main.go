@@ -86,12 +86,17 @@ func run(ctx context.Context, client *liana.Client, session *liana.Session, call
 		for _, each := range call.list("queries") {
 			queries = append(queries, query(each))
 		}
-		options := liana.ReadOptions{Fresh: call.has("fresh"), MaxAge: time.Duration(call.number("max_age_ms")) * time.Millisecond}
-		if priority := int(call.number("priority")); call.has("priority") {
-			options.Priority = &priority
-		}
-		err := session.ReadWith(ctx, options, queries...)
+		err := session.ReadWith(ctx, readOptions(call), queries...)
 		return values(queries), err
+	case "plan":
+		var all, wanted []liana.AnyStep
+		for _, each := range call.list("steps") {
+			if all = append(all, step(each, all)); !each.has("quiet") {
+				wanted = append(wanted, all[len(all)-1])
+			}
+		}
+		err := session.PlanWith(ctx, readOptions(call), wanted...)
+		return values(wanted), err
 	case "block":
 		var writes []liana.AnyWrite
 		for _, each := range call.list("writes") {
@@ -105,6 +110,47 @@ func run(ctx context.Context, client *liana.Client, session *liana.Session, call
 	single, do := write(call)
 	err := do(ctx, session)
 	return values([]liana.AnyWrite{single})[0], err
+}
+
+func readOptions(call fields) liana.ReadOptions {
+	options := liana.ReadOptions{Fresh: call.has("fresh"), MaxAge: time.Duration(call.number("max_age_ms")) * time.Millisecond}
+	if priority := int(call.number("priority")); call.has("priority") {
+		options.Priority = &priority
+	}
+	return options
+}
+
+func step(q fields, earlier []liana.AnyStep) liana.AnyStep {
+	if !q.has("each") {
+		return query(q).(liana.AnyStep)
+	}
+	ids, kind, limit := liana.Each(earlier[q.number("each")-1]), q.text("type"), q.number("limit")
+	if q.has("take") {
+		ids = ids.Part(q.number("skip"), q.number("take"))
+	}
+	last := liana.Link{ID2: q.number("id2"), Time: q.number("time")}
+	switch q.text("query") {
+	case "obj":
+		return ids.Obj()
+	case "count":
+		return ids.Count(kind)
+	case "newest":
+		return ids.Newest(kind, q.number("offset"), limit)
+	case "between":
+		return ids.Between(kind, q.number("high"), q.number("low"), limit)
+	case "page":
+		return ids.After(kind, last, limit)
+	case "link":
+		return ids.OneLink(kind, last.ID2)
+	case "linked_from":
+		return ids.LinkedFrom(q.number("id"), kind)
+	case "merge":
+		if !q.has("time") {
+			return ids.Merge(kind, nil, limit)
+		}
+		return ids.Merge(kind, &last, limit)
+	}
+	panic(q)
 }
 
 func query(q fields) liana.AnyQuery {
@@ -203,9 +249,15 @@ func plain(value reflect.Value) any {
 		for at := 0; at < value.Len(); at++ {
 			list = append(list, plain(value.Index(at)))
 		}
+	case kind == reflect.Struct && value.FieldByName("Of").IsValid():
+		for _, id := range value.FieldByName("IDs").Interface().([]int64) {
+			list = append(list, []any{id, plain(value.FieldByName("Of").MapIndex(reflect.ValueOf(id)))})
+		}
 	case kind == reflect.Struct:
-		for at := 0; at < value.NumField(); at++ {
-			list = append(list, plain(value.Field(at)))
+		for _, field := range reflect.VisibleFields(value.Type()) {
+			if !field.Anonymous {
+				list = append(list, plain(value.FieldByIndex(field.Index)))
+			}
 		}
 	default:
 		return value.Interface()

@@ -17,6 +17,7 @@ from .errors import (
     WrongPassword,
 )
 from .keys import key_id
+from .plans import Answers, Ids, MergedLink, Step, each
 from .values import (
     Added,
     Change,
@@ -34,6 +35,7 @@ from .values import (
 
 __all__ = [
     "Added",
+    "Answers",
     "Batch",
     "Block",
     "Change",
@@ -43,6 +45,7 @@ __all__ = [
     "Client",
     "Conflict",
     "Count",
+    "Ids",
     "Incremented",
     "InvalidCommand",
     "InvalidToken",
@@ -50,6 +53,7 @@ __all__ = [
     "Link",
     "Links",
     "Location",
+    "MergedLink",
     "NoAuth",
     "NoPermission",
     "Node",
@@ -57,11 +61,13 @@ __all__ = [
     "Overloaded",
     "Put",
     "Session",
+    "Step",
     "TimedOut",
     "Trimmed",
     "Unavailable",
     "UnknownOutcome",
     "WrongPassword",
+    "each",
     "key_id",
     "query",
 ]

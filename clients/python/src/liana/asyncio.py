@@ -14,6 +14,7 @@ from ._io.asyncio_runner import Runner
 from ._io.job import within
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError, TimedOut
+from .plans import Answers, Step
 from .query import Query, page
 from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
 
@@ -101,6 +102,11 @@ class Session(
     async def read(self, *queries: Query[Any], **options: Unpack[ReadOptions]) -> tuple[Any, ...]:
         return await self._runner.run(
             self._calls.read(queries, self._token, **options), within(options.get("timeout"))
+        )
+
+    async def plan(self, *steps: Query[Any] | Step[Any], **options: Unpack[ReadOptions]) -> Answers:
+        return await self._runner.run(
+            self._calls.plan(steps, self._token, **options), within(options.get("timeout"))
         )
 
     async def links(

@@ -14,6 +14,7 @@ from ._io.blocking_runner import Runner
 from ._io.job import within
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError, TimedOut
+from .plans import Answers, Step
 from .query import Query, page
 from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
 
@@ -110,6 +111,12 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
         """Answers any number of queries in one round trip. Those about one list see one version of it."""
         return self._runner.run(
             self._calls.read(queries, self._token, **options), within(options.get("timeout"))
+        )
+
+    def plan(self, *steps: Query[Any] | Step[Any], **options: Unpack[ReadOptions]) -> Answers:
+        """Answers queries, and steps that take their ids from others with `each`, in one round trip."""
+        return self._runner.run(
+            self._calls.plan(steps, self._token, **options), within(options.get("timeout"))
         )
 
     def links(

@@ -5,8 +5,12 @@ use redis::Value;
 use super::item::{Item, Query};
 use crate::error::{Error, Result};
 
-/// An [`Item`], or a tuple or `Vec` of batches.
-pub trait Batch: Send + Sync {
+/// Marks a batch whose ids are all known.
+pub struct Independent;
+
+/// An [`Item`], or a tuple or `Vec` of batches. A `Batch<`[`Dependent`](crate::Dependent)`>` may also hold
+/// [steps](crate::Step).
+pub trait Batch<Kind = Independent>: Send + Sync {
     /// The batch's answers: a tuple for a tuple, and a `Vec` for a `Vec`.
     type Answer;
 
@@ -17,7 +21,7 @@ pub trait Batch: Send + Sync {
     fn answer(&self, replies: &mut dyn Iterator<Item = Value>) -> Result<Self::Answer>;
 }
 
-impl<T> Batch for Item<T> {
+impl<Kind, T> Batch<Kind> for Item<T> {
     type Answer = T;
 
     fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>) {
@@ -29,7 +33,7 @@ impl<T> Batch for Item<T> {
     }
 }
 
-impl<B: Batch> Batch for Vec<B> {
+impl<Kind, B: Batch<Kind>> Batch<Kind> for Vec<B> {
     type Answer = Vec<B::Answer>;
 
     fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>) {
@@ -43,7 +47,7 @@ impl<B: Batch> Batch for Vec<B> {
 
 macro_rules! tuple {
     ($($part:ident $at:tt),+) => {
-        impl<$($part: Batch),+> Batch for ($($part,)+) {
+        impl<Kind, $($part: Batch<Kind>),+> Batch<Kind> for ($($part,)+) {
             type Answer = ($($part::Answer,)+);
 
             fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>) {
@@ -62,3 +66,5 @@ tuple!(A 0, B 1, C 2);
 tuple!(A 0, B 1, C 2, D 3);
 tuple!(A 0, B 1, C 2, D 3, E 4);
 tuple!(A 0, B 1, C 2, D 3, E 4, F 5);
+tuple!(A 0, B 1, C 2, D 3, E 4, F 5, G 6);
+tuple!(A 0, B 1, C 2, D 3, E 4, F 5, G 6, H 7);

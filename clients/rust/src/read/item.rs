@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use redis::{Cmd, Value};
 
+use super::step::Ids;
 use crate::error::Result;
 use crate::graph::{Count, Id, Link, Object, Page};
 use crate::reply;
@@ -16,21 +17,28 @@ pub struct Item<T> {
     pub(super) decode: fn(Value) -> Result<T>,
 }
 
-/// One item of a `READ` command.
-#[derive(Clone, Debug)]
+/// One item of a `READ` command, or one step of a `PLAN`.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Query {
-    keyword: &'static str,
+    pub(super) keyword: &'static str,
     pub(super) id: Id,
-    kind: Option<String>,
-    numbers: Vec<u64>,
+    pub(super) kind: Option<String>,
+    pub(super) numbers: Vec<u64>,
+    /// In a plan, the ids that stand in the place of `id`, or of a link's id2.
+    pub(super) ids: Option<Box<Ids>>,
 }
 
 impl Query {
     /// A hash that identifies the object or the list that the query reads. Its lowest bits are the slot.
     pub(super) fn item(&self) -> u64 {
+        self.item_of(self.id)
+    }
+
+    /// The same, with another id in the place of the query's own.
+    pub(super) fn item_of(&self, id: Id) -> u64 {
         let mut hasher = DefaultHasher::new();
-        (self.id, &self.kind).hash(&mut hasher);
-        hasher.finish() / SLOTS * SLOTS + slot(self.id)
+        (id, &self.kind).hash(&mut hasher);
+        hasher.finish() / SLOTS * SLOTS + slot(id)
     }
 
     /// The object's id, or the list's id and type.
@@ -43,19 +51,22 @@ impl Query {
     }
 }
 
-fn of_list<T>(
+pub(super) fn of_list<T>(
     keyword: &'static str,
     id: Id,
     kind: &str,
     numbers: &[u64],
     decode: fn(Value) -> Result<T>,
 ) -> Item<T> {
-    Item { query: Query { keyword, id, kind: Some(kind.into()), numbers: numbers.into() }, decode }
+    Item { query: Query { keyword, id, kind: Some(kind.into()), numbers: numbers.into(), ids: None }, decode }
 }
 
 /// Reads an object. The answer is `None` if the object does not exist.
 pub fn object(id: Id) -> Item<Option<Object>> {
-    Item { query: Query { keyword: "OBJ", id, kind: None, numbers: Vec::new() }, decode: reply::object }
+    Item {
+        query: Query { keyword: "OBJ", id, kind: None, numbers: Vec::new(), ids: None },
+        decode: reply::object,
+    }
 }
 
 /// Reads the number of links in a list.
@@ -80,7 +91,7 @@ pub fn after(id1: Id, kind: &str, last: &Link, limit: u64) -> Item<Page> {
 
 /// Reads one link. The answer is `None` if the link does not exist.
 pub fn link(id1: Id, kind: &str, id2: Id) -> Item<Option<Link>> {
-    of_list("LINK", id1, kind, &[id2], |reply| Ok(reply::page(reply)?.links.pop()))
+    of_list("LINK", id1, kind, &[id2], reply::link)
 }
 
 /// Like [`link`], with the list's version and count. Liana's tools use this.

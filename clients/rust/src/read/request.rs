@@ -27,8 +27,8 @@ const PAGE_LINKS: u64 = 1000;
 /// A read that is sent when it is awaited. Items that name the same object or list are answered from one version.
 #[must_use = "a read does nothing until it is awaited"]
 pub struct Read<'a, B> {
-    reader: Reader<'a>,
-    request: B,
+    pub(super) reader: Reader<'a>,
+    pub(super) request: B,
 }
 
 /// A whole list, for [`Read::stream`].
@@ -39,16 +39,16 @@ pub struct List {
 
 /// Sends reads with one set of options.
 #[derive(Clone, Copy)]
-struct Reader<'a> {
-    pool: &'a Pool,
-    deadline: Deadline,
-    session: Option<&'a Session>,
-    max_age: Option<Duration>,
-    fresh: bool,
+pub(super) struct Reader<'a> {
+    pub pool: &'a Pool,
+    pub deadline: Deadline,
+    pub session: Option<&'a Session>,
+    pub max_age: Option<Duration>,
+    pub fresh: bool,
     /// The `UPTO` option, or 0.
-    up_to: u64,
+    pub up_to: u64,
     /// `None` stands for the default, which is the session's priority.
-    priority: Option<Priority>,
+    pub priority: Option<Priority>,
 }
 
 impl<'a, B> Read<'a, B> {
@@ -164,13 +164,16 @@ impl Reader<'_> {
                 Box::pin(self.read_large(&mut replies, routed.clone(), load)).await
             };
             let Err(error) = outcome else { return batch.answer(&mut replies.into_iter()) };
-            let Some(named) = error.named_load() else { return Err(error) };
-            // An earlier load is named only when the retries have found no follower that has ours.
-            self.pool.reads().load = named;
-            if load.replace(named) >= Some(named) {
-                return Err(error);
-            }
+            self.adopt_load(&mut load, error)?;
         }
+    }
+
+    /// Gives the error back, unless it names a later bulk load, with which the read can begin again.
+    pub(super) fn adopt_load(self, load: &mut Option<u64>, error: Error) -> Result<()> {
+        let Some(named) = error.named_load() else { return Err(error) };
+        // An earlier load is named only when the retries have found no follower that has ours.
+        self.pool.reads().load = named;
+        if load.replace(named) >= Some(named) { Err(error) } else { Ok(()) }
     }
 
     async fn read_into(self, replies: &mut [Value], routed: &[Routed<'_>], load: Option<u64>) -> Result<()> {
@@ -201,12 +204,14 @@ impl Reader<'_> {
     }
 
     async fn send(self, part: &[Routed<'_>], load: Option<u64>) -> Result<Vec<Value>> {
-        {
-            let mut reads = self.pool.reads();
-            reads.budget.note_reads(part.len());
-            reads.counts.read += part.len() as u64;
-        }
+        self.note_reads(part.len());
         self.send_by_demand(part, part[0].follower, 0, load).await
+    }
+
+    pub(super) fn note_reads(self, items: usize) {
+        let mut reads = self.pool.reads();
+        reads.budget.note_reads(items);
+        reads.counts.read += items as u64;
     }
 
     /// Divides a part by its `UPTO` option, which would make the queries of other shards wait.
@@ -244,24 +249,24 @@ impl Reader<'_> {
         let known = |routed: &Routed| self.pool.reads().versions.known(routed.query.item());
         let before_fresh: Option<Vec<Known>> = fresh.then(|| part.iter().map(known).collect());
         let (replies, follower) = Reader { fresh, ..self }.send_once(part, first, load).await?;
-        let Err(older) = self.admit(part, &replies, follower, before_fresh) else { return Ok(replies) };
+        let shown =
+            part.iter().zip(&replies).map(|(routed, reply)| (routed.query.item(), reply::shown(reply)));
+        let Err(older) = self.admit(shown, follower, before_fresh) else { return Ok(replies) };
         self.pool.reads().counts.discarded += part.len() as u64;
         let first = self.pool.index_of(older.follower).unwrap_or(first);
         self.send_by_demand(part, first, discards.saturating_add(1), load).await
     }
 
     /// Records the replies' versions. If a reply may be too old, it fails, and names the follower to ask next.
-    fn admit(
+    pub(super) fn admit(
         self,
-        part: &[Routed<'_>],
-        replies: &[Value],
+        shown: impl Iterator<Item = (u64, Shown)>,
         follower: u64,
         before_fresh: Option<Vec<Known>>,
     ) -> std::result::Result<(), Older> {
         let versions = &mut self.pool.reads().versions;
         let mut meets_floors = true;
-        for (at, (Routed { query, .. }, reply)) in part.iter().zip(replies).enumerate() {
-            let (item, shown) = (query.item(), reply::shown(reply));
+        for (at, (item, shown)) in shown.enumerate() {
             if let Some(before) = &before_fresh {
                 versions.admit_fresh(item, shown, follower, before[at])?;
                 continue;
@@ -293,6 +298,23 @@ impl Reader<'_> {
     ) -> Result<(Vec<Value>, u64)> {
         let mut command = redis::cmd("READ");
         part.iter().for_each(|routed| routed.query.append_to(&mut command));
+        let (replies, follower) =
+            self.send_command(command, part[0].query.id, part.len(), first, load).await?;
+        if replies.len() != part.len() {
+            return Err(Error::Protocol("READ left out an item".into()));
+        }
+        Ok((replies, follower))
+    }
+
+    /// Adds the options to a `READ` or a `PLAN`, and sends it.
+    pub(super) async fn send_command(
+        self,
+        mut command: redis::Cmd,
+        id: Id,
+        items: usize,
+        first: usize,
+        load: Option<u64>,
+    ) -> Result<(Vec<Value>, u64)> {
         if let Some(session) = self.session
             && !session.as_str().is_empty()
         {
@@ -311,19 +333,15 @@ impl Reader<'_> {
         let may_cross_regions = self.fresh || self.max_age.is_some_and(|age| age < SHORT_MAX_AGE);
         let connection_kind = if may_cross_regions { ConnectionKind::Writes } else { ConnectionKind::Reads };
         let target = Target {
-            id: part[0].query.id,
+            id,
             first: Some(first),
             priority,
-            items: part.len(),
+            items,
             load,
             deadline: self.deadline,
             takes_timeout: true,
         };
         let Answer { reply, follower } = self.pool.send_idempotent(connection_kind, target, &command).await?;
-        let replies: Vec<Value> = parse(reply)?;
-        if replies.len() != part.len() {
-            return Err(Error::Protocol("READ left out an item".into()));
-        }
-        Ok((replies, follower))
+        Ok((parse(reply)?, follower))
     }
 }

@@ -5,11 +5,14 @@ from collections.abc import Sequence
 from typing import Any
 
 from ..errors import LianaError
+from ..plans import Answers
 from ..query import Query
 from ..values import Location, Node
 from .attempts import Attempts
 from .commands import Command, send_with_retries
-from .reads import FRESH, Reads
+from .plan_command import AnyStep
+from .plan_reads import PlanReads
+from .reads import FRESH
 from .region import Region, decode_nodes
 from .splitting import MAX_ITEMS
 from .steps import ConnectionKind, Outcome, Plan, Words
@@ -28,7 +31,7 @@ class Calls:
         if not 0 <= retry_for <= MAX_RETRY_SECONDS:
             raise ValueError(f"retry_for must be from 0 to {MAX_RETRY_SECONDS} seconds")
         self._region = Region(seeds, region)
-        self._reads = Reads(self._region)
+        self._reads = PlanReads(self._region)
         self._retry_for = retry_for
         self.roster = self._region.roster
 
@@ -42,20 +45,24 @@ class Calls:
         timeout: float | None = None,
     ) -> Plan[tuple[Any, ...]]:
         """The runner enforces the timeout."""
-        options: Words = ("SESSION", token) if token else ()
-        if max_age_ms is not None:
-            options += ("MAXAGE", max_age_ms)
-        if priority is not None:
-            options += ("PRIORITY", priority)
-        if fresh:
-            options += (FRESH,)
-        # A short MAXAGE is met in the same way as FRESH.
-        may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
-        kind: ConnectionKind = "write" if may_cross_regions else "read"
+        kind, options = _read_options(token, fresh, max_age_ms, priority)
         attempts = Attempts(self._retry_for, READ_REFUSALS)
         if len(queries) > MAX_ITEMS:
             return self._reads.read_large(queries, kind, options, priority is not None, attempts)
         return self._reads.read(queries, kind, options, priority is not None, attempts)
+
+    def plan(
+        self,
+        steps: tuple[AnyStep, ...],
+        token: str,
+        fresh: bool = False,
+        max_age_ms: int | None = None,
+        priority: int | None = None,
+        timeout: float | None = None,
+    ) -> Plan[Answers]:
+        kind, options = _read_options(token, fresh, max_age_ms, priority)
+        attempts = Attempts(self._retry_for, READ_REFUSALS)
+        return self._reads.plan(steps, kind, options, priority is not None, attempts)
 
     def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
         """Every attempt carries the same key, so at most one of them takes effect."""
@@ -103,6 +110,21 @@ class Calls:
         if isinstance(outcome, LianaError):
             raise outcome
         return outcome
+
+
+def _read_options(
+    token: str, fresh: bool, max_age_ms: int | None, priority: int | None
+) -> tuple[ConnectionKind, Words]:
+    options: Words = ("SESSION", token) if token else ()
+    if max_age_ms is not None:
+        options += ("MAXAGE", max_age_ms)
+    if priority is not None:
+        options += ("PRIORITY", priority)
+    if fresh:
+        options += (FRESH,)
+    # A short MAXAGE is met in the same way as FRESH.
+    may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
+    return "write" if may_cross_regions else "read", options
 
 
 def _write_command(id: int, words: Words, token: str, once: str | None) -> Command:

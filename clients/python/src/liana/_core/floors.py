@@ -12,11 +12,16 @@ class Floors:
     def __init__(self) -> None:
         # Each slot's floor, and the one connection that has shown its items, until there is a second.
         self._slots: dict[int, tuple[int, Origin | None]] = {}
+        # The same for all slots together.
+        self._highest = 0
+        self._only: Origin | None = None
 
     def __bool__(self) -> bool:
         return bool(self._slots)
 
     def note(self, slot: int, version: int, origin: Origin) -> None:
+        self._only = origin if not self._slots or self._only == origin else None
+        self._highest = max(self._highest, version)
         floor, only = self._slots.get(slot, (0, origin))
         self._slots[slot] = max(floor, version), only if only == origin else None
 
@@ -25,10 +30,17 @@ class Floors:
         floor, only = self._slots.get(slot, (0, None))
         return 0 if only else floor
 
+    def demand_of_all(self) -> int:
+        """The same for a read that may touch any slot."""
+        return 0 if self._only else self._highest
+
+    def are_all_met(self, up_to: int, origin: Origin) -> bool:
+        return up_to >= self._highest or self._only == origin
+
     def admit(self, slot: int, reached: int, origin: Origin) -> bool:
         """`reached` is the answer's version, or its UPTO if that is higher. A refusal raises the demand."""
         floor, only = self._slots.get(slot, (0, None))
         if reached >= floor or only == origin:
             return True
-        self._slots[slot] = floor, None
+        self._slots[slot], self._only = (floor, None), None
         return False

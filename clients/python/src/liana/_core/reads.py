@@ -72,7 +72,7 @@ class Reads:
                 origin = request.origin
                 if error := error_in(outcome):
                     again += share
-                    if (named := _load_named_by(error)) and named > (load or 0):
+                    if (named := load_named_by(error)) and named > (load or 0):
                         self._region.load = named
                     else:
                         attempts.failed_at(origin.address, error)
@@ -93,10 +93,10 @@ class Reads:
             discards += has_discarded
             if failure:
                 try:
-                    yield _pause_after(failure, fails_if_shed, attempts)
+                    yield pause_after(failure, fails_if_shed, attempts)
                 except Unavailable:
                     # No follower has been found that has our load, so later reads make do with this one.
-                    if (named := _load_named_by(failure)) is not None:
+                    if (named := load_named_by(failure)) is not None:
                         self._region.load = named
                     raise
         self._region.succeeded(attempts)
@@ -128,7 +128,7 @@ class Reads:
             if not positions:
                 return tuple([query.decode(reply) for query, reply in zip(queries, replies, strict=True)])
             error = Unavailable(f"an item with over {MAX_ITEMS} queries kept changing while they were read")
-            yield _pause_after(error, fails_if_shed, attempts)
+            yield pause_after(error, fails_if_shed, attempts)
 
     def _by_demand(self, queries: Sequence[Query[Any]], share: list[int]) -> Iterable[tuple[int, list[int]]]:
         """Divides a share by its UPTO option, which would make the queries of other shards wait."""
@@ -190,7 +190,7 @@ class Reads:
         return None
 
 
-def _load_named_by(error: LianaError) -> int | None:
+def load_named_by(error: LianaError) -> int | None:
     """The bulk load that a follower has, if it has refused a read that demanded another."""
     _, is_named, number = str(error).rpartition("last load here is ")
     return int(number) if is_named and isinstance(error, Unavailable) else None
@@ -200,7 +200,7 @@ def _as_it_is(reply: Any) -> Any:
     return reply
 
 
-def _pause_after(error: LianaError, fails_if_shed: bool, attempts: Attempts) -> Pause:
+def pause_after(error: LianaError, fails_if_shed: bool, attempts: Attempts) -> Pause:
     # A read that names a priority is not retried when it is shed: a retry would only add to the load.
     if (fails_if_shed and isinstance(error, Overloaded)) or not (pause := attempts.after(error)):
         raise error

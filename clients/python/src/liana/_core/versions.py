@@ -24,7 +24,7 @@ RETRIES_BEFORE_FRESH = 2
 # 3. The last state from any other origin. An answer from the same origin need only reach this state, because
 #    overlapping reads may finish out of order.
 Known = tuple[int, Origin, int]
-_UNKNOWN: Known = (0, Origin("", 0), 0)
+UNKNOWN: Known = (0, Origin("", 0), 0)
 # The object was absent at some time after the version, or at that version itself. Both states are odd.
 _ABSENT_AFTER, _ABSENT_AT = 1, 3
 # Takes an item that is forgotten, with its version and its origin.
@@ -55,8 +55,8 @@ class Versions:
         self._absent = _Table(on_forget)
 
     def known(self, item: Hashable) -> Known:
-        known = self._known.get(item, _UNKNOWN)
-        absent = self._absent.get(item, _UNKNOWN) if self._absent else _UNKNOWN
+        known = self._known.get(item, UNKNOWN)
+        absent = self._absent.get(item, UNKNOWN) if self._absent else UNKNOWN
         return absent if absent[0] > known[0] else known
 
     def admit(
@@ -64,7 +64,7 @@ class Versions:
     ) -> Origin | None:
         """Records an answer. If it may be older than an earlier answer, returns that answer's origin."""
         # This runs for every answer, and most items have never been seen absent.
-        now = self.known(item) if item in self._absent else self._known.get(item, _UNKNOWN)
+        now = self.known(item) if item in self._absent else self._known.get(item, UNKNOWN)
         known, first_origin, inherited = now
         state = (known and known | _ABSENT_AFTER) if version is None else 4 * version + is_absent * _ABSENT_AT
         if state == known:

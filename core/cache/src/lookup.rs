@@ -69,7 +69,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// Gives what [`Cache::get`] would.
-    #[inline]
+    #[inline(always)]
     pub fn finish(&self, shard: ShardId, key: Key) -> Option<&'a [u8]> {
         let entry = Entry::decode(self.bytes);
         if entry.key == key {

@@ -9,10 +9,11 @@ use liana_cache::Lookup;
 use liana_model::query::Query;
 use liana_model::slot::slot_of;
 use liana_model::{Key, Now, ShardId};
-use liana_protocol::resp::{CommandId, ReadRequest};
+use liana_protocol::resp::{CommandId, Freshness, ReadRequest};
 use smallvec::SmallVec;
 
-use crate::gate::{ShardFreshness, Witnesses};
+use crate::fallback::SeenVersion;
+use crate::gate::{ShardFreshness, Visible, Witnesses};
 use crate::shared::NodeView;
 
 /// A session's limits do not count the reads of its batch, so a batch must not hold many large queries.
@@ -50,10 +51,16 @@ pub(super) struct BatchedRead<'a> {
     pub request: &'a ReadRequest,
     /// The command's place in the input.
     pub span: &'a Range<usize>,
-    pub witnesses: Witnesses,
-    shard_filter: u64,
+    pub options: ReadOptions<'a>,
     /// The items of this read, followed by those of the later reads.
     prefetched: &'a [Option<PrefetchedItem<'a>>],
+}
+
+/// A read's options, with what can be known of them before any item is looked at.
+pub(super) struct ReadOptions<'a> {
+    pub freshness: &'a Freshness,
+    pub witnesses: Witnesses,
+    shard_filter: u64,
 }
 
 impl Batch {
@@ -119,18 +126,17 @@ impl Batch {
         prefetch(prefetched);
         let mut prefetched: &'a [_] = &prefetched[..];
         reads.iter().map(move |(request, span)| {
-            let entries = request.freshness.session.as_ref().map_or(&[][..], |token| token.witnesses());
-            let witnesses = Witnesses::judge(entries, |entry| view.fate_of(entry));
-            let shard_filter = if view.is_removed { u64::MAX } else { request.freshness.shard_filter() };
-            let read = BatchedRead { request, span, witnesses, shard_filter, prefetched };
+            let options = ReadOptions::new(&request.freshness, view);
+            let read = BatchedRead { request, span, options, prefetched };
             prefetched = &prefetched[request.items.len()..];
             read
         })
     }
 }
 
+/// Takes all but the last step of each lookup.
 #[inline(never)]
-fn prefetch(items: &mut [Option<PrefetchedItem>]) {
+pub(super) fn prefetch(items: &mut [Option<PrefetchedItem>]) {
     items.iter().flatten().for_each(|item| item.lookup.prefetch_bucket());
     for item in items.iter_mut() {
         item.take_if(|item| !item.lookup.probe());
@@ -139,9 +145,21 @@ fn prefetch(items: &mut [Option<PrefetchedItem>]) {
     items.iter().take(PREFETCH_DISTANCE).flatten().for_each(PrefetchedItem::prefetch_rest);
 }
 
+/// The item at that position, unless it cannot be a hit. Also prefetches a later item.
+#[inline]
+pub(super) fn item_at<'a, 'v>(
+    items: &'a [Option<PrefetchedItem<'v>>],
+    position: usize,
+) -> Option<&'a PrefetchedItem<'v>> {
+    if let Some(Some(later)) = items.get(position + PREFETCH_DISTANCE) {
+        later.prefetch_rest();
+    }
+    items[position].as_ref()
+}
+
 impl<'a> PrefetchedItem<'a> {
     #[inline]
-    fn new(key: Key, query: &Query, view: &'a NodeView, now: Now) -> Option<Self> {
+    pub fn new(key: Key, query: &Query, view: &'a NodeView, now: Now) -> Option<Self> {
         let slot = slot_of(key.id);
         let shard = view.topology().shard_of_slot(slot);
         let view = view.of(shard).filter(|view| !view.is_unattended(now))?;
@@ -151,6 +169,16 @@ impl<'a> PrefetchedItem<'a> {
             freshness: view.shard(shard),
             bytes: if matches!(query, Query::Count) { 0 } else { PREFETCH_BYTES },
         })
+    }
+
+    /// What a reader of this item's hit will have seen, unless that version is stable.
+    #[inline]
+    pub fn unstable(&self, key: Key, visible: &Visible) -> Option<SeenVersion> {
+        let stable = self.freshness.stable;
+        if visible.state().as_of <= stable {
+            return None;
+        }
+        Some(visible.seen(self.shard, key)).filter(|seen| seen.version > stable)
     }
 
     #[inline]
@@ -165,18 +193,26 @@ impl<'a> BatchedRead<'a> {
         self.request.items.is_empty()
     }
 
+    #[inline]
+    pub fn item(&self, position: usize) -> Option<&'a PrefetchedItem<'a>> {
+        item_at(self.prefetched, position)
+    }
+}
+
+impl<'a> ReadOptions<'a> {
+    #[inline]
+    pub fn new(freshness: &'a Freshness, view: &NodeView) -> Self {
+        let entries = freshness.session.as_ref().map_or(&[][..], |token| token.witnesses());
+        ReadOptions {
+            freshness,
+            witnesses: Witnesses::judge(entries, |entry| view.fate_of(entry)),
+            shard_filter: if view.is_removed { u64::MAX } else { freshness.shard_filter() },
+        }
+    }
+
     /// Whether any watermark of the shard is fresh enough for this read.
     #[inline]
     pub fn accepts_any_watermark(&self, shard: ShardId) -> bool {
         self.shard_filter >> (shard % 64) & 1 == 0
-    }
-
-    /// The item at that position, unless it cannot be a hit. Also prefetches a later item.
-    #[inline]
-    pub fn item(&self, position: usize) -> Option<&'a PrefetchedItem<'a>> {
-        if let Some(Some(later)) = self.prefetched.get(position + PREFETCH_DISTANCE) {
-            later.prefetch_rest();
-        }
-        self.prefetched[position].as_ref()
     }
 }

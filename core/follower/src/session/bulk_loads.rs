@@ -41,9 +41,21 @@ impl ConnectionLoads {
         self.note_answer(self.of_hits, place);
     }
 
-    /// The same for a partition's answer, unless the replies' loads would then fall in their order.
+    /// Folds an answer into the summary of the command at this place, after which later commands may have been answered.
     #[inline]
-    pub fn settle(&mut self, load: u64, place: ReplyId) -> Result<(), Mismatch> {
+    pub fn fold(&mut self, summary: &mut Summary, answer: Summary, place: ReplyId) -> Result<(), Mismatch> {
+        fail::fail_point!("read-spans-load", |_| Ok(()));
+        let folded = summary.with(answer)?;
+        if let (None, Some(load)) = (summary.load, folded.load) {
+            self.settle(load, place)?;
+        }
+        *summary = folded;
+        Ok(())
+    }
+
+    /// Notes that an answer has settled its command's load, unless the replies' loads would then fall in their order.
+    #[inline]
+    fn settle(&mut self, load: u64, place: ReplyId) -> Result<(), Mismatch> {
         if load < self.shown || place < if load > self.shown { self.answered_up_to } else { self.older_up_to }
         {
             return Err(Mismatch::OtherLoad(load));

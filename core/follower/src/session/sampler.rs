@@ -2,7 +2,7 @@
 //! subtraction.
 
 use liana_model::Key;
-use liana_protocol::resp::ReadRequest;
+use liana_model::query::Query;
 
 /// The sampling rate adapts so that there are about this many samples between two drains.
 const TARGET_SAMPLES: usize = 16;
@@ -22,9 +22,9 @@ pub struct Sampler {
 
 impl Sampler {
     #[inline]
-    pub(super) fn observe(&mut self, request: &ReadRequest) {
+    pub(super) fn observe(&mut self, reads: &[(Key, Query)]) {
         match self.skip {
-            0 => self.take(request),
+            0 => self.take(reads),
             _ => self.skip -= 1,
         }
     }
@@ -41,12 +41,12 @@ impl Sampler {
     /// The gaps between samples are random, or a client that repeats a fixed sequence could always be sampled
     /// at the same command.
     #[cold]
-    fn take(&mut self, request: &ReadRequest) {
+    fn take(&mut self, reads: &[(Key, Query)]) {
         self.random = crate::random::next(self.random);
-        let items = request.items.len() as u64;
+        let items = reads.len() as u64;
         let gap = 1 << self.period_log2;
         if self.samples.len() < MAX_SAMPLES {
-            self.samples.push((request.items[(self.random >> 40) as usize % items as usize].0, gap * items));
+            self.samples.push((reads[(self.random >> 40) as usize % items as usize].0, gap * items));
         }
         if self.samples.len() >= 2 * TARGET_SAMPLES && self.samples.len().is_multiple_of(TARGET_SAMPLES) {
             self.period_log2 = (self.period_log2 + 1).min(MAX_PERIOD_LOG2);
@@ -57,16 +57,11 @@ impl Sampler {
 
 #[cfg(test)]
 mod tests {
-    use liana_model::query::Query;
-
     use super::*;
 
     #[test]
     fn a_few_samples_tell_how_often_an_item_is_read_even_if_the_reads_come_in_a_fixed_order() {
-        let read = |ids: &[u64]| {
-            let items = ids.iter().map(|&id| (Key::object(id), Query::Object)).collect();
-            ReadRequest { items, ..ReadRequest::default() }
-        };
+        let read = |ids: &[u64]| Vec::from_iter(ids.iter().map(|&id| (Key::object(id), Query::Object)));
         let round = [read(&[1]), read(&[2, 3, 4])];
         let mut sampler = Sampler::default();
         let mut samples = vec![];

@@ -92,6 +92,15 @@ impl Waits {
         self
     }
 
+    /// The waits of a command that has had these, and then the `later` ones. Both must have ended.
+    pub fn followed_by(mut self, later: Waits) -> Waits {
+        for stage in Stage::ALL {
+            self.stage = stage;
+            self.enter(Stage::Follower, self.total() + Millis::from(later.spent[stage as usize]));
+        }
+        self
+    }
+
     /// The time in all the stages that have ended.
     #[inline]
     pub fn total(&self) -> Millis {

@@ -41,7 +41,7 @@ pub const MAX_IDS: usize = 1000;
 pub const MAX_ITEMS: usize = 20_000;
 
 /// A parsed `PLAN` command.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Plan {
     steps: SmallVec<[Step; 10]>,
     /// Whether the reply ends with the versions of the lists that its steps do not show.
@@ -95,6 +95,11 @@ impl Form {
 }
 
 impl Plan {
+    /// How many steps the plan has.
+    pub fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
     /// The first step's id, by which cluster clients route the command.
     pub fn first_id(&self) -> liana_model::Id {
         self.steps[0].key.id

@@ -5,7 +5,7 @@
 
 use liana_model::list::{Link, LinkPosition};
 use liana_model::{Id, Version};
-use liana_protocol::resp::Reply;
+use liana_protocol::resp::{Parsed, Reply};
 
 #[derive(Debug)]
 pub struct Merge {
@@ -37,18 +37,25 @@ impl Merge {
         Merge { limit: limit as usize, candidates: Vec::new(), cutoff: None, data_bytes: 0 }
     }
 
-    /// Offers a list's next link. Returns false if neither it nor any later link of that list is wanted.
+    /// Takes as many of a list's links as may be wanted.
     #[inline]
-    pub fn offer(&mut self, source: Source, Link { position, data }: Link) -> bool {
-        if self.cutoff.is_some_and(|cutoff| position > cutoff) {
-            return false;
+    pub fn offer_list<'a>(
+        &mut self,
+        source: Source,
+        links: impl Iterator<Item = Parsed<Link<'a>>>,
+    ) -> Parsed<()> {
+        for link in links {
+            let Link { position, data } = link?;
+            if self.cutoff.is_some_and(|cutoff| position > cutoff) {
+                break;
+            }
+            self.data_bytes += data.len();
+            self.candidates.push(Candidate { source, position, data: data.into() });
+            if self.candidates.len() >= 2 * self.limit {
+                self.prune();
+            }
         }
-        self.data_bytes += data.len();
-        self.candidates.push(Candidate { source, position, data: data.into() });
-        if self.candidates.len() >= 2 * self.limit {
-            self.prune();
-        }
-        true
+        Ok(())
     }
 
     /// Leaves the first links of those that have been offered, in order.

@@ -27,8 +27,10 @@ pub struct Run {
     text: Vec<u8>,
     /// The id2s that answers have returned, as far as a ref needs them.
     id2s: Vec<Id>,
-    /// The lengths of `text` and of `id2s` before this round's first answer.
-    round_began: (usize, usize),
+    has_errors: bool,
+    /// The memory of the merges, and of the ids in this round's queries.
+    merged_bytes: usize,
+    query_bytes: usize,
     /// The ids of the ref that is being expanded.
     expanded: Vec<Id>,
 }
@@ -66,6 +68,8 @@ impl Run {
     pub fn start(&mut self, plan: &Plan) {
         self.round = 0;
         self.unanswered = 0;
+        self.has_errors = false;
+        self.merged_bytes = 0;
         self.answers.clear();
         self.text.clear();
         self.id2s.clear();
@@ -86,33 +90,56 @@ impl Run {
         self.unanswered == 0
     }
 
-    /// Answers the read with this index from its item's state, as [`Reply::answer`] would. Returns false, and changes nothing,
-    /// if the state holds too little of its list.
+    /// The present round, counting from 1.
+    #[inline]
+    pub fn round(&self) -> u8 {
+        self.round
+    }
+
+    /// Fills `order` with the indexes of the round's reads, such that those of one key are together.
+    pub fn order_by_item(&self, plan: &Plan, order: &mut Vec<u16>) {
+        order.clear();
+        order.extend(0..self.reads.len() as u16);
+        // One step reads no key twice.
+        let kinds = || plan.steps.iter().filter(|step| step.round == self.round).map(|step| step.key.kind);
+        if !order.is_empty() && kinds().enumerate().any(|(at, kind)| kinds().take(at).any(|it| it == kind)) {
+            order.sort_unstable_by_key(|&index| self.reads[usize::from(index)].0);
+        }
+    }
+
+    /// Answers the reads with these indexes, which are of one item, from its state, as [`Reply::answer`] would. Returns false,
+    /// and answers none, if the state holds too little of its list for any of them.
     #[inline]
     pub fn answer_from_state(
         &mut self,
         plan: &Plan,
-        index: usize,
+        indexes: &[u16],
         state: &[u8],
         protocol: Protocol,
         absent_at: Option<Version>,
     ) -> bool {
-        let (at, step) = self.awaited(plan, index);
-        let (query, start) = (&self.reads[index].1, self.text.len());
-        let mut reply = Reply::new(&mut self.text, protocol);
-        if matches!(query, Query::Object) {
-            if step.shows_answers() {
+        let list = (!self.reads[usize::from(indexes[0])].0.is_object()).then(|| List::decode(state));
+        if let Some(list) = &list
+            && indexes[1..].iter().any(|&index| self.reads[usize::from(index)].1.select(list).is_none())
+        {
+            return false;
+        }
+        for &index in indexes {
+            let (at, step) = self.awaited(plan, index.into());
+            let (query, start) = (&self.reads[usize::from(index)].1, self.text.len());
+            let mut reply = Reply::new(&mut self.text, protocol);
+            if let Some(list) = &list {
+                let Some(selection) = query.select(list) else { return false };
+                if step.shows_answers() {
+                    reply.list(query, list, &selection);
+                }
+                self.take_links(at, step, list.version, selection.links().map(Ok))
+                    .expect("no link is an error");
+            } else if step.shows_answers() {
                 reply.object(state, absent_at);
             }
-        } else {
-            let list = List::decode(state);
-            let Some(selection) = query.select(&list) else { return false };
-            if step.shows_answers() {
-                reply.list(query, &list, &selection);
-            }
-            self.take_links(at, step, list.version, selection.links().map(Ok)).expect("no link is an error");
+            self.settle(at, State::Given, start);
         }
-        self.settle(at, State::Given, start);
         true
     }
 
@@ -137,29 +164,18 @@ impl Run {
         self.settle(at, if has_failed { State::Failed } else { State::Given }, start);
     }
 
-    /// Takes back all the answers of the present round, for a host that finds that it cannot give an item one version.
-    pub fn restart_round(&mut self, plan: &Plan) {
-        let first = self.answers.len() - self.reads.len();
-        self.answers[first..].iter_mut().for_each(|answer| answer.state = State::Awaited);
-        self.unanswered = self.reads.len();
-        self.text.truncate(self.round_began.0);
-        self.id2s.truncate(self.round_began.1);
-        for (step, outcome) in plan.steps.iter().zip(&mut self.outcomes) {
-            if step.round == self.round {
-                outcome.merge = step.new_merge();
-            }
-        }
-    }
-
     /// Ends a round that has been answered. Returns whether there is another, which then has at least one read.
     pub fn next_round(&mut self, plan: &Plan) -> bool {
         assert!(self.is_round_answered(), "a round ends only when it has been answered");
         for (step, outcome) in plan.steps.iter().zip(&mut self.outcomes) {
             if let Some(merge) = outcome.merge.as_mut().filter(|_| step.round == self.round) {
+                self.merged_bytes -= merge.bytes();
                 merge.prune();
+                self.merged_bytes += merge.bytes();
             }
         }
         self.reads.clear();
+        self.query_bytes = 0;
         while self.reads.is_empty() && plan.steps.iter().any(|step| step.round > self.round) {
             self.round += 1;
             for (number, step) in plan.steps.iter().enumerate() {
@@ -172,7 +188,6 @@ impl Run {
             }
         }
         self.unanswered = self.reads.len();
-        self.round_began = (self.text.len(), self.id2s.len());
         !self.reads.is_empty()
     }
 
@@ -216,18 +231,26 @@ impl Run {
         }
     }
 
-    /// The memory that the run holds. It grows with the answers, so the host must apply its limit on a reply to this.
+    /// Whether any read or any step has failed.
+    pub fn has_errors(&self) -> bool {
+        self.has_errors
+    }
+
+    /// The size of the answers that the run holds, to which the host must apply its limit on a reply.
+    #[inline]
+    pub fn answer_bytes(&self) -> usize {
+        self.text.len() + self.merged_bytes
+    }
+
+    /// All the memory that the run holds.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        let merges = self.outcomes.iter().filter_map(|it| Some(it.merge.as_ref()?.bytes()));
-        let queries = self.reads.iter().map(|(_, query)| match query {
-            Query::ByIds(ids) => ids.len() * size_of::<Id>(),
-            _ => 0,
-        });
         self.text.capacity()
             + (self.id2s.capacity() + self.expanded.capacity()) * size_of::<Id>()
             + self.answers.capacity() * size_of::<Answer>()
             + self.reads.capacity() * size_of::<(Key, Query)>()
-            + merges.chain(queries).sum::<usize>()
+            + self.merged_bytes
+            + self.query_bytes
     }
 
     /// The place of a read of this round in `answers`, and its step.
@@ -248,11 +271,10 @@ impl Run {
     ) -> Parsed<()> {
         let (answer, start) = (&mut self.answers[at], self.id2s.len());
         if let Some(merge) = &mut self.outcomes[usize::from(answer.step)].merge {
-            for link in links {
-                if !merge.offer(Source { rank: at, id1: answer.id, version }, link?) {
-                    break;
-                }
-            }
+            self.merged_bytes -= merge.bytes();
+            let offered = merge.offer_list(Source { rank: at, id1: answer.id, version }, links);
+            self.merged_bytes += merge.bytes();
+            offered?;
         } else {
             // The id2s of one list are distinct, so no later one can be among the step's first.
             for link in links.take(step.ids_needed) {
@@ -266,6 +288,7 @@ impl Run {
 
     #[inline]
     fn settle(&mut self, at: usize, state: State, text_start: usize) {
+        self.has_errors |= state == State::Failed;
         self.answers[at].state = state;
         self.answers[at].text = text_start..self.text.len();
         self.unanswered -= 1;
@@ -287,7 +310,10 @@ impl Run {
         }
         for &id in ids {
             let query = match step.form {
-                Form::LinksTo(_) => Query::by_ids(self.expanded.iter().copied()),
+                Form::LinksTo(_) => {
+                    self.query_bytes += size_of_val(&self.expanded[..]);
+                    Query::by_ids(self.expanded.iter().copied())
+                }
                 _ => step.query.clone(),
             };
             self.reads.push((Key { id, ..step.key }, query));
@@ -336,6 +362,7 @@ impl Run {
 
     #[cold]
     fn write_error(&mut self, error: &Error) -> Range<usize> {
+        self.has_errors = true;
         let start = self.text.len();
         // An error is the same in both protocols.
         Reply::new(&mut self.text, Protocol::Resp2).error(error);

@@ -233,6 +233,7 @@ impl Harness {
             thread_state.jobs.extend(partition.take_jobs());
             dispatcher.collect(partition.take_output());
         }
+        session.continue_plans(&mut NodeView::open(shared, 0), thread_state);
         let before = self.replies.len();
         session.sendable().for_each(|piece| self.replies.extend_from_slice(piece));
         session.consume(self.replies.len() - before);
@@ -242,6 +243,7 @@ impl Harness {
         !thread_state.jobs.is_empty()
             || partitions.iter().any(Partition::is_busy)
             || session.sendable().next().is_some()
+            || session.can_continue_plans(thread_state)
     }
 
     /// Delivers the messages that one node has queued for another.

@@ -111,7 +111,7 @@ impl Admission {
     pub fn admit(&mut self, read: &mut ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis) -> bool {
         let queued_flows = if self.queued > 0 { self.queued_flows(leader) } else { 0 };
         let flow = self.flow((read.client, leader), round_trip);
-        flow.used_at = read.arrived_at();
+        flow.used_at = read.arrived_at;
         let is_admitted = flow.queue.is_empty() && flow.has_room(queued_flows);
         if is_admitted {
             flow.in_flight += 1;

@@ -106,7 +106,13 @@ impl<'s> Visible<'s> {
     /// Answers one query. Returns false, and writes nothing, if the state holds too little of its list.
     #[inline(always)]
     pub fn answer(&self, query: &Query, mut reply: Reply) -> bool {
-        reply.answer(query, self.state.bytes, self.dates_absences.then_some(self.date_of_absence()))
+        reply.answer(query, self.state.bytes, self.absent_at())
+    }
+
+    /// The version to report if the item is an absent object.
+    #[inline(always)]
+    pub fn absent_at(&self) -> Option<Version> {
+        self.dates_absences.then_some(self.date_of_absence())
     }
 
     #[inline]

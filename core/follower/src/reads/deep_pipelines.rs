@@ -55,10 +55,10 @@ impl DeepPipelines {
         }
         let has_stranded = !stranded.is_empty();
         let is_stranded =
-            move |read: &ReadJob| stranded.get(&read.shard).is_some_and(|&time| read.arrived_at() < time);
+            move |read: &ReadJob| stranded.get(&read.shard).is_some_and(|&time| read.arrived_at < time);
         if has_stranded {
             let has_waited = |read: &ReadJob| {
-                now.since(read.arrived_at()) >= GIVE_UP_MISSES_AFTER || self.0.contains_key(&read.client)
+                now.since(read.arrived_at) >= GIVE_UP_MISSES_AFTER || self.0.contains_key(&read.client)
             };
             let overdue = misses.reads().filter(|read| is_stranded(read) && has_waited(read));
             self.note_deep(deep_pipelines(overdue), now);

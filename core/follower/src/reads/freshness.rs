@@ -74,7 +74,7 @@ impl FreshnessQueue {
             context.await_watermark(shard, version.max(watermark.version + 1));
         }
         let wants_barrier = |read: &ReadJob| {
-            read.demand.required.wants_barrier(watermark) || now.since(read.arrived_at()) >= BARRIER_AFTER
+            read.demand.required.wants_barrier(watermark) || now.since(read.arrived_at) >= BARRIER_AFTER
         };
         let newest = self.waiting.iter().rfind(|(_, read)| wants_barrier(read));
         let covered = |after| {

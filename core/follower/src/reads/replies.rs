@@ -163,7 +163,7 @@ impl ReadJob {
     /// A read that was answered reports its cost in bytes.
     fn finish(&self, result: Result<usize, Code>, context: &mut PartitionContext) {
         context.admission.release(self, result.ok());
-        let waits = self.waits.until(context.now.since(self.arrived_at()));
+        let waits = self.waits.until(context.now.since(self.arrived_at));
         context.activity.read(self.parts.len(), &waits, result.err());
         let node = context.source(self.shard).node();
         if self.catalog_check.is_none() {

@@ -18,7 +18,7 @@ const ITERATION_BYTES: usize = 1 << 20;
 
 /// The most that the hits of one command may take. Its remaining items are deferred like misses, and so are
 /// served round-robin.
-const COMMAND_BYTES: usize = 2 << 20;
+pub(super) const COMMAND_BYTES: usize = 2 << 20;
 
 impl Session {
     /// Takes bytes from the client, and runs the commands that they complete. A paused session only stores
@@ -110,6 +110,7 @@ impl Session {
         self.yield_above_bytes = unsent + ITERATION_BYTES;
         self.hit_bytes_limit =
             self.output.text_bytes() + COMMAND_BYTES.min(self.size_limits.replies.saturating_sub(unsent));
+        self.plans.begin_iteration(self.can_continue_plans(thread));
         let taken = self.parse_commands(input, view, thread);
         self.answer_batch(input, view, thread);
         self.note_waiting_commands();

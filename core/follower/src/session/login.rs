@@ -10,6 +10,7 @@ use liana_protocol::resp::{
 
 use super::config::SessionConfig;
 use super::login_state::LoginState;
+use super::plans;
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::shared::NodeView;
@@ -81,6 +82,9 @@ impl Session {
         let request = Request::parse(words, view.catalog(), view.topology(), view.token_keys(), read)?;
         let is_allowed = self.access.ok_or_else(no_auth).and_then(|access| access.allows(request.access()));
         is_allowed.map_err(ParseError::Invalid)?;
+        if matches!(request, Request::Plan) {
+            plans::parse(words, view)?;
+        }
         Ok(request)
     }
 

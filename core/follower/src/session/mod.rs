@@ -15,6 +15,8 @@
 //! *blocked* in the session until that write has been answered. A write is acknowledged only once this
 //! follower's cache has it, so the read then sees it.
 //!
+//! **Plans.** A plan is a read in several rounds, so the caller must also call [`Session::continue_plans`]. See [`plans`].
+//!
 //! **Blocks.** Between `MULTI` and `EXEC`, commands are only queued. See [`multi`] and [`block_order`].
 //!
 //! **Diagnostics.** [`accounting`] counts and times the commands, and [`diagnostics`] answers `SLOWLOG` and `CLIENT`.
@@ -43,6 +45,7 @@ mod multi;
 mod multi_block;
 mod new_ids;
 mod pipeline_limits;
+mod plans;
 mod read_ahead;
 mod reads;
 mod reply_buffer;

@@ -15,7 +15,7 @@ const READ_BYTES: usize = 64;
 pub struct PipelineLimits {
     pub(super) pending_replies: usize,
     pub(super) write_bytes: usize,
-    /// The memory for the ids of `LINK.GET`s.
+    /// The memory for the ids of `LINK.GET`s, and for pending plans.
     pub(super) query_bytes: usize,
     /// How much input a session takes while it has too many pending replies. A command takes far less memory
     /// as input than as a job.

@@ -4,6 +4,7 @@ use liana_model::{Millis, Now};
 
 use super::batch::Batch;
 use super::pipeline_limits::PipelineLimits;
+use super::plans::running::SparePlans;
 use super::sampler::Sampler;
 use super::time_slice::TimeSlice;
 use crate::job::{ClientId, HitCounts, PartitionJob};
@@ -37,6 +38,7 @@ pub struct ThreadState {
     /// Spreads new objects over the shards of their home region. It should start at a random value.
     pub placement_counter: u64,
     pub(super) batch: Batch,
+    pub(super) spare_plans: SparePlans,
     pub(super) overload: Overload,
     /// The limits for the session that is about to be run.
     pub pipeline_limits: PipelineLimits,

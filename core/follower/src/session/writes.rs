@@ -179,7 +179,7 @@ impl Session {
     /// Tells the unanswered writes how long they may take.
     #[inline]
     pub(super) fn note_waiting_commands(&self) {
-        let read = self.blocked_reads.front().map(|read| read.arrived_at());
+        let read = self.blocked_reads.front().map(|read| read.arrived_at);
         let feed_read = self.blocked_feed_reads.front().map(|job| job.arrived_at);
         let untaken = self.paused.then_some(self.sent_at);
         self.waiting_since.set([read, feed_read, untaken].into_iter().flatten().min());

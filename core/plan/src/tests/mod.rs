@@ -69,8 +69,9 @@ impl Graph {
         if self.unavailable.contains(&key.id) {
             return run.answer_from_reply(plan, index, error_of(key.id).as_bytes());
         }
-        let hits =
-            |newest| run.answer_from_state(plan, index, &self.state(key, newest), Protocol::Resp3, None);
+        let hits = |newest| {
+            run.answer_from_state(plan, &[index as u16], &self.state(key, newest), Protocol::Resp3, None)
+        };
         if !newest.is_some_and(hits) {
             let mut reply = Vec::new();
             assert!(Reply::new(&mut reply, Protocol::Resp3).answer(

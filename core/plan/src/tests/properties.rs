@@ -1,6 +1,8 @@
 //! Random plans on random graphs, answered in random ways.
 
-use liana_model::{Id, mix64};
+use std::collections::BTreeSet;
+
+use liana_model::{Id, Key, mix64};
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::option;
 use proptest::prelude::*;
@@ -57,8 +59,8 @@ fn plans(ids: Id) -> impl Strategy<Value = Vec<Step>> {
     })
 }
 
-/// Runs a plan, and compares its rounds and its reply with the model's. `seed` decides the order of the answers, which come
-/// from a state and which from a reply, and which rounds are started again.
+/// Runs a plan, and compares its rounds and its reply with the model's. `seed` decides the order of the answers, and which come
+/// from a state and which from a reply.
 pub fn check(run: &mut Run, steps: &[Step], graph: &Graph, mut seed: u64) -> String {
     let mut random = move || {
         seed = mix64(seed.wrapping_add(1));
@@ -71,17 +73,11 @@ pub fn check(run: &mut Run, steps: &[Step], graph: &Graph, mut seed: u64) -> Str
         rounds.push(Vec::from_iter(run.reads().iter().map(|(key, _)| key.id)));
         let mut order = Vec::from_iter(0..run.reads().len());
         order.sort_by_cached_key(|_| random());
-        if random() % 3 == 0 {
-            // These answers are from another graph, so any trace of them shows.
-            let lists = order
-                .iter()
-                .flat_map(|&at| [0, 1].map(|it| ((run.reads()[at].0.id, it), [(77_777, 0)].into())));
-            let other = Graph { lists: lists.collect(), unavailable: [random() as Id % 9].into() };
-            order[..random() % (order.len() + 1)]
-                .iter()
-                .for_each(|&at| other.answer(run, &plan, at, Some(9)));
-            run.restart_round(&plan);
-        }
+        let mut by_item = Vec::new();
+        run.order_by_item(&plan, &mut by_item);
+        let keys = Vec::from_iter(by_item.iter().map(|&index| run.reads()[usize::from(index)].0));
+        assert_eq!(keys.chunk_by(Key::eq).count(), BTreeSet::from_iter(&keys).len());
+        assert!(BTreeSet::from_iter(by_item).into_iter().eq(0..order.len() as u16));
         for index in order {
             assert!(!run.is_round_answered());
             graph.answer(run, &plan, index, [None, Some(2), Some(usize::MAX)][random() % 3]);

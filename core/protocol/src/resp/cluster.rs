@@ -71,6 +71,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.timerange", 6, READ, 1),
     command("link.page", 6, READ, 1),
     command("link.get", 4, READ, 1),
+    command("plan", 3, READ, 2),
     command("obj.add", 3, WRITE, 1),
     command("obj.newid", 1, WRITE, 0),
     command("obj.put", 4, WRITE, 1),

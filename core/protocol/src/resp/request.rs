@@ -26,6 +26,8 @@ pub const NO_CLIENT_CACHING: &str =
 pub enum Request<'w> {
     /// A read, whose contents are in the [`ReadRequest`] that was passed to [`Request::parse`].
     Read,
+    /// `PLAN`, whose other words are for its interpreter to parse.
+    Plan,
     /// A command that goes through a shard's log.
     Write(Box<WriteRequest>),
     /// `SHARD.SCAN` or `SHARD.CHANGES`, which a leader answers.
@@ -122,6 +124,9 @@ impl<'w> Request<'w> {
         if let Some(kind) = ReadKind::of_command(keyword.as_bytes()) {
             return read.parse(kind, &mut arguments).map(|()| Request::Read);
         }
+        if keyword.as_bytes() == b"PLAN" {
+            return arguments.word("the first step").map(|_| Request::Plan);
+        }
         if let Some(write) = write::parse(keyword.as_bytes(), &mut arguments)? {
             return Ok(Request::Write(Box::new(write)));
         }
@@ -145,7 +150,7 @@ impl<'w> Request<'w> {
             Client, Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, SlowLog, Topology,
         };
         match self {
-            Request::Read => true,
+            Request::Read | Request::Plan => true,
             Request::Control(
                 Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_),
             ) => true,
@@ -162,6 +167,7 @@ impl<'w> Request<'w> {
         use Control::*;
         match self {
             Request::Read
+            | Request::Plan
             | Request::Feed(_)
             | Request::Control(
                 Tickets | Absences | Unordered | OrderGroup(_) | PinLoad(_) | LinkTypes | Topology

@@ -20,6 +20,8 @@ const ITERATION_BYTES: usize = 256 << 10;
 const REPLY_BYTES: usize = 32;
 /// A miss or a write takes the thread about as long as this many bytes of commands that are cache hits.
 const JOB_BYTES: usize = 64;
+/// An item that a plan reads is charged as one that a `READ` names.
+const PLANNED_ITEM_BYTES: usize = 32;
 /// A microsecond is charged as this many bytes of input, so that four milliseconds spend the quota.
 const MICROSECOND_BYTES: usize = 64;
 /// The largest input of a light client. Its replies and jobs may cost about as much again.
@@ -36,23 +38,30 @@ const MAX_SEND: usize = 1 << 20;
 const SENDING_TIME: Micros = 4000;
 const SMALL_SEND: usize = 64 << 10;
 
-/// The replies and jobs produced so far. The difference between two readings is the cost of the work in between.
+/// The replies and jobs produced so far, and the reads of plans. The difference between two readings is the cost of the work in between.
 #[derive(Clone, Copy)]
 pub struct Work {
     replies: usize,
+    planned_items: usize,
     jobs: usize,
 }
 
 impl Work {
     #[inline]
     pub fn of(session: &Session, thread_state: &ThreadState) -> Work {
-        Work { replies: session.replied_bytes(), jobs: thread_state.jobs.len() }
+        Work {
+            replies: session.replied_bytes(),
+            planned_items: session.planned_items(),
+            jobs: thread_state.jobs.len(),
+        }
     }
 
     /// The cost of the work since an earlier reading, in bytes of input.
     #[inline]
     pub fn since(self, earlier: Work) -> usize {
-        self.replies.saturating_sub(earlier.replies) / REPLY_BYTES + (self.jobs - earlier.jobs) * JOB_BYTES
+        self.replies.saturating_sub(earlier.replies) / REPLY_BYTES
+            + (self.planned_items - earlier.planned_items) * PLANNED_ITEM_BYTES
+            + (self.jobs - earlier.jobs) * JOB_BYTES
     }
 }
 

@@ -222,14 +222,18 @@ impl FollowerProcess {
         }
     }
 
-    /// Collects the sessions' output. Returns whether a paused session has resumed.
+    /// Collects the sessions' output. Returns whether a paused session or a plan has gone on.
     fn write(&mut self) -> bool {
         let mut resumed = false;
         for (&client, session) in &mut self.sessions {
+            let thread_state = &mut self.thread_states[thread_of(client)];
+            if session.can_continue_plans(thread_state) {
+                session.continue_plans(&mut NodeView::open(&self.shared, 0), thread_state);
+                resumed = true;
+            }
             if session.is_paused() {
-                session
-                    .resume(&mut NodeView::open(&self.shared, 0), &mut self.thread_states[thread_of(client)]);
-                resumed |= !session.is_paused();
+                session.resume(&mut NodeView::open(&self.shared, 0), thread_state);
+                resumed |= !session.is_paused() || session.can_continue_plans(thread_state);
             }
             let bytes = session.sendable().collect::<Vec<_>>().concat();
             session.consume(bytes.len());

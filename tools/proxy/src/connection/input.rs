@@ -289,9 +289,6 @@ impl Connection {
         if self.block.is_some() {
             return self.take_command_in_block(words, outline, upstream);
         }
-        if words[0].eq_ignore_ascii_case(b"PLAN") {
-            return self.take_plan(&words[1..], upstream);
-        }
         let Outline { request, link_types } = match outline {
             Ok(outline) => outline,
             Err(error) => {
@@ -308,6 +305,7 @@ impl Connection {
         let is_private = !upstream.knows_types(&link_types);
         match request {
             Some(Request::Read) => self.take_read(Read::new(words, read, is_private), read.timeout, upstream),
+            Some(Request::Plan) => self.take_plan(&words[1..], upstream),
             Some(Request::Write(write)) => self.take_write(words, &write, is_private, upstream),
             Some(Request::Control(control)) => self.take_control(words, control, upstream),
             _ => self.forward(words, upstream),

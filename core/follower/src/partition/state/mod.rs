@@ -31,6 +31,7 @@ use crate::partition::report::status_of_shards;
 use crate::reads::{DeepPipelines, FreshnessQueue, Misses, RecentFloors, Scans};
 use crate::shared::{Gauge, PartitionView, Shared, Usage};
 use crate::subscriptions::Unsubscriber;
+use crate::timeouts::READ_TIMEOUT;
 use crate::writes::{Writes, fetch_if_remote};
 
 /// Everything that a partition has apart from its view. Only the owning thread ever sees it.
@@ -143,7 +144,8 @@ impl PartitionState {
         match job.0 {
             JobKind::Read(read) => {
                 self.context.need_stream(read.shard);
-                self.context.sources[usize::from(read.shard)].note_read(read.arrived_at());
+                self.context.sources[usize::from(read.shard)]
+                    .note_read(read.deadline.saturating_sub(READ_TIMEOUT));
                 self.read(read, view)
             }
             JobKind::Write(write) => self.writes.submit(write, view, &mut self.context),

@@ -104,6 +104,12 @@ impl ReplyBuffer {
         self.reserve_for_write(0)
     }
 
+    /// The id that [`ReplyBuffer::reserve`] would return.
+    #[inline]
+    pub fn id_of_next_reservation(&self) -> ReplyId {
+        self.reserved_by_command().end
+    }
+
     pub fn reserve_for_write(&mut self, written: usize) -> ReplyId {
         self.unanswered_writes += written;
         if self.gives_tickets {

@@ -1,0 +1,172 @@
+//! Runs `PLAN`. [The interpreter](liana_plan) says what each round reads, and those reads pass the gate as a `READ`'s do.
+//!
+//! ```text
+//!  PLAN --> turn --+--> every read was a hit ---------------------------------> reply
+//!            ^     +--> misses --> jobs ... the round's last answer --> ready
+//!            |     +--> too much work for one iteration --------------> ready
+//!            +------------------- Session::continue_plans ---------------+
+//! ```
+//!
+//! A [turn] goes from round to round for as long as everything is cached, so most plans end in their first. Any other plan
+//! becomes *pending*: it has one pending reply, or one ticket, however many jobs it makes. Those jobs' answers come
+//! to the plan, since [their ids](read_id) name it.
+//!
+//! A plan is shed only in its first turn. After that it has cost too much to be wasted, and it goes before the connection's
+//! new commands.
+
+pub(super) mod pending;
+pub(super) mod read_id;
+pub(super) mod running;
+mod turn;
+
+use liana_health::Waits;
+use liana_plan::Plan;
+use liana_protocol::resp::{Code, CommandId, ParseError, ReadParser};
+
+use self::running::RunningPlan;
+use super::accounting::RawCommand;
+use super::reads::{not_reading, too_busy};
+use super::state::Session;
+use super::thread_state::ThreadState;
+use crate::gate::Summary;
+use crate::job::{ReplyBytes, ReplyId, error_reply};
+use crate::monitoring::Trace;
+use crate::shared::NodeView;
+
+/// `words` are those of the whole command.
+pub(super) fn parse(words: &[&[u8]], view: &NodeView) -> Result<Plan, ParseError> {
+    Plan::parse(&words[1..], &mut ReadParser::new(view.catalog(), view.topology(), view.token_keys()))
+}
+
+impl Session {
+    /// Parses a plan, and gives it its first turn.
+    #[inline(never)]
+    pub(super) fn start_plan(
+        &mut self,
+        command: RawCommand,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> Result<(), ParseError> {
+        let plan = parse(command.words, view)?;
+        self.account.note_taken(1, CommandId::PLAN);
+        self.output.begin();
+        let (priority, steps) = (plan.options.priority, plan.steps());
+        if thread.overload.refuses_hit(priority, &self.load, thread.now) {
+            thread.activity.shed.saturated += steps as u64;
+            self.shed_plan(steps, thread);
+            return Ok(());
+        }
+        let is_blocked = plan.options.freshness.session.is_none() && !self.own_writes.is_empty();
+        let mut running = thread.spare_plans.take();
+        running.start(plan, self, thread.now);
+        let hits = self.take_turn(&mut running, is_blocked, view, thread);
+        if !running.deferred.is_empty() && thread.overload.refuses_miss(priority, &self.load, thread.now) {
+            thread.activity.shed.misses += steps as u64;
+            self.shed_plan(steps, thread);
+            thread.spare_plans.give(running);
+            return Ok(());
+        }
+        thread.hit_counts.hits += hits;
+        let text = &command.input[command.start..command.end];
+        if running.has_ended() {
+            running.run.write_reply(&running.plan, self.output.buffer(), self.protocol);
+            match running.run.has_errors() {
+                true => thread.commands.count(CommandId::PLAN, true, None),
+                false => thread.commands.count_immediate_read(CommandId::PLAN),
+            }
+            self.log_hit_if_slow(text, thread);
+            thread.spare_plans.give(running);
+        } else {
+            let reserved = self.output.reserve();
+            debug_assert_eq!(reserved, running.place);
+            self.await_replies(CommandId::PLAN, text, 0, Summary::default(), thread.stall);
+            self.suspend_plan(running, is_blocked, thread);
+        }
+        Ok(())
+    }
+
+    fn shed_plan(&mut self, steps: usize, thread: &mut ThreadState) {
+        self.reply().error(&too_busy());
+        thread.activity.read(steps, &Waits::default(), Some(Code::Overloaded));
+        thread.commands.count(CommandId::PLAN, true, None);
+    }
+
+    fn suspend_plan(&mut self, mut running: Box<RunningPlan>, is_blocked: bool, thread: &mut ThreadState) {
+        self.plans.reads += running.deferred.iter().map(|read| read.parts.len()).sum::<usize>();
+        self.pass_on(&mut running.deferred, is_blocked, &mut thread.jobs, thread.now);
+        self.plans.insert(running);
+    }
+
+    /// Whether [`Session::continue_plans`] has work. The caller must ask after each answer, each send and each tick.
+    #[inline]
+    pub fn can_continue_plans(&self, thread: &ThreadState) -> bool {
+        self.plans.has_ready() && self.next_plan(thread).is_some()
+    }
+
+    /// A short plan can make thousands of jobs, or megabytes of replies, long after it was taken. So while the connection has
+    /// too many of either, its plans go on one at a time.
+    fn next_plan(&self, thread: &ThreadState) -> Option<ReplyId> {
+        let (running, is_oldest) = self.plans.first_ready()?;
+        let has_room = self.plans.reads <= thread.pipeline_limits.pending_replies
+            && self.plans.answer_bytes + self.output.bytes() <= self.size_limits.replies / 3;
+        (is_oldest || has_room || running.deadline <= thread.now.steady).then_some(running.place)
+    }
+
+    /// Gives a turn to the plans that no longer wait for any answer, until they have done one iteration's work. New jobs are
+    /// left in [`ThreadState::jobs`].
+    pub fn continue_plans(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
+        self.plans.begin_iteration(false);
+        while !self.plans.has_done_its_share()
+            && let Some(place) = self.next_plan(thread)
+        {
+            let mut running = self.plans.remove(place);
+            thread.hit_counts.hits += self.take_turn(&mut running, false, view, thread);
+            if running.has_ended() {
+                self.finish_plan(running, thread);
+            } else {
+                self.suspend_plan(running, false, thread);
+            }
+            if thread.time_slice.is_over() {
+                break;
+            }
+        }
+    }
+
+    fn finish_plan(&mut self, running: Box<RunningPlan>, thread: &mut ThreadState) {
+        let mut reply = Vec::new();
+        running.run.write_reply(&running.plan, &mut reply, running.protocol);
+        self.note_reply_size(reply.len());
+        self.account_for_reply(running.place, running.run.has_errors(), &running.trace, thread);
+        self.output.fill(running.place, reply.into());
+        thread.spare_plans.give(running);
+    }
+
+    /// Takes a partition's reply to one of a plan's reads.
+    pub(super) fn deliver_to_plan(
+        &mut self,
+        id: ReplyId,
+        reply: ReplyBytes,
+        summary: Summary,
+        trace: &Trace,
+    ) {
+        let has_room =
+            self.output.bytes() + self.plans.answer_bytes + reply.len() <= self.size_limits.replies;
+        let place = read_id::place_of(id);
+        self.plans.reads -= 1;
+        self.plans.change(place, |running| {
+            let verdict = match has_room {
+                true => self.bulk_loads.fold(&mut running.summary, summary, place).map_err(|it| it.error()),
+                false => Err(not_reading()),
+            };
+            let (RunningPlan { plan, run, .. }, index) = (&mut *running, read_id::index_of(id));
+            match (verdict, reply.pieces()) {
+                (Ok(()), [whole]) => run.answer_from_reply(plan, index, whole),
+                (Ok(()), pieces) => run.answer_from_reply(plan, index, &pieces.concat()),
+                (Err(error), _) => run.answer_from_reply(plan, index, &error_reply(&error)),
+            }
+            if run.is_round_answered() {
+                running.trace = Trace { waits: running.trace.waits.followed_by(trace.waits), ..*trace };
+            }
+        });
+    }
+}

@@ -1,0 +1,150 @@
+//! One turn of a plan: looks for its reads in the cache, in batches, until it must wait or has ended.
+//!
+//! All of a round's reads of one item must be answered from one version, and the cache may change between two batches. So
+//! those reads are taken together. They share one lookup, and are all hits or all parts of one job.
+
+use liana_model::query::Query;
+use liana_model::{Key, Now};
+use liana_protocol::resp::{Code, Error};
+
+use super::read_id;
+use super::running::RunningPlan;
+use crate::job::{ReadJob, error_reply};
+use crate::session::batch::{self, PrefetchedItem, PrefetchedItems, ReadOptions};
+use crate::session::input::COMMAND_BYTES;
+use crate::session::reads::{BATCH_ITEMS, LARGE_ITEM, charge_queries, too_busy};
+use crate::session::state::Session;
+use crate::session::thread_state::ThreadState;
+use crate::shared::NodeView;
+use crate::timeouts::LATE_ROUNDS;
+
+/// Encoding this many bytes is as much work as finding an item.
+const ITEM_BYTES: usize = 1024;
+
+impl Session {
+    /// Leaves the misses in [`RunningPlan::deferred`], and returns the number of hits. If the plan `is_blocked` by its
+    /// connection's writes, nothing is a hit. Its first round fits in one batch, so no other round need wait for those.
+    pub(super) fn take_turn(
+        &mut self,
+        running: &mut RunningPlan,
+        is_blocked: bool,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> u64 {
+        let mut hits = 0;
+        running.advance();
+        while running.has_reads_to_look_for() {
+            if running.looked_for == 0 {
+                thread.sampler.observe(running.run.reads());
+            }
+            view.renew();
+            self.bulk_loads.begin_batch(view.shared.bulk_loads.latest());
+            hits += self.look_for_batch(running, is_blocked, view, thread.now);
+            running.advance();
+            thread.time_slice.look_at_clock();
+            if self.plans.must_stop() || thread.time_slice.is_over() {
+                break;
+            }
+        }
+        hits
+    }
+
+    fn look_for_batch(
+        &mut self,
+        running: &mut RunningPlan,
+        is_blocked: bool,
+        view: &NodeView,
+        now: Now,
+    ) -> u64 {
+        let order = std::mem::take(&mut running.order);
+        let mut prefetched = PrefetchedItems::new();
+        let mut ends = [0; BATCH_ITEMS];
+        let read = |&index: &u16| &running.run.reads()[usize::from(index)];
+        let mut end = running.looked_for;
+        for (reads, its_end) in order[end..].chunk_by(|a, b| read(a).0 == read(b).0).zip(&mut ends) {
+            let wants_links = |read: &&(Key, Query)| !matches!(read.1, Query::Count);
+            let (key, query) = reads.iter().map(read).find(wants_links).unwrap_or(read(&reads[0]));
+            prefetched.push(if is_blocked { None } else { PrefetchedItem::new(*key, query, view, now) });
+            end += reads.len();
+            *its_end = end as u16;
+        }
+        batch::prefetch(&mut prefetched);
+
+        let RunningPlan { plan, run, place, summary, protocol, dates_absences, taken_at, looked_for, .. } =
+            running;
+        let options = ReadOptions::new(&plan.options.freshness, view);
+        let now = RunningPlan::clock(*taken_at, now, view);
+        let (first, held) = (*looked_for, run.answer_bytes());
+        let room = self.size_limits.replies.saturating_sub(self.output.bytes() + self.plans.answer_bytes);
+        let (mut taken, mut hits, mut start) = (held, 0, first);
+        let mut missed = smallvec::SmallVec::<[&[u16]; 16]>::new();
+        for (position, &end) in ends[..prefetched.len()].iter().enumerate() {
+            let reads = &order[std::mem::replace(&mut start, end.into())..end.into()];
+            let key = run.reads()[usize::from(reads[0])].0;
+            let is_hit = batch::item_at(&prefetched, position).is_some_and(|item| {
+                let Some(visible) = self.find_hit(key, item, &options, view, now) else { return false };
+                let state = visible.state().bytes;
+                // As in a `READ`, large items beyond the first few are left to their partitions, which serve them in turn.
+                let size = state.len() * reads.len();
+                if taken + size > room || (size > LARGE_ITEM && taken > COMMAND_BYTES) {
+                    return false;
+                }
+                let absent_at = visible.absent_at().filter(|_| *dates_absences);
+                if self.bulk_loads.fold(summary, visible.summary(), *place).is_err()
+                    || !run.answer_from_state(plan, reads, state, *protocol, absent_at)
+                {
+                    return false;
+                }
+                taken += size;
+                if let Some(seen) = item.unstable(key, &visible) {
+                    self.note_seen_by_plan(key, seen);
+                }
+                true
+            });
+            if is_hit { hits += reads.len() as u64 } else { missed.push(reads) }
+        }
+        self.plans.note_work(end - first + run.answer_bytes().saturating_sub(held) / ITEM_BYTES);
+        for reads in missed {
+            self.defer_for_plan(running, reads, view, now);
+        }
+        (running.order, running.looked_for) = (order, end);
+        hits
+    }
+
+    /// Makes the job for the reads of one item, or else fails them.
+    fn defer_for_plan(&self, running: &mut RunningPlan, reads: &[u16], view: &NodeView, now: Now) {
+        let RunningPlan { plan, run, .. } = running;
+        let mut job = self.defer(run.reads()[usize::from(reads[0])].0, &plan.options, view, now);
+        let part =
+            |&index: &u16| (read_id::new(running.place, index), run.reads()[usize::from(index)].1.clone());
+        job.parts.extend(reads.iter().map(part));
+        (job.protocol, job.demand.dates_absences) = (running.protocol, running.dates_absences);
+        (job.deadline, job.awaited_until) = (running.deadline, running.awaited_until);
+        if run.round() > 1 {
+            job.arrived_at = now.steady;
+            job.deadline = (now.steady + LATE_ROUNDS).clamp(running.deadline, running.deadline + LATE_ROUNDS);
+        }
+        match refusal(&mut job, run.round(), view, now) {
+            None => running.deferred.push(job),
+            Some(error) => reads
+                .iter()
+                .for_each(|&index| run.answer_from_reply(plan, index.into(), &error_reply(&error))),
+        }
+    }
+}
+
+impl RunningPlan {
+    /// The time at which a plan's reads are judged. A removed follower's cache only grows older, so there it is the present.
+    #[inline]
+    fn clock(taken_at: Now, now: Now, view: &NodeView) -> Now {
+        if view.is_removed { now } else { Now { wall_us: taken_at.wall_us, ..now } }
+    }
+}
+
+/// A partition would notice only on its next tick that a job is overdue, and each further round would add as much.
+fn refusal(job: &mut Box<ReadJob>, round: u8, view: &NodeView, now: Now) -> Option<Error> {
+    if round > 1 && job.deadline <= now.steady {
+        return Some(Code::Unavailable.because("the plan's earlier rounds have used up its time; try again"));
+    }
+    (!charge_queries(std::slice::from_mut(job), view)).then(too_busy)
+}

@@ -52,6 +52,7 @@ mod one_sided_links;
 mod outdated_configs;
 mod peer_connections;
 mod pipelines;
+mod plans;
 mod promises;
 mod proxy;
 mod purges;

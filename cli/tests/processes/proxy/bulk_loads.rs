@@ -48,6 +48,26 @@ fn a_read_shows_all_of_a_load_that_one_follower_has_missed() {
     assert_eq!(counts(), [1, 1]);
 }
 
+#[test]
+fn a_plan_starts_again_if_a_later_round_meets_a_load_that_its_first_has_missed() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let [reached, cut_off] =
+        ["a-follower-1", "a-follower-2"].map(|name| ids_of(&cluster, name).next().unwrap());
+    let mut client = proxy.client();
+    client.call::<()>("LINK.DEFINE next");
+    client.write(&format!("LINK.ADD {cut_off} next {reached}"));
+    let mut counts = || {
+        let plan = format!("PLAN COUNT {cut_off} likes QUIET RANGE {cut_off} next 0 1 COUNT @2 liked_by");
+        type Count = (u64, u64);
+        let ((_, likes), (), fans): (Count, (), Vec<(u64, Count)>) = client.call(&plan);
+        [likes, fans[0].1.1]
+    };
+    assert_eq!(counts(), [0, 0]);
+    load_without_second_follower(&env, &cluster, (cut_off, reached));
+    assert_eq!(counts(), [1, 1]);
+}
+
 /// The cut-off follower answers the later reads at once, before the first has taught the proxy of the load.
 fn expect_load_in_reads_sent_together(
     send: impl FnOnce(&mut harness::Client, [String; 3]) -> Vec<(u64, u64)>,

@@ -86,7 +86,7 @@ fn an_error_is_told_from_a_token_that_begins_with_a_dash() {
 }
 
 /// One region with two followers, in which `likes` has the inverse `liked_by`.
-fn start(env: &TestEnv) -> (DevCluster<'_>, Proxy) {
+pub fn start(env: &TestEnv) -> (DevCluster<'_>, Proxy) {
     let cluster = DevCluster::start(
         env,
         &["a"],

@@ -28,13 +28,17 @@ fn each_connection_of_a_proxy_has_only_the_rights_of_its_own_password() {
         client
     });
     boss.call::<()>("LINK.DEFINE likes");
-    writer.write("LINK.ADD 1 likes 2");
+    let (_, _, token) = writer.write("LINK.ADD 1 likes 2");
+    let plan = format!("PLAN QUIET RANGE 1 likes 0 9 COUNT @1 likes SESSION {token}");
+    for client in [&mut reader, &mut cluster.client(read)] {
+        assert_eq!(client.call::<((), Vec<(u64, (u64, u64))>)>(&plan).1, [(2, (0, 0))]);
+    }
 
     let mut stranger = connect();
     for login in ["AUTH wrong".into(), "HELLO 2 AUTH default wrong".into(), format!("AUTH nobody {admin}")] {
         assert_eq!(stranger.error_code(&login), "WRONGPASS");
     }
-    for command in ["OBJ.GET 1", "OBJ.DEL 1", "INFO", "PING", "HELLO 2", "MULTI"] {
+    for command in ["OBJ.GET 1", "PLAN OBJ 1", "OBJ.DEL 1", "INFO", "PING", "HELLO 2", "MULTI"] {
         assert_eq!(stranger.error_code(command), "NOAUTH");
     }
     assert_eq!(writer.error_code("LINK.DEFINE hates"), "NOPERM");

@@ -310,6 +310,7 @@ impl Run {
         }
         for &id in ids {
             let query = match step.form {
+                Form::LinksTo(_) if self.expanded.is_empty() => Query::Range { offset: 0, limit: 0 },
                 Form::LinksTo(_) => {
                     self.query_bytes += size_of_val(&self.expanded[..]);
                     Query::by_ids(self.expanded.iter().copied())

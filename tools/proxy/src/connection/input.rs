@@ -10,9 +10,9 @@ use liana_model::Millis;
 use liana_protocol::resp::{Code, Error, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
 use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
-use super::Connection;
 use super::backlog::Backlog;
 use super::read::Read;
+use super::{Connection, plans};
 use crate::upstream::{Fit, Upstream};
 
 const MAX_COMMANDS: usize = 16_384;
@@ -287,6 +287,12 @@ impl Connection {
         }
         let outline = Outline::parse(words, read);
         if self.block.is_some() {
+            let outline = outline.and_then(|mut outline| {
+                if matches!(outline.request, Some(Request::Plan)) {
+                    outline.link_types = plans::parse(&words[1..])?.1;
+                }
+                Ok(outline)
+            });
             return self.take_command_in_block(words, outline, upstream);
         }
         let Outline { request, link_types } = match outline {

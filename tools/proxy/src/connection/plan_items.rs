@@ -19,13 +19,21 @@ pub struct PlanItems {
     type_names: SmallVec<[u8; 96]>,
     type_ends: SmallVec<[u16; 12]>,
     /// Whether a follower must check that the types are defined, even those of steps that come to read nothing.
-    checks_types: bool,
+    pub checks_types: bool,
+    /// The most bytes of items and options in one command. A part can be far longer than its plan.
+    pub room: usize,
     /// The present round's items, in the order of its reads. Any checks of types come last.
     items: Vec<(Key, Query)>,
 }
 
 impl PlanItems {
-    pub fn new(plan: Plan, link_types: &[&[u8]], checks_types: bool, protocol: Protocol) -> Box<PlanItems> {
+    pub fn new(
+        plan: Plan,
+        link_types: &[&[u8]],
+        checks_types: bool,
+        room: usize,
+        protocol: Protocol,
+    ) -> Box<PlanItems> {
         let (mut type_names, mut type_ends) = (SmallVec::new(), SmallVec::new());
         for name in link_types {
             type_names.extend_from_slice(name);
@@ -38,8 +46,13 @@ impl PlanItems {
             type_names,
             type_ends,
             checks_types,
+            room,
             items: Vec::new(),
         })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
     }
 
     /// Begins the first round, and forgets any answers.
@@ -57,9 +70,6 @@ impl PlanItems {
         self.items.clear();
         for (key, query) in self.run.reads() {
             match query {
-                Query::ByIds(ids) if ids.is_empty() => {
-                    self.items.push((*key, Query::Range { offset: 0, limit: 0 }))
-                }
                 Query::ByIds(ids) => self.items.extend(ids.iter().map(|&id| (*key, Query::by_ids([id])))),
                 query => self.items.push((*key, query.clone())),
             }
@@ -101,17 +111,17 @@ impl PlanItems {
         3 + numbers.len()
     }
 
-    /// Ends the round, given each item's answer. `was_divided` says that some id had more items than one `READ` takes.
+    /// Ends the round, given each item's answer. `was_divided` says that some id had more items than fit in one `READ`.
     /// Returns whether there is another round.
     pub fn take_answers<'a>(&mut self, answer: impl Fn(usize) -> &'a [u8], was_divided: bool) -> bool {
         let torn = if was_divided { self.torn_ids(&answer) } else { Vec::new() };
         let mut next = 0;
         for index in 0..self.run.reads().len() {
             let (key, query) = &self.run.reads()[index];
-            let items = next..next + if let Query::ByIds(ids) = query { ids.len().max(1) } else { 1 };
+            let items = next..next + if let Query::ByIds(ids) = query { ids.len() } else { 1 };
             next = items.end;
             if torn.contains(&key.id) {
-                let reason = "the item changed while the proxy read over 1,000 of its links; try again";
+                let reason = "the item changed while the proxy read it in several commands; try again";
                 self.run.answer_from_reply(&self.plan, index, &encoded(&Code::Unavailable.because(reason)));
             } else if items.len() == 1 {
                 self.run.answer_from_reply(&self.plan, index, answer(items.start));
@@ -170,4 +180,33 @@ fn joined<'a>(answers: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<u8> {
         Ok(out)
     };
     join().unwrap_or_else(|_| super::unreachable_follower("its answer is malformed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Answers `LINK 2 a @1` and `COUNT 3 a`, with these versions for the two links.
+    fn reply_with_versions(versions: [Version; 2]) -> String {
+        let words =
+            Vec::from_iter("QUIET RANGE 1 a 0 9 LINK 2 a @1 COUNT @1:0:1 a".split(' ').map(str::as_bytes));
+        let (plan, link_types) = super::super::plans::parse(&words).unwrap();
+        let mut items = PlanItems::new(plan, &link_types, false, usize::MAX, Protocol::Resp2);
+        items.start();
+        let list = b"*3\r\n:1\r\n:2\r\n*2\r\n*3\r\n:3\r\n:9\r\n$0\r\n\r\n*3\r\n:4\r\n:8\r\n$0\r\n\r\n";
+        assert!(items.take_answers(|_| list, false));
+        let [first, second] = versions.map(|version| format!("*3\r\n:{version}\r\n:0\r\n*0\r\n"));
+        let answers = [&first, &second, "*2\r\n:7\r\n:0\r\n"];
+        assert!(!items.take_answers(|item| answers[item].as_bytes(), true));
+        let mut reply = Vec::new();
+        items.write_reply(&mut reply);
+        String::from_utf8(reply).unwrap().replace("\r\n", " ")
+    }
+
+    #[test]
+    fn a_list_that_changes_between_the_commands_of_one_round_is_refused_alone() {
+        assert_eq!(reply_with_versions([5, 5]), "*3 $-1 *3 :5 :0 *0 *1 *2 :3 *2 :7 :0 ");
+        let torn = reply_with_versions([5, 6]);
+        assert!(torn.starts_with("*3 $-1 -UNAVAILABLE") && torn.ends_with(" *1 *2 :3 *2 :7 :0 "), "{torn}");
+    }
 }

@@ -2,38 +2,47 @@
 //! and retried as any read is, within one deadline.
 
 use liana_plan::Plan;
-use liana_protocol::resp::{ParseError, ReadParser};
+use liana_protocol::resp::{Error, ParseError, ReadParser};
 use smallvec::SmallVec;
 
 use super::Connection;
 use super::input::Step;
+use super::plan_items::PlanItems;
 use super::queue::DEADLINE;
 use super::read::Read;
 use super::reads::read_of;
 use crate::upstream::Upstream;
 
+/// Parses the words that follow the command's name. Also returns the names of the plan's link types.
+pub(super) fn parse<'w>(words: &[&'w [u8]]) -> Result<(Plan, SmallVec<[&'w [u8]; 4]>), Error> {
+    let mut link_types = SmallVec::new();
+    match Plan::parse(words, &mut ReadParser::for_outline(&mut link_types)) {
+        Ok(plan) => Ok((plan, link_types)),
+        Err(ParseError::Invalid(error)) => Err(error),
+        Err(ParseError::UndefinedType(_) | ParseError::NoTokenKey) => unreachable!("neither is checked"),
+    }
+}
+
 impl Connection {
     /// `words` follow the command's name.
     pub(super) fn take_plan(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
-        let mut link_types = SmallVec::new();
-        let plan = Plan::parse(words, &mut ReadParser::for_outline(&mut link_types));
-        let error = match (plan, self.intake.refusal(true)) {
-            (Ok(plan), None) => {
-                let is_private = !upstream.knows_types(&link_types);
-                let timeout = plan.options.timeout;
-                return self.take_read(
-                    Read::of_plan(plan, words, &link_types, is_private, self.protocol),
-                    timeout,
-                    upstream,
+        match (parse(words), self.intake.refusal(true)) {
+            (Ok((plan, link_types)), None) => {
+                let (timeout, checks_types) = (plan.options.timeout, !upstream.knows_types(&link_types));
+                let items = PlanItems::new(
+                    plan,
+                    &link_types,
+                    checks_types,
+                    upstream.room_in_command(),
+                    self.protocol,
                 );
+                self.take_read(Read::of_plan(items, words), timeout, upstream)
             }
-            (Err(ParseError::Invalid(error)), _) | (Ok(_), Some(error)) => error,
-            (Err(ParseError::UndefinedType(_) | ParseError::NoTokenKey), _) => {
-                unreachable!("neither is checked")
+            (Err(error), _) | (Ok(_), Some(error)) => {
+                self.refuse(&error, upstream);
+                Step::Taken
             }
-        };
-        self.refuse(&error, upstream);
-        Step::Taken
+        }
     }
 
     /// Sends the next round of a read whose parts have all been answered. Returns false if it has none.

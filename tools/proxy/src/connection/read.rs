@@ -3,6 +3,7 @@
 //! A *part* has the items of one id. So the items of one list share a command, and a version, and each command has one
 //! owner and one shard, of which its `UPTO` option speaks. Only a [plan](super::plans) can have too many of them for one part.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use liana_client::timeouts::SHORT_MAX_AGE;
@@ -98,6 +99,18 @@ fn copy_words(words: &[&[u8]], text: &mut Vec<u8>) -> usize {
     words.len()
 }
 
+/// Each attempt names the time that is then left, in the place of the client's own `TIMEOUT`.
+#[inline]
+fn without_timeout<'a, 'w>(words: &'a [&'w [u8]], request: &ReadRequest) -> Cow<'a, [&'w [u8]]> {
+    // Only a link type or a token can look like the option. The first comes before it, and the second is then garbled.
+    let find_option =
+        |_| words[..words.len() - 1].iter().rposition(|word| word.eq_ignore_ascii_case(b"TIMEOUT"));
+    match request.timeout.and_then(find_option) {
+        Some(at) => [&words[..at], &words[at + 2..]].concat().into(),
+        None => words.into(),
+    }
+}
+
 impl Part {
     pub fn items(&self) -> usize {
         self.items.len()
@@ -107,24 +120,25 @@ impl Part {
 impl Read {
     #[inline]
     pub fn new(words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
-        let (items, options) = request.split_words(words);
+        let words = without_timeout(words, request);
+        let (items, options) = request.split_words(&words);
         let mut read = Read::without_parts(options, request, is_private);
         read.as_array = request.as_array;
-        read.set_parts(items.len(), |at| request.items[at].0.id, |at, text| copy_words(items[at], text));
+        read.set_parts(
+            items.len(),
+            usize::MAX,
+            |at| request.items[at].0.id,
+            |at, text| copy_words(items[at], text),
+        );
         read
     }
 
-    /// `words` are those from which the plan was parsed, and `link_types` are its types' names.
-    pub fn of_plan(
-        plan: Plan,
-        words: &[&[u8]],
-        link_types: &[&[u8]],
-        is_private: bool,
-        protocol: Protocol,
-    ) -> Read {
-        let options = plan.options.freshness.split_at_up_to(&words[words.len() - plan.option_words..]);
-        let mut read = Read::without_parts(options, &plan.options, is_private);
-        let mut items = PlanItems::new(plan, link_types, is_private, protocol);
+    /// `words` are those from which the plan was parsed.
+    pub fn of_plan(mut items: Box<PlanItems>, words: &[&[u8]]) -> Read {
+        let Plan { options, option_words, .. } = items.plan();
+        let words = without_timeout(&words[words.len() - option_words..], options);
+        let mut read =
+            Read::without_parts(options.freshness.split_at_up_to(&words), options, items.checks_types);
         items.start();
         read.take_items(items);
         read
@@ -163,44 +177,53 @@ impl Read {
         }
     }
 
-    /// Replaces the parts with those of this many items. `encode` appends an item's words, and returns how many they are.
+    /// Replaces the parts with those of this many items. `encode` appends an item's words, and returns how many they are. A part
+    /// and the options take no more than `room` bytes, unless the part has only one item.
     #[inline]
     fn set_parts(
         &mut self,
         items: usize,
+        room: usize,
         id_of: impl Fn(usize) -> Id,
         encode: impl Fn(usize, &mut Vec<u8>) -> usize,
     ) {
         let Read { text, options, parts, positions, .. } = self;
-        let id_at = |position: u16| id_of(position.into());
+        let room = room.saturating_sub(options.bytes.len());
         text.truncate(options.bytes.end as usize);
         parts.clear();
         *positions = SmallVec::from_iter(0..items as u16);
-        positions.sort_unstable_by_key(|&position| id_at(position));
-        for group in
-            positions.chunk_by(|&a, &b| id_at(a) == id_at(b)).flat_map(|group| group.chunks(MAX_ITEMS))
-        {
-            let mut words = Words::default();
-            group.iter().for_each(|&position| words.append(text, |text| encode(position.into(), text)));
-            let (id, start) = (id_at(group[0]), parts.last().map_or(0, |last| last.items.end));
-            parts.push(Part {
-                id,
-                slot: slot_of(id),
-                words,
-                items: start..start + group.len() as u16,
-                tried: Tried::new(),
-                attempts_in_flight: 0,
-                weight_in_flight: 0,
-                last_sent_at: 0,
-                is_answered: false,
-            });
+        positions.sort_unstable_by_key(|&position| id_of(position.into()));
+        for (item, &position) in (0..).zip(positions.iter()) {
+            let (id, mut words) = (id_of(position.into()), Words::default());
+            words.append(text, |text| encode(position.into(), text));
+            let fits = |part: &Part| {
+                part.items() < MAX_ITEMS && text.len() - part.words.bytes.start as usize <= room
+            };
+            match parts.last_mut().filter(|part| part.id == id && fits(part)) {
+                Some(part) => {
+                    part.words.bytes.end = words.bytes.end;
+                    part.words.count += words.count;
+                    part.items.end += 1;
+                }
+                None => parts.push(Part {
+                    id,
+                    slot: slot_of(id),
+                    words,
+                    items: item..item + 1,
+                    tried: Tried::new(),
+                    attempts_in_flight: 0,
+                    weight_in_flight: 0,
+                    last_sent_at: 0,
+                    is_answered: false,
+                }),
+            }
         }
         self.answers = smallvec![0..0; items];
         (self.unanswered_parts, self.sent_parts) = (self.parts.len(), 0);
     }
 
     fn take_items(&mut self, items: Box<PlanItems>) {
-        self.set_parts(items.len(), |at| items.id(at), |at, text| items.encode(at, text));
+        self.set_parts(items.len(), items.room, |at| items.id(at), |at, text| items.encode(at, text));
         self.plan = Some(items);
     }
 
@@ -260,9 +283,11 @@ impl Read {
 
     /// Appends the command for one part.
     #[inline]
-    pub fn encode(&self, part: usize, up_to: Version, out: &mut Vec<u8>) {
+    pub fn encode(&self, part: usize, up_to: Version, now: Millis, out: &mut Vec<u8>) {
         let words = &self.parts[part].words;
-        let count = u32::from(self.as_array) + words.count + self.options.count + 2 * u32::from(up_to > 0);
+        let has_timeout = self.awaited_until < Millis::MAX;
+        let added = u32::from(self.as_array) + 2 * u32::from(up_to > 0) + 2 * u32::from(has_timeout);
+        let count = words.count + self.options.count + added;
         let mut command = CommandWriter::new(out, count as usize);
         if self.as_array {
             command.word("READ");
@@ -271,6 +296,9 @@ impl Read {
         out.extend_from_slice(self.slice(&self.options.bytes));
         if up_to > 0 {
             CommandWriter::without_header(out).word("UPTO").number(up_to);
+        }
+        if has_timeout {
+            CommandWriter::without_header(out).word("TIMEOUT").number(self.awaited_until.saturating_sub(now));
         }
     }
 

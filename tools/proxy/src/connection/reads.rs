@@ -171,7 +171,7 @@ impl Connection {
             part: read.as_array.then_some(at as u16),
             round: read.round,
         };
-        read.encode(at, up_to, link.ask(waiter));
+        read.encode(at, up_to, upstream.now, link.ask(waiter));
     }
 
     /// Also sends a part to another follower, if its last attempt waits for the `late` one, and the budget allows.

@@ -40,4 +40,21 @@ impl Upstream {
         }
         fit
     }
+
+    /// How many bytes of items and options any follower will take in a `READ` that the proxy has composed itself.
+    pub fn room_in_command(&mut self) -> usize {
+        let mut room = usize::MAX;
+        for follower in 0..self.followers.health.len() {
+            let health = &self.followers.health[follower];
+            match health.max_request {
+                Some(limit) => room = room.min(limit),
+                None if health.is_suspect => {}
+                None => {
+                    self.probe(follower);
+                    room = room.min(SMALL_BYTES);
+                }
+            }
+        }
+        room.saturating_sub(ADDED_BYTES)
+    }
 }

@@ -156,7 +156,7 @@ defects: build ## Run the reproduction of every fixed bug on real processes, as 
 	@scripts/test/defects.sh $(DEFECTS)
 
 fuzz: build ## Send random tokens, client commands and peer messages
-	for target in tokens clients peers followers; do target/release/liana-fuzz $$target || exit; done
+	for target in tokens plans clients peers followers; do target/release/liana-fuzz $$target || exit; done
 
 disk-trials: build ## Damage the files of real nodes 1,000 times, and cut their power 300 times
 	target/release/liana-disk-trials damage --trials 1000

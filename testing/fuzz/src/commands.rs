@@ -23,6 +23,7 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.PAGE id type n id n read",
     "LINK.GET id type id id id read",
     "READ items read",
+    "PLAN steps read",
     "OBJ.ADD name data write",
     "OBJ.ADD name data HOME r0 write",
     "OBJ.ADD name data NEAR id write",
@@ -124,6 +125,21 @@ const READ_ITEMS: &[&str] = &[
     "PAGE id type n id n",
     "LINK id type id",
 ];
+/// Most of these return links, so that a later ref to one is valid.
+const STEPS: &[&str] = &[
+    "RANGE id type 0 n",
+    "OBJ ref",
+    "COUNT ref type",
+    "RANGE ref type 0 n",
+    "QUIET RANGE ref type n n",
+    "TIMERANGE ref type n n n",
+    "PAGE ref type n id n",
+    "LINK ref type id",
+    "LINK id type ref",
+    "QUIET LINK id type ref",
+    "MERGE ref type n id n",
+    "QUIET MERGE ref type n id n",
+];
 const READ_OPTIONS: &[&str] = &[
     "",
     "",
@@ -153,6 +169,18 @@ pub fn command(random: &mut SmallRng, templates: &[&str], topology: &Topology) -
                 (0..random.random_range(1..most))
                     .for_each(|_| words.extend(command(random, READ_ITEMS, topology)))
             }
+            "steps" => {
+                words.extend(command(random, &["RANGE id type 0 n", "QUIET RANGE id type 0 9"], topology));
+                let most = if random.random_ratio(1, 50) { 40 } else { 5 };
+                for earlier in 1..random.random_range(1..most) {
+                    let mut step = command(random, STEPS, topology);
+                    step.iter_mut()
+                        .filter(|word| *word == b"ref")
+                        .for_each(|word| *word = reference(random, earlier));
+                    words.extend(step);
+                }
+                words.extend(command(random, &["", "VERSIONS"], topology));
+            }
             _ => words.push(word(random, part, topology)),
         }
     }
@@ -172,6 +200,13 @@ pub fn block(random: &mut SmallRng, topology: &Topology) -> Vec<Words> {
     commands.extend((0..length).map(|_| command(random, &templates, topology)));
     commands.push(vec![b"EXEC".to_vec()]);
     commands
+}
+
+fn reference(random: &mut SmallRng, earlier_steps: usize) -> Vec<u8> {
+    let step = if random.random() { earlier_steps } else { random.random_range(1..=earlier_steps) };
+    let part =
+        if random.random() { String::new() } else { format!(":{}:{}", number(random), number(random)) };
+    format!("@{step}{part}").into_bytes()
 }
 
 fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {

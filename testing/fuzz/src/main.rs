@@ -48,6 +48,8 @@ enum Target {
     Peers,
     /// Messages that are sent with a follower's key
     Followers,
+    /// Plans, which are parsed and carried out
+    Plans,
     /// Session tokens
     Tokens,
 }
@@ -57,6 +59,7 @@ fn fuzz(target: Target, seeds: Range<u64>, threads: usize) -> anyhow::Result<Sta
         Target::Clients => targets::clients::run_round,
         Target::Peers => targets::peers::run_round,
         Target::Followers => targets::followers::run_round,
+        Target::Plans => targets::plans::run_round,
         Target::Tokens => targets::tokens::run_round,
     };
     runner::run_rounds(seeds, threads, move |seed, round| {

@@ -125,7 +125,7 @@ fn disconnect(harness: &mut Harness, mut feed_reads: usize) -> usize {
 /// Returns the bytes after the first reply, or `None` if that reply is malformed. This is stricter than the
 /// product's decoder, which accepts any push and a carriage return inside a line. As in Redis, only
 /// `XREAD` and `XRANGE` may answer with a null array, so each of those uses up one of `feed_reads`.
-fn after_reply<'a>(bytes: &'a [u8], feed_reads: &mut usize) -> Option<&'a [u8]> {
+pub fn after_reply<'a>(bytes: &'a [u8], feed_reads: &mut usize) -> Option<&'a [u8]> {
     let end = bytes.iter().position(|byte| b"\r\n".contains(byte))?;
     let line = str::from_utf8(&bytes[..end]).ok()?;
     let rest = bytes[end..].strip_prefix(b"\r\n")?;

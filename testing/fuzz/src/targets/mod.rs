@@ -3,4 +3,5 @@
 pub mod clients;
 pub mod followers;
 pub mod peers;
+pub mod plans;
 pub mod tokens;

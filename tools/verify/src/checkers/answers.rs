@@ -101,6 +101,18 @@ pub fn well_formed(history: &History) -> Verdict {
     verdict
 }
 
+/// Judges only the rounds of plans, so that a report says whether there were any. The other checkers take them for reads.
+pub fn plans(history: &History) -> Option<Verdict> {
+    let mut verdict = Verdict::new("a plan answers as its rounds would");
+    let mut rounds = history.operations.iter().filter(|op| op.purpose == Purpose::Plan).peekable();
+    rounds.peek()?;
+    for op in rounds {
+        let wrong = op.failures().find(|failure| failure.code == FailureCode::Malformed);
+        verdict.case(wrong.map(|failure| format!("{op} got {}", failure.text)));
+    }
+    Some(verdict)
+}
+
 /// The blocks in which some write has `IFVERSION`.
 fn conditional_blocks(history: &History) -> HashSet<u64> {
     let blocks = history.operations.iter().filter_map(|op| match &op.exchange {

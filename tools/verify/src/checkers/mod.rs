@@ -77,6 +77,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         answers::on_time(history, tolerances.round_trip),
         answers::well_formed(history),
     ];
+    verdicts.extend(answers::plans(history));
     verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history, tolerances.round_trip));

@@ -46,6 +46,8 @@ pub enum Purpose {
     /// A read through the Rust client, which may have asked several followers. The operation's `connection`
     /// identifies the whole client, and its `follower` names the region.
     Hedged,
+    /// One round of a `PLAN`. A plan's rounds share their times.
+    Plan,
 }
 
 /// A request, paired with its outcome.

@@ -23,16 +23,20 @@ pub fn read(read: &Read) -> Vec<String> {
         }
         queries => args!["READ"].into_iter().chain(queries.iter().flat_map(item)).collect(),
     };
-    match read.freshness {
-        Freshness::Any => {}
-        Freshness::MaxAgeMs(age) => args.extend(args!["MAXAGE", age]),
-        Freshness::Fresh => args.push("FRESH".into()),
-    }
+    args.extend(freshness(read.freshness));
     args
 }
 
+pub fn freshness(freshness: Freshness) -> Vec<String> {
+    match freshness {
+        Freshness::Any => Vec::new(),
+        Freshness::MaxAgeMs(age) => args!["MAXAGE", age],
+        Freshness::Fresh => args!["FRESH"],
+    }
+}
+
 /// The arguments of one query within a `READ`. In a `READ`, a `Part::Get` may name only one id.
-fn item(query: &Query) -> Vec<String> {
+pub fn item(query: &Query) -> Vec<String> {
     let (id1, kind) = match query.item {
         Item::Object(id) => return args!["OBJ", id],
         Item::List(id1, kind) => (id1, kind.name()),

@@ -113,6 +113,11 @@ impl Keys {
         Query { item, selection }
     }
 
+    /// Whether the id's lists link only to this run's ids.
+    pub fn links_to_own_ids(self, id1: u64) -> bool {
+        id1 < self.base + LONG_AT
+    }
+
     fn link(self, edge: Edge, rng: &mut impl Rng) -> Change {
         Change::Link { edge, time: self.time(edge.id1, rng) }
     }

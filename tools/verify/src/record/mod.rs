@@ -18,6 +18,7 @@ mod discover;
 mod hedged;
 mod keys;
 mod payload;
+mod plan;
 mod probe;
 mod probe_choice;
 mod purger;

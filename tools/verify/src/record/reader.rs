@@ -4,6 +4,7 @@ use rand::Rng;
 
 use super::client::Client;
 use super::connection::{Request, Token};
+use super::plan::Plan;
 use crate::history::{Freshness, Item, Read};
 
 /// Sends reads without options, some of them pipelined. It occasionally reconnects, which starts a new
@@ -18,6 +19,8 @@ pub async fn plain(mut client: Client) {
             requests.push(Request::plain(client.queries(&items)));
         }
         client.connections[client.home_follower].pipeline(requests).await;
+        let item = choose_item(&mut client);
+        sometimes_plan(&mut client, item, Freshness::Any, None).await;
         if client.rng.random_ratio(1, 300) {
             client.connections[client.home_follower].close();
         }
@@ -40,8 +43,16 @@ pub async fn with_options(mut client: Client) {
             items.push(choose_item(&mut client));
         }
         let token = tokens.into_iter().reduce(|joined, token| joined.join(&token));
+        sometimes_plan(&mut client, items[0], freshness, token.as_ref()).await;
         let read = Read { queries: client.queries(&items), freshness };
         client.connections[client.home_follower].execute(Request::Read(read, token)).await;
+    }
+}
+
+async fn sometimes_plan(client: &mut Client, item: Item, freshness: Freshness, token: Option<&Token>) {
+    if client.rng.random_ratio(1, 8) {
+        let plan = Plan::draw(item, freshness, client.keys, &mut client.rng);
+        client.connections[client.home_follower].plan(&plan, token).await;
     }
 }
 

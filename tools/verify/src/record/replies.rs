@@ -93,7 +93,7 @@ fn link(value: &Value) -> Option<Link> {
 }
 
 /// Converts an error reply into a failure, and passes every other value through.
-fn error_to_failure(value: Value) -> Result<Value, Failure> {
+pub fn error_to_failure(value: Value) -> Result<Value, Failure> {
     let Value::Error(text) = value else { return Ok(value) };
     let code = match text.split(' ').next() {
         Some("ERR") => FailureCode::Err,
@@ -106,6 +106,6 @@ fn error_to_failure(value: Value) -> Result<Value, Failure> {
     Err(Failure { code, text })
 }
 
-fn malformed(value: &Value) -> Failure {
+pub fn malformed(value: &impl std::fmt::Debug) -> Failure {
     Failure { code: FailureCode::Malformed, text: format!("{value:?}").chars().take(300).collect() }
 }

@@ -2,6 +2,7 @@
 //! retries a command by itself.
 
 mod blocks;
+mod plans;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -59,6 +59,7 @@ DURING_A_LONG_FAULT = [
 AVAILABILITY = [
     *DURING_A_LONG_FAULT,
     judge.no_read_fails_in_a_healthy_cluster,
+    judge.no_hidden_read_fails_in_a_healthy_cluster,
     judge.no_write_fails_in_a_healthy_cluster,
     judge.every_command_is_answered_within_five_seconds,
 ]

@@ -105,7 +105,10 @@ def row(build: str, shape: str, follower_cores: str, usage_file: str, report_fil
     # A plan's ref may be empty, so a render is counted for every ten items that were really read.
     reads = sum(stats["reads"])
     rate = reads / 10 / report["seconds"]
-    if any(abs(count / reads - share) > 0.01 for count, share in zip(stats["reads"], report["workload"]["mix"], strict=True)):
+    if any(
+        abs(count / reads - share) > 0.01
+        for count, share in zip(stats["reads"], report["workload"]["mix"], strict=True)
+    ):
         sys.exit("error: the mix of reads is more than 1% from the workload's")
     servers = usage["followers"] + usage["leaders"]
     clients = stats["load_generator_cpu_seconds"] / report["seconds"]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
-use liana_client::{Client, Config, Error, Result, Session, item};
+use liana_client::{Client, Config, Error, Result, Session, each, item};
 
 use crate::harness::{self, DevCluster, TestEnv, eventually};
 
@@ -228,9 +228,38 @@ async fn an_item_that_a_full_table_has_forgotten_does_not_go_back() -> Result<()
         client.read(Vec::from_iter((first..first + 8000).map(item::object))).fresh().await?;
     }
     dev.fault(&format!("kill {current}"));
-    let again = tokio::spawn(async move { client.read(item::object(1)).await });
+    let both = async move { tokio::try_join!(client.read(item::object(1)), client.plan(item::object(1))) };
+    let again = tokio::spawn(both);
     tokio::time::sleep(Duration::from_millis(500)).await;
     dev.fault("heal");
-    assert_eq!(again.await.unwrap()?, None);
+    assert_eq!(again.await.unwrap()?, (None, None));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_a_plan_does_not_return_does_not_go_back() -> Result<()> {
+    for changed in [1, 2] {
+        let env = TestEnv::new();
+        let dev = DevCluster::start(&env, &["a"], 0, "--followers 2");
+        let config = || Config::new(&env.address()).retry_for(Duration::from_secs(60));
+        let (writer, mut session) = (Client::connect(config()).await?, Session::new());
+        writer.define("saved", None).await?;
+        writer.add_link(1, "saved", 2).session(&mut session).await?;
+        writer.add_link(2, "saved", 3).session(&mut session).await?;
+        let (current, stale) = ("a-follower-1", "a-follower-2");
+        let reads = format!("READ RANGE 1 saved 0 5 RANGE 2 saved 0 5 SESSION {session}");
+        dev.client_of(stale).call::<redis::Value>(&reads);
+        dev.fault(&format!("isolate {stale}"));
+        dev.client_of(current).write_with_retries(&format!("LINK.DEL {changed} saved {}", changed + 1));
+
+        let client = Client::connect(config()).await?;
+        let merge = each(&item::range(1, "saved", 0, 5)).merge("saved", None, 5);
+        assert_eq!(client.plan(merge.clone()).fresh().await?, []);
+        dev.fault(&format!("kill {current}"));
+        let again = tokio::spawn(async move { client.plan(merge).await });
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        dev.fault("heal");
+        assert_eq!(again.await.unwrap()?, [], "the list of {changed}");
+    }
     Ok(())
 }

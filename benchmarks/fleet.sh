@@ -8,7 +8,7 @@
 #   BUILDS      `earlier` to run only that one
 #   RUNS        of each build, shape and count, each on a new cluster                   1
 #   RATE        renders/s                                                               see rate_for_core
-#   PLANS       if set, this build is sent each render as one PLAN, for which SHAPES must be proxy
+#   PLANS       if set, this build is sent each render as one PLAN
 #   SOCKETS     if set, the clients reach their proxies over Unix sockets
 #   HOST_RATE   the most renders/s through one proxy                                    6,000
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15

@@ -100,10 +100,12 @@ fn renders_as_plans_read_as_much_as_others_and_get_right_answers() {
     env.run(&format!("bench load {graph}"));
     let proxy = crate::proxy::Proxy::start(&env, "", &[]);
     let load = "--clients 40 --rate 300 --warm-up 0 --seconds 5 --plans --json fleet.json";
-    let text = env.run(&format!("bench fleet {graph} --proxy {} {load}", proxy.address));
-    assert!(text.contains(" in 5 s, 0 failed") && text.contains("answers:   0 wrong"), "{text}");
-    let each: f64 = text.split_once("reads:     ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
-    assert!(each > 9.5, "{text}");
+    for shape in [&format!("--proxy {}", proxy.address), "", "--stock-cluster"] {
+        let text = env.run(&format!("bench fleet {graph} {shape} {load}"));
+        assert!(text.contains(" in 5 s, 0 failed") && text.contains("answers:   0 wrong"), "{text}");
+        let each: f64 = text.split_once("reads:     ").unwrap().1.split(' ').next().unwrap().parse().unwrap();
+        assert!(each > 9.5, "{text}");
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use arrayvec::ArrayVec;
 use liana_client::routing::Routes;
-use liana_protocol::resp::{Parsed, ReplyReader, Unreadable};
+use liana_protocol::resp::{Parsed, ReplyReader};
 
 use super::client::take_all;
 use super::protocol::{self, ReadOptions};
@@ -35,10 +35,22 @@ pub enum Splitting {
     Never,
 }
 
+impl Splitting {
+    /// `route` is the render's random number.
+    fn options(self, token: &[u8], route: usize) -> ReadOptions<'_> {
+        let mut options = ReadOptions { token, ..ReadOptions::default() };
+        if let Splitting::ByFollower { bulk_load } = self {
+            options.load = Some(bulk_load);
+            options.priority = Some((route as u64 >> 16) % u64::from(liana_client::PRIORITIES));
+        }
+        options
+    }
+}
+
 enum Job {
     Round(RequestId),
-    /// An encoded command, for the owner of that id.
-    Command(RequestId, Id, Vec<u8>, Doing),
+    /// An encoded command, for the server with that index.
+    Command(RequestId, usize, Vec<u8>, Doing),
 }
 
 #[derive(Clone)]
@@ -112,11 +124,7 @@ impl<'a> IndependentClients<'a> {
         let mut commands = ArrayVec::<(usize, ReadIndexes), MAX_READS>::new();
         for (index, id) in reads.iter().map(Read::subject).enumerate() {
             let with_id = commands.iter().position(|it| it.1.iter().any(|at| reads[at].subject() == id));
-            let server = match (with_id, self.splitting) {
-                (Some(command), _) => commands[command].0,
-                (None, Splitting::ByFollower { .. }) => self.routes.for_read(id.0, route),
-                (None, _) => self.routes.owner(id.0),
-            };
+            let server = with_id.map_or_else(|| self.reader_of(id, route), |command| commands[command].0);
             let with_server = commands.iter().position(|it| it.0 == server);
             match if self.splitting == Splitting::ById { with_id } else { with_server } {
                 Some(command) => commands[command].1.add(index),
@@ -126,6 +134,13 @@ impl<'a> IndependentClients<'a> {
         commands
     }
 
+    fn reader_of(&self, id: Id, route: usize) -> usize {
+        match self.splitting {
+            Splitting::ByFollower { .. } => self.routes.for_read(id.0, route),
+            Splitting::ById | Splitting::Never => self.routes.owner(id.0),
+        }
+    }
+
     fn send_round(&mut self, client: usize, request_id: RequestId) {
         let round = self.rounds.round(Part { request_id, ..Part::default() });
         let (reads, route) = (round.reads.clone(), round.route);
@@ -133,11 +148,7 @@ impl<'a> IndependentClients<'a> {
         let first = client * self.connections_each;
         for &(server, indexes) in &commands {
             let part = self.rounds.assign(request_id, indexes);
-            let mut options = ReadOptions { token: &self.rounds.round(part).token, ..ReadOptions::default() };
-            if let Splitting::ByFollower { bulk_load } = self.splitting {
-                options.load = Some(bulk_load);
-                options.priority = Some((route as u64 >> 16) % u64::from(liana_client::PRIORITIES));
-            }
+            let options = self.splitting.options(&self.rounds.round(part).token, route);
             let out = self.pool.all[first + server].request(part);
             protocol::encode_reads_with(out, indexes.iter().map(|index| &reads[index]), options);
         }
@@ -172,20 +183,19 @@ impl<'a> IndependentClients<'a> {
         let (client, connection) = (index / self.connections_each, &mut self.pool.all[index]);
         let Doing::Plan(plan) = &self.doing[client] else { unreachable!("the caller has seen a plan") };
         let connection_ids = [u64::from(connection.openings) << 32 | index as u64; MAX_READS];
-        let was_awaited = connection.in_flight() > 0;
+        let was_awaited = connection.awaited().next().is_some();
         take_all(connection, |connection| {
-            let (part, bytes) = connection.reply().ok_or(Unreadable::Incomplete)?;
-            let mut reader = ReplyReader::new(bytes);
-            let ids = protocol::parse_plan(&mut reader, plan, &mut self.answers)?;
-            let reply = ReadReply { answers: &self.answers, bytes, connection_ids };
-            replies.planned(part.request_id, ids.as_ref().map(|ids| (reply, &ids[..])).map_err(|it| *it));
-            connection.consume(reader.consumed());
-            Ok(())
+            reply_parser::take_whole(connection, |part, reader, bytes| {
+                let ids = protocol::parse_plan(reader, plan, &mut self.answers)?;
+                let reply = ReadReply { answers: &self.answers, bytes, connection_ids };
+                replies.planned(part.request_id, ids.as_ref().map(|ids| (reply, &ids[..])).map_err(|it| *it));
+                Ok(())
+            })
         })?;
         if let Some(part) = connection.lost() {
             replies.planned(part.request_id, Err(Failure::Lost));
         }
-        if was_awaited && connection.in_flight() == 0 {
+        if was_awaited && connection.awaited().next().is_none() {
             self.doing[client] = Doing::Rounds;
             self.idle.push(client);
         }
@@ -240,7 +250,7 @@ impl Client for IndependentClients<'_> {
         protocol::encode_write(&mut command, write, session, self.payloads);
         self.waiting.push_back(Job::Command(
             request_id,
-            write.verifying_read().subject(),
+            self.routes.owner(write.verifying_read().subject().0),
             command,
             Doing::Write,
         ));
@@ -249,10 +259,11 @@ impl Client for IndependentClients<'_> {
 
     fn plan(&mut self, request_id: RequestId, plan: &Plan, token: &[u8]) -> bool {
         let mut command = Vec::with_capacity(1024);
-        protocol::encode_plan(&mut command, plan, ReadOptions { token, ..ReadOptions::default() });
+        let route = rand::random::<u64>() as usize;
+        protocol::encode_plan(&mut command, plan, self.splitting.options(token, route));
         self.waiting.push_back(Job::Command(
             request_id,
-            plan[0].read.subject(),
+            self.reader_of(plan[0].read.subject(), route),
             command,
             Doing::Plan(plan.clone().into()),
         ));
@@ -267,8 +278,8 @@ impl Client for IndependentClients<'_> {
             let client = self.idle.swap_remove(rand::random_range(0..self.idle.len()));
             match job {
                 Job::Round(request_id) => self.send_round(client, request_id),
-                Job::Command(request_id, id, command, doing) => {
-                    let connection = client * self.connections_each + self.routes.owner(id.0);
+                Job::Command(request_id, server, command, doing) => {
+                    let connection = client * self.connections_each + server;
                     self.doing[client] = doing;
                     self.pool.all[connection].request(Part { request_id, ..Part::default() }).extend(command);
                     self.flush(connection);

@@ -69,24 +69,35 @@ impl ReplyParser {
 
 /// Takes one reply, ticket or push from a connection for writes.
 pub fn take_written(connection: &mut Connection<Part>, replies: &mut impl Replies) -> Parsed<()> {
-    let mut reader = ReplyReader::new(connection.unread());
+    take_whole(connection, |write, reader, _| {
+        replies.written(write.request_id, protocol::parse_write(reader)?);
+        Ok(())
+    })
+}
+
+/// The same for any command that has at most one ticket. `take` must parse its reply, and is also given the reader's bytes.
+pub fn take_whole(
+    connection: &mut Connection<Part>,
+    take: impl FnOnce(Part, &mut ReplyReader, &[u8]) -> Parsed<()>,
+) -> Parsed<()> {
+    let bytes = connection.unread();
+    let mut reader = ReplyReader::new(bytes);
     if reader.is_next(b'>')? {
         let (_length, _kind, ticket) = (reader.line()?, reader.line()?, reader.integer()?);
-        let outcome = protocol::parse_write(&mut reader)?;
-        replies.written(connection.tickets.get(&ticket).ok_or(Unreadable::Malformed)?.request_id, outcome);
+        take(*connection.tickets.get(&ticket).ok_or(Unreadable::Malformed)?, &mut reader, bytes)?;
         let length = reader.consumed();
         connection.tickets.remove(&ticket);
         connection.skip(length);
         return Ok(());
     }
-    let write = *connection.reply().ok_or(Unreadable::Malformed)?.0;
+    let part = *connection.reply().ok_or(Unreadable::Malformed)?.0;
     let ticket = if reader.is_next(b':')? { Some(reader.integer()?) } else { None };
     if ticket.is_none() {
-        replies.written(write.request_id, protocol::parse_write(&mut reader)?);
+        take(part, &mut reader, bytes)?;
     }
     connection.consume(reader.consumed());
     if let Some(ticket) = ticket {
-        connection.tickets.insert(ticket, write);
+        connection.tickets.insert(ticket, part);
     }
     Ok(())
 }

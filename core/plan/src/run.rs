@@ -90,6 +90,12 @@ impl Run {
         self.unanswered == 0
     }
 
+    /// How many reads the earlier rounds have made.
+    #[inline]
+    pub fn earlier_reads(&self) -> usize {
+        self.answers.len() - self.reads.len()
+    }
+
     /// The present round, counting from 1.
     #[inline]
     pub fn round(&self) -> u8 {
@@ -256,7 +262,7 @@ impl Run {
     /// The place of a read of this round in `answers`, and its step.
     #[inline]
     fn awaited<'p>(&self, plan: &'p Plan, index: usize) -> (usize, &'p Step) {
-        let at = self.answers.len() - self.reads.len() + index;
+        let at = self.earlier_reads() + index;
         assert!(self.answers[at].state == State::Awaited, "a read is answered once");
         (at, &plan.steps[usize::from(self.answers[at].step)])
     }

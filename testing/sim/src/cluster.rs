@@ -6,7 +6,7 @@ use liana_model::command::Operation;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
 
-use crate::clients::{Clients, CommandId, FeedRead, Read, Reply, User, definitions};
+use crate::clients::{Clients, CommandId, FeedRead, Plan, Read, Reply, User, definitions};
 use crate::history::{Model, ReplicaChecker, WriteId};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
@@ -180,6 +180,11 @@ impl Cluster {
     /// Sends a read without waiting. Its reply is checked when it arrives.
     pub fn send_read(&mut self, client: ClientId, read: Read) -> CommandId {
         self.clients.read(client, read, &mut self.world, &self.model)
+    }
+
+    /// Sends a plan without waiting. Each of its rounds is checked when its reply arrives.
+    pub fn send_plan(&mut self, client: ClientId, plan: Plan) -> CommandId {
+        self.clients.plan(client, plan, &mut self.world, &self.model)
     }
 
     /// Sends an `XREAD` without waiting. Its reply is checked when it arrives.

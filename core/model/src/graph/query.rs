@@ -16,6 +16,9 @@ pub const MAX_LIMIT: u64 = 10_000;
 /// The most bytes of links in one answer.
 pub const MAX_ANSWER: usize = 64 << 20;
 
+/// The most that one request to a leader may [ask](Query::ids_asked). Each step of a plan may ask one list for 1,000 ids.
+pub const MAX_IDS_ASKED: usize = 32_000;
+
 /// A query that makes the store walk over more links than this is slow, and a leader queues it separately.
 pub const LONG_WALK: u64 = 2000;
 
@@ -80,6 +83,14 @@ impl Query {
         ids.sort_unstable();
         ids.dedup();
         Query::ByIds(ids)
+    }
+
+    /// Counts the ids that the queries look up, and one for each other query.
+    pub fn ids_asked<'a>(queries: impl IntoIterator<Item = &'a Query>) -> usize {
+        queries
+            .into_iter()
+            .map(|query| if let Query::ByIds(ids) = query { ids.len().max(1) } else { 1 })
+            .sum()
     }
 
     /// Estimates the most links that the store would walk over to answer the queries.

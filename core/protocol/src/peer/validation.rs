@@ -9,12 +9,12 @@ use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
 use liana_model::list::Link;
 use liana_model::once::Placement;
-use liana_model::query::Query;
+use liana_model::query::{MAX_IDS_ASKED, Query};
 use liana_model::slot::{SLOTS, Slot, slot_of};
 use liana_model::{Id, Key, MAX_NUMBER, ShardId, name, object};
 
 use super::message::{Message, Proposal};
-use crate::resp::{MAX_ITEMS, MAX_PATCH};
+use crate::resp::MAX_PATCH;
 
 /// Whether a working follower could have sent the message, which must be of a kind that followers may send.
 #[inline]
@@ -51,8 +51,7 @@ fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {
 }
 
 fn are_valid_queries(queries: &[Query]) -> bool {
-    let ids = queries.iter().map(|query| if let Query::ByIds(ids) = query { ids.len().max(1) } else { 1 });
-    ids.sum::<usize>() <= MAX_ITEMS
+    Query::ids_asked(queries) <= MAX_IDS_ASKED
 }
 
 fn is_valid_proposal(proposal: &Proposal, topology: &Topology) -> bool {

@@ -100,32 +100,44 @@ impl Read {
             words.data("READ");
         }
         for (key, query) in &self.items {
-            let (command, item, numbers) = match *query {
-                ReadQuery::Object => ("OBJ.GET", "OBJ", vec![]),
-                ReadQuery::Count => ("LINK.COUNT", "COUNT", vec![]),
-                ReadQuery::Range { offset, limit } => ("LINK.RANGE", "RANGE", vec![offset, limit]),
-                ReadQuery::TimeRange { high, low, limit } => {
-                    ("LINK.TIMERANGE", "TIMERANGE", vec![high, low, limit])
-                }
-                ReadQuery::Page { time, id2, limit } => ("LINK.PAGE", "PAGE", vec![time, id2, limit]),
-                ReadQuery::Links(ref ids) => ("LINK.GET", "LINK", ids.clone()),
-            };
-            words.data(if alone { command } else { item }).word(key.id);
-            if !key.is_object() {
-                words.data(name(key.kind));
-            }
-            for number in numbers {
-                words.word(number);
-            }
+            query.words(*key, alone).iter().for_each(|word| _ = words.data(word));
         }
+        self.options.add_words(token, &mut words);
         words
-            .option("SESSION", token)
-            .option("MAXAGE", self.options.max_age)
-            .option("UPTO", self.options.up_to);
-        if self.options.fresh {
+    }
+}
+
+impl ReadQuery {
+    /// Whether a plan's later step may refer to this.
+    pub fn returns_links(&self) -> bool {
+        !matches!(self, ReadQuery::Object | ReadQuery::Count)
+    }
+
+    /// The words of an item, or of a command if it is sent `alone`.
+    pub(super) fn words(&self, key: Key, alone: bool) -> Vec<String> {
+        let (command, item, numbers) = match *self {
+            ReadQuery::Object => ("OBJ.GET", "OBJ", vec![]),
+            ReadQuery::Count => ("LINK.COUNT", "COUNT", vec![]),
+            ReadQuery::Range { offset, limit } => ("LINK.RANGE", "RANGE", vec![offset, limit]),
+            ReadQuery::TimeRange { high, low, limit } => {
+                ("LINK.TIMERANGE", "TIMERANGE", vec![high, low, limit])
+            }
+            ReadQuery::Page { time, id2, limit } => ("LINK.PAGE", "PAGE", vec![time, id2, limit]),
+            ReadQuery::Links(ref ids) => ("LINK.GET", "LINK", ids.clone()),
+        };
+        let mut words = vec![if alone { command } else { item }.into(), key.id.to_string()];
+        words.extend((!key.is_object()).then(|| name(key.kind).into()));
+        words.extend(numbers.iter().map(u64::to_string));
+        words
+    }
+}
+
+impl Options {
+    pub(super) fn add_words(&self, token: Option<&str>, words: &mut CommandBuilder) {
+        words.option("SESSION", token).option("MAXAGE", self.max_age).option("UPTO", self.up_to);
+        if self.fresh {
             words.data("FRESH");
         }
-        words
     }
 }
 

@@ -6,6 +6,7 @@ use liana_model::NodeId;
 use liana_protocol::resp::Value as Reply;
 
 use super::feed::SentFeedRead;
+use super::plans::SentPlan;
 use super::reads::{ConnectionVersions, SentRead};
 use super::tickets::PartialReply;
 use super::writes::{SentWrite, WriteOrder};
@@ -21,6 +22,7 @@ pub type CommandId = u64;
 
 pub enum Command {
     Read(SentRead),
+    Plan(Box<SentPlan>),
     Write(SentWrite),
     Feed(SentFeedRead),
     /// `HELLO 3`, `CLIENT TICKETS` or `CLIENT ABSENCES`. No fault excuses an error.
@@ -102,8 +104,10 @@ impl Connection {
     /// may be required to see that write.
     pub fn next_to_check(&mut self) -> Option<(Sent, Reply)> {
         for (place, (sent, reply)) in self.partial.iter_mut().enumerate() {
-            if let Command::Read(read) = &mut sent.command {
-                read.note_own_writes(&self.versions);
+            match &mut sent.command {
+                Command::Read(read) => read.note_own_writes(&self.versions),
+                Command::Plan(plan) => plan.note_own_writes(&self.versions),
+                _ => {}
             }
             if reply.is_whole() {
                 let (sent, reply) = self.partial.remove(place);

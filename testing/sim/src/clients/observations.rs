@@ -12,12 +12,16 @@ pub const USERS: usize = 3;
 
 /// The lowest version of each item that a reader may be shown. For a deleted object, that is the version of
 /// the delete.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct MinVersions(Map<Key, Version>);
 
 impl MinVersions {
     pub fn of(&self, key: Key) -> Version {
         self.0.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn raise_to(&mut self, other: &MinVersions) {
+        other.0.iter().for_each(|(&key, &version)| self.raise(&[(key, version)]));
     }
 
     pub fn raise(&mut self, items: &[(Key, Version)]) {
@@ -65,6 +69,17 @@ pub struct Observations {
 }
 
 impl Observations {
+    /// A copy of the versions that a read must show if it is sent now.
+    pub fn min_versions(&self) -> Observations {
+        let copy =
+            |session: &Session| Session { min_versions: session.min_versions.clone(), ..Session::default() };
+        Observations {
+            sessions: self.sessions.each_ref().map(copy),
+            fresh: self.fresh.clone(),
+            ..Self::default()
+        }
+    }
+
     pub fn acknowledge(&mut self, items: &[(Key, Version)], world: &World) {
         self.fresh.raise(items);
         for &(key, version) in items {

@@ -30,7 +30,7 @@ pub struct SentRead {
 }
 
 /// The versions that one connection has been told of, below which its later reads must not go.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ConnectionVersions {
     /// From the acknowledgments of its writes without `SESSION` (promise 2).
     pub written: MinVersions,

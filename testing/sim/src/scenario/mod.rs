@@ -31,6 +31,7 @@ mod growth;
 mod loader;
 mod operator;
 mod partition_after_faults;
+mod plans;
 mod random_faults;
 mod reconfiguration;
 mod rival;

@@ -30,6 +30,8 @@ pub struct Traffic {
     next_burst: Micros,
     /// Most runs have no purges, so that their lists stay long.
     has_purges: bool,
+    /// In half of the runs, one read in three is a plan.
+    has_plans: bool,
     /// Until this time, bursts come in quick succession, and mostly on the connection with the index
     /// `surge_connection`.
     surge_until: Micros,
@@ -52,6 +54,7 @@ impl Traffic {
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
             has_purges: random.clone().fork().one_in(3),
+            has_plans: random.clone().fork().fork().one_in(2),
             commands,
             feed: FeedTraffic::new(random.clone().fork(), cluster),
             random,
@@ -181,8 +184,11 @@ impl Traffic {
             Some(&Operation::Link { id1, kind, .. }) => vec![Key::list(id1, kind.id)],
             _ => cluster.clients.observations.latest.iter().map(|item| item.0).collect(),
         };
-        let read = self.commands.read(&recent, &cluster.model);
-        cluster.send_read(client, read);
+        if self.has_plans && self.random.one_in(3) {
+            cluster.send_plan(client, self.commands.plan(&recent, &cluster.model));
+        } else {
+            cluster.send_read(client, self.commands.read(&recent, &cluster.model));
+        }
     }
 
     /// Sends a new write. Half the time it names the same object or link as `last`, the burst's previous

@@ -6,12 +6,13 @@ use liana_model::cluster::Survive;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId};
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::clients::{FRIEND, LIKES, Options, Read, ReadQuery, Reply};
+use liana_sim::clients::{FRIEND, LIKES, Options, Read, ReadQuery, Ref, Reply, Step};
 use liana_sim::world::{Latencies, Setup, World};
 use liana_sim::{Checked, Cluster, MS, Random, SECOND};
 
 use crate::blocks::block;
 use crate::fixtures::*;
+use crate::plans::plan;
 
 /// Writes "before" to three objects, and then cuts the far region off from the primary. The far replica
 /// stalls, and the far follower moves its stream to the near region.
@@ -636,6 +637,34 @@ fn read_deeper_than_a_hit(has_detour: bool) -> Checked {
         assert_eq!(read_list(&mut cluster, reader, list, deep.clone())?.code(), expected);
         assert_eq!(read_list(&mut cluster, reader, list, deep)?.code(), refusal);
     }
+    Ok(())
+}
+
+/// The first round has a hit, and a miss that waits for the fallback. The second reads deeper in the list of that hit.
+#[test]
+fn a_later_round_of_a_plan_does_not_go_back_after_a_fallback() -> Checked {
+    let (mut cluster, [id, missed, _]) = streaming_without_a_detour(three_regions())?;
+    for id2 in cluster.ids_on(SHARD).skip(3).take(100) {
+        save(&mut cluster, HOME.follower, add_like(id, id2))?;
+    }
+    save(&mut cluster, HOME.follower, like(id, id, LinkEdit::Add { time: Some(1 << 40), data: "".into() }))?;
+    cluster.run_for(SECOND)?;
+    let (list, own_link) = (Key::list(id, LIKES.id), ReadQuery::Links(vec![id]));
+    cluster.read(
+        FAR.follower,
+        Read { items: vec![(list, ReadQuery::Range { offset: 0, limit: 1 })], ..get(id) },
+    )?;
+    let reader = cluster.connect(FAR.follower);
+    cluster.world.isolate(&FAR.nodes());
+    let steps = [
+        Step::Plain(list, own_link),
+        Step::Plain(Key::object(missed), ReadQuery::Object),
+        Step::ForEach(Ref::to(0), list, ReadQuery::Range { offset: 95, limit: 1 }),
+    ];
+    let command_id = cluster.send_plan(reader, plan(steps));
+    let reply = cluster.reply(command_id)?;
+    assert_eq!(data_or_error(reply.parts()[1].clone()), "before");
+    assert_eq!(reply.parts()[2].parts()[0].parts()[1].code(), Some("UNAVAILABLE"));
     Ok(())
 }
 

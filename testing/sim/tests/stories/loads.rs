@@ -422,6 +422,20 @@ fn a_read_that_has_a_hit_from_before_a_load_gets_no_miss_from_after_it() -> Chec
 }
 
 #[test]
+fn a_plan_that_has_a_hit_from_before_a_load_gets_no_miss_from_after_it() -> Checked {
+    let mut cluster = with_follower_that_missed_a_load()?;
+    let client = cluster.connect(FAR.follower);
+    let steps =
+        loaded_objects().items.into_iter().map(|(key, query)| liana_sim::clients::Step::Plain(key, query));
+    let command_id = cluster.send_plan(client, crate::plans::plan(steps));
+    cluster.keep_reply(command_id);
+    cluster.run_for(100 * MS)?;
+    cluster.world.heal()?;
+    assert_eq!(marks(cluster.reply(command_id)?), "-?????");
+    Ok(())
+}
+
+#[test]
 fn a_shard_that_has_lost_a_load_in_a_recovery_is_served_beside_those_that_have_it() -> Checked {
     let (mut cluster, id) = start_cluster(voter_and_learner())?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;

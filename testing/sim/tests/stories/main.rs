@@ -49,6 +49,7 @@ mod outbox_numbers;
 mod outdated_configs;
 mod pipelines;
 mod placements;
+mod plans;
 mod prefetch;
 mod proofs;
 mod purges;

@@ -1,13 +1,15 @@
 //! A region has two copies of each shard, and the follower's source is slow.
 
 use liana_model::cluster::{ClusterSpec, Survive};
-use liana_model::command::{ObjectEdit, Operation};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::{Message, StreamEvent};
+use liana_sim::clients::{Ref, Step, TAG};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::fixtures::{SHARD, data_or_error, get, put, save, start_cluster, three_regions};
+use crate::plans::{plan, range, tag, tags};
 
 const HOME_FOLLOWER: NodeId = 2;
 /// The nodes of the last region. Its follower prefers the first leader as its source for [`SHARD`].
@@ -97,6 +99,27 @@ fn a_second_copy_that_is_behind_the_follower_does_not_answer() -> Checked {
     cluster.run_for(200 * MS)?;
     cluster.world.resume(PAIRED);
     assert_eq!(data_or_error(cluster.reply(read)?), "during");
+    Ok(())
+}
+
+#[test]
+fn the_late_answer_to_a_hedge_of_one_round_is_not_given_to_the_next_round() -> Checked {
+    let (mut cluster, ids) = two_copies(1)?;
+    let (id, list) = (ids[0], tags(ids[0]));
+    (1000..1100).try_for_each(|id2| save(&mut cluster, HOME_FOLLOWER, tag(id, id2)))?;
+    let edit = LinkEdit::Add { time: Some(2000), data: "".into() };
+    save(&mut cluster, HOME_FOLLOWER, Operation::Link { id1: id, kind: TAG, id2: id, edit })?;
+    cluster.run_for(SECOND)?;
+
+    let client = cluster.connect(FOLLOWER);
+    cluster.world.delay_next_packet(PAIRED, FOLLOWER, 30 * MS);
+    let steps = [Step::Plain(list, range(0, 1)), Step::ForEach(Ref::to(0), list, range(99, 1))];
+    let command_id = cluster.send_plan(client, plan(steps));
+    cluster.keep_reply(command_id);
+    cluster.run_for(15 * MS)?;
+    cluster.world.pause(PAIRED);
+    cluster.world.delay_next_packet(SECOND_COPY, FOLLOWER, 30 * MS);
+    assert_eq!(cluster.reply(command_id)?.parts()[1].parts()[0].parts()[1].code(), None);
     Ok(())
 }
 

@@ -56,7 +56,7 @@ impl Session {
             self.shed_plan(steps, thread);
             return Ok(());
         }
-        let is_blocked = plan.options.freshness.session.is_none() && !self.own_writes.is_empty();
+        let is_blocked = self.blocks(&plan);
         let mut running = thread.spare_plans.take();
         running.start(plan, self, thread.now);
         let hits = self.take_turn(&mut running, is_blocked, view, thread);
@@ -83,6 +83,13 @@ impl Session {
             self.suspend_plan(running, is_blocked, thread);
         }
         Ok(())
+    }
+
+    /// Whether the plan must wait for the connection's earlier writes.
+    #[inline]
+    fn blocks(&self, plan: &Plan) -> bool {
+        fail::fail_point!("plan-overtakes-writes", |_| false);
+        plan.options.freshness.session.is_none() && !self.own_writes.is_empty()
     }
 
     fn shed_plan(&mut self, steps: usize, thread: &mut ThreadState) {
@@ -158,7 +165,8 @@ impl Session {
                 true => self.bulk_loads.fold(&mut running.summary, summary, place).map_err(|it| it.error()),
                 false => Err(not_reading()),
             };
-            let (RunningPlan { plan, run, .. }, index) = (&mut *running, read_id::index_of(id));
+            let RunningPlan { plan, run, .. } = &mut *running;
+            let index = read_id::number_of(id) - read_id::first_number(run);
             match (verdict, reply.pieces()) {
                 (Ok(()), [whole]) => run.answer_from_reply(plan, index, whole),
                 (Ok(()), pieces) => run.answer_from_reply(plan, index, &pieces.concat()),

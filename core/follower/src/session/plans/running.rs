@@ -66,6 +66,7 @@ impl RunningPlan {
     fn begin_round(&mut self) {
         self.run.order_by_item(&self.plan, &mut self.order);
         self.looked_for = 0;
+        fail::fail_point!("plan-splits-item", |_| self.order.sort_unstable());
     }
 
     #[inline]

@@ -3,9 +3,10 @@
 //! All of a round's reads of one item must be answered from one version, and the cache may change between two batches. So
 //! those reads are taken together. They share one lookup, and are all hits or all parts of one job.
 
-use liana_model::query::Query;
+use liana_model::format::Format;
+use liana_model::query::{MAX_IDS_ASKED, Query};
 use liana_model::{Key, Now};
-use liana_protocol::resp::{Code, Error};
+use liana_protocol::resp::{Code, Error, MAX_ITEMS};
 
 use super::read_id;
 use super::running::RunningPlan;
@@ -20,6 +21,8 @@ use crate::timeouts::LATE_ROUNDS;
 
 /// Encoding this many bytes is as much work as finding an item.
 const ITEM_BYTES: usize = 1024;
+
+const _: () = assert!(liana_plan::MAX_STEPS * liana_plan::MAX_IDS <= MAX_IDS_ASKED);
 
 impl Session {
     /// Leaves the misses in [`RunningPlan::deferred`], and returns the number of hits. If the plan `is_blocked` by its
@@ -115,8 +118,8 @@ impl Session {
     fn defer_for_plan(&self, running: &mut RunningPlan, reads: &[u16], view: &NodeView, now: Now) {
         let RunningPlan { plan, run, .. } = running;
         let mut job = self.defer(run.reads()[usize::from(reads[0])].0, &plan.options, view, now);
-        let part =
-            |&index: &u16| (read_id::new(running.place, index), run.reads()[usize::from(index)].1.clone());
+        let id_of = |index: usize| read_id::new(running.place, read_id::first_number(run) + index);
+        let part = |&index: &u16| (id_of(index.into()), run.reads()[usize::from(index)].1.clone());
         job.parts.extend(reads.iter().map(part));
         (job.protocol, job.demand.dates_absences) = (running.protocol, running.dates_absences);
         (job.deadline, job.awaited_until) = (running.deadline, running.awaited_until);
@@ -141,10 +144,18 @@ impl RunningPlan {
     }
 }
 
-/// A partition would notice only on its next tick that a job is overdue, and each further round would add as much.
+/// The reason for which a job must not go to its partition.
 fn refusal(job: &mut Box<ReadJob>, round: u8, view: &NodeView, now: Now) -> Option<Error> {
+    // A partition would notice only on its next tick that a job is overdue, and each further round would add as much.
     if round > 1 && job.deadline <= now.steady {
         return Some(Code::Unavailable.because("the plan's earlier rounds have used up its time; try again"));
+    }
+    // A leader of the previous release closes a connection on which it is asked for more.
+    if Query::ids_asked(job.parts.iter().map(|part| &part.1)) > MAX_ITEMS
+        && view.topology().format() < Format::EXACT
+    {
+        let reason = "until the upgrade is finalised, a round may ask one list for at most 1,000 links and other items";
+        return Some(Code::Err.because(reason));
     }
     (!charge_queries(std::slice::from_mut(job), view)).then(too_busy)
 }

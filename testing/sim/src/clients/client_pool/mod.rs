@@ -13,6 +13,7 @@ use super::command::{Options, Read, words_of_write};
 use super::connection::{Command, CommandId, Connection, Sent};
 use super::feed::{FeedRead, SentFeedRead};
 use super::observations::{Observations, User};
+use super::plans::{Plan, SentPlan};
 use super::reads::{SendTime, SentRead};
 use super::writes::{
     SentWrite, can_share_path, coordinators_of, lacks_home, longest_time_to_commit, may_be_rerouted,
@@ -148,23 +149,56 @@ impl Clients {
         let mut words = read.words(token.as_deref());
         words.option("TIMEOUT", self.timeout);
         let shards: Vec<_> = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id)).collect();
-        let must_succeed = if shards.iter().any(|shard| model.data_loss.excused.contains(shard)) {
-            None
-        } else if read.options == Options::default() {
-            self.expectations.reads
-        } else if self.are_writable(client, shards.iter().copied()) {
-            Some(Promise::Answers)
-        } else {
-            None
-        };
-        let connection = &self.connections[&client];
-        let send_time = SendTime { now: world.now(), converged: self.expectations.converged };
-        let mut read = SentRead::new(read, &send_time, &connection.versions, &self.observations, model);
-        if self.expectations.reads == Some(Promise::ReadsOutliveTheWan) {
-            let is_unproven = |&shard: &ShardId| world.has_only_unproven_replicas(connection.follower, shard);
-            read.unproven = shards.into_iter().filter(is_unproven).collect();
-        }
+        let must_succeed = self.promise_of_read(client, read.options, &shards, model);
+        let versions = &self.connections[&client].versions;
+        let mut read = SentRead::new(read, &self.send_time(world), versions, &self.observations, model);
+        read.unproven = self.unproven(client, shards, world);
         self.send(client, &words, Command::Read(read), must_succeed, world)
+    }
+
+    /// The same for a plan, which may come to read any shard.
+    pub fn plan(&mut self, client: ClientId, plan: Plan, world: &mut World, model: &Model) -> CommandId {
+        let token = plan.options.session.map(|user| self.observations.sessions[user].token().0);
+        let mut words = plan.words(token.as_deref());
+        words.option("TIMEOUT", self.timeout);
+        let shards = Vec::from_iter(world.topology().shards());
+        let must_succeed = self.promise_of_read(client, plan.options, &shards, model);
+        let mut send_time = self.send_time(world);
+        send_time.converged &= model.data_loss.excused.is_empty();
+        let mut plan =
+            SentPlan::new(plan, send_time, &self.connections[&client].versions, &self.observations);
+        plan.unproven = self.unproven(client, shards, world);
+        self.send(client, &words, Command::Plan(plan.into()), must_succeed, world)
+    }
+
+    fn send_time(&self, world: &World) -> SendTime {
+        SendTime { now: world.now(), converged: self.expectations.converged }
+    }
+
+    /// The promise that a refusal of a read of these shards would break.
+    fn promise_of_read(
+        &self,
+        client: ClientId,
+        options: Options,
+        shards: &[ShardId],
+        model: &Model,
+    ) -> Option<Promise> {
+        if shards.iter().any(|shard| model.data_loss.excused.contains(shard)) {
+            None
+        } else if options == Options::default() {
+            self.expectations.reads
+        } else {
+            self.are_writable(client, shards.iter().copied()).then_some(Promise::Answers)
+        }
+    }
+
+    /// Those of the shards that promise 7 excuses, if it applies.
+    fn unproven(&self, client: ClientId, mut shards: Vec<ShardId>, world: &World) -> Vec<ShardId> {
+        let applies = self.expectations.reads == Some(Promise::ReadsOutliveTheWan);
+        shards.retain(|&shard| {
+            applies && world.has_only_unproven_replicas(self.connections[&client].follower, shard)
+        });
+        shards
     }
 
     /// Sends one attempt at a registered write. With a `user`, the write carries that user's token.

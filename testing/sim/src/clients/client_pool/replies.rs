@@ -68,6 +68,7 @@ impl Clients {
         if !world.is_paused_or_slow(*follower) {
             sent.check_deadline(*follower, world)?;
         }
+        let mut rounds = Vec::new();
         let succeeded = match &sent.command {
             Command::Admin | Command::Queued => true,
             Command::Handshake => {
@@ -77,6 +78,14 @@ impl Clients {
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
                 read.check(&reply, (*follower, world), versions, &mut self.observations, model)?
+            }
+            Command::Plan(plan) => {
+                let has_succeeded;
+                (rounds, has_succeeded) =
+                    plan.check(&reply, (*follower, world), versions, &mut self.observations, model)?;
+                self.counts.items_read +=
+                    rounds.iter().map(|(read, _)| read.read.items.len() as u64).sum::<u64>();
+                has_succeeded
             }
             Command::Feed(read) => {
                 let entries = read.check(&reply, sent.must_succeed.is_some(), world.now(), model)?;
@@ -93,13 +102,16 @@ impl Clients {
         if !succeeded {
             self.counts.failed += 1;
         }
-        let mut is_excused = false;
+        let mut reads = Vec::from_iter(rounds.iter().map(|(read, reply)| (read, reply)));
         if let Command::Read(read) = &sent.command {
+            reads.push((read, &reply));
+        }
+        let mut is_excused = !reads.is_empty() && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
+        for (read, reply) in reads {
             // Promise 7 has two exceptions: a replica that is unproven, and a reader that is ahead of its region.
-            let is_exception = read.check_restarts(&reply, *follower, world)?
+            is_excused &= read.check_restarts(reply, *follower, world)?
                 || (self.may_be_ahead.contains(follower)
-                    && read.is_refused_only_where_ahead(&reply, *follower, world));
-            is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
+                    && read.is_refused_only_where_ahead(reply, *follower, world));
         }
         if let Command::Write(write) = &sent.command {
             is_excused =

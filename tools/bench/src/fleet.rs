@@ -39,7 +39,7 @@ pub(crate) struct FleetRun {
     #[arg(long, conflicts_with_all = ["stock_cluster", "proxy", "clients"])]
     rust_client: bool,
     /// Send each render as one PLAN
-    #[arg(long)]
+    #[arg(long, conflicts_with = "rust_client")]
     plans: bool,
     /// The threads among which the clients are divided
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]

@@ -150,6 +150,7 @@ def test_a_bad_plan_is_refused(server):
         ([], 400),
         ([first] * 33, 400),
         ([first | {"quite": True}], 400),
+        ([{"read": 0, "id": "1"}], 400),
         ([first, {"read": "object", "id": "@1:2"}], 400),
         ([first, {"read": "object", "id": "@2"}], 422),
         ([first | {"read": "merge"}], 422),

@@ -2,6 +2,7 @@
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use super::Follower;
 use super::input::{Body, NoParameters, Options, Query, ReadOptions};
@@ -19,12 +20,10 @@ pub struct Plan {
     steps: Vec<Step>,
 }
 
-/// The item refuses any other field.
 #[derive(Deserialize)]
+#[serde(try_from = "Map<String, Value>")]
 struct Step {
-    #[serde(default)]
     quiet: bool,
-    #[serde(flatten)]
     item: Item<IdOrRef>,
 }
 
@@ -89,6 +88,16 @@ impl Step {
             (IdOrRef::Ref(_), Shape::Merge) => Answer::merge(reply).map(Element::One),
             (IdOrRef::Ref(_), _) => Ok(Element::Many { each: reply.each(for_id)? }),
         }
+    }
+}
+
+/// With `#[serde(flatten)]`, a number would pass for the name of the item's kind.
+impl TryFrom<Map<String, Value>> for Step {
+    type Error = serde_json::Error;
+
+    fn try_from(mut fields: Map<String, Value>) -> Result<Step, Self::Error> {
+        let quiet = fields.remove("quiet").map_or(Ok(false), serde_json::from_value)?;
+        Ok(Step { quiet, item: serde_json::from_value(fields.into())? })
     }
 }
 

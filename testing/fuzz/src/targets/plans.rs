@@ -48,10 +48,6 @@ fn carry_out(plan: &Plan, run: &mut Run, random: &mut SmallRng) {
     run.start(plan);
     loop {
         (0..run.reads().len()).for_each(|index| run.answer_from_reply(plan, index, &answer(random)));
-        if random.random_ratio(1, 10) {
-            run.restart_round(plan);
-            continue;
-        }
         (rounds, items) = (rounds + 1, items + run.reads().len());
         if !run.next_round(plan) {
             break;

@@ -195,6 +195,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Packages, the compose file and the Helm chart](packaging.md): who may bootstrap, why an upgrade restarts nothing, and which names were taken.
 - [The Python and TypeScript clients](app-clients.md): connections, retries, partitioned followers, and the cost of one call.
 - [The chart at 1,000 nodes](chart-at-scale.md): Secrets for 500 nodes each, and stand-ins for dead leaders.
+- [Plans in the clients](plans-in-clients.md): steps without numbers, and how a list that a plan hides is kept from going back.
 - [Deadlines, runtimes and dead connections in the clients](deadlines-and-runtimes.md): gevent, several event loops, exceptions in threads, and a connection that died while idle.
 - [The Rust client](rust-client.md): two connections to each follower, and how it reports an unknown outcome.
 - [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.

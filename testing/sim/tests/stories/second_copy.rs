@@ -109,6 +109,8 @@ fn the_late_answer_to_a_hedge_of_one_round_is_not_given_to_the_next_round() -> C
     (1000..1100).try_for_each(|id2| save(&mut cluster, HOME_FOLLOWER, tag(id, id2)))?;
     let edit = LinkEdit::Add { time: Some(2000), data: "".into() };
     save(&mut cluster, HOME_FOLLOWER, Operation::Link { id1: id, kind: TAG, id2: id, edit })?;
+    // This opens the stream.
+    cluster.read(FOLLOWER, get(id))?;
     cluster.run_for(SECOND)?;
 
     let client = cluster.connect(FOLLOWER);

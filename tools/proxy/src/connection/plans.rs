@@ -13,8 +13,10 @@ use super::read::Read;
 use super::reads::read_of;
 use crate::upstream::Upstream;
 
+type TypeNames<'w> = SmallVec<[&'w [u8]; 4]>;
+
 /// Parses the words that follow the command's name. Also returns the names of the plan's link types.
-pub(super) fn parse<'w>(words: &[&'w [u8]]) -> Result<(Plan, SmallVec<[&'w [u8]; 4]>), Error> {
+pub(super) fn parse<'w>(words: &[&'w [u8]]) -> Result<(Plan, TypeNames<'w>), Error> {
     let mut link_types = SmallVec::new();
     match Plan::parse(words, &mut ReadParser::for_outline(&mut link_types)) {
         Ok(plan) => Ok((plan, link_types)),

@@ -15,6 +15,7 @@ mod backup_races;
 mod backup_random;
 mod backup_recoveries;
 mod bad_input;
+mod beats;
 mod bench;
 mod blocks;
 mod bootstrap;

@@ -66,6 +66,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "HELLO 3",
     "CLIENT TICKETS",
     "CLIENT ABSENCES",
+    "CLIENT SLACK 3000",
     "CLIENT LOAD 0",
     "CLIENT UNORDERED",
     "AUTH data",

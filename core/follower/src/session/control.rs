@@ -30,6 +30,7 @@ impl Session {
             | Control::Absences
             | Control::Unordered
             | Control::OrderGroup(_)
+            | Control::Slack(_)
             | Control::PinLoad(_)
             | Control::Wrote(..)
             | Control::Quit => _ = reply.status("OK"),
@@ -64,7 +65,7 @@ impl Session {
         }
     }
 
-    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `LOAD`, `WROTE` and `QUIT`. A combination that is not allowed changes nothing.
+    /// Applies `HELLO`, `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `SLACK`, `LOAD`, `WROTE` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
@@ -76,6 +77,7 @@ impl Session {
             Control::Wrote(shard, version) => self.raise_feed_floor(shard, version),
             Control::Unordered => self.orders_writes = false,
             Control::OrderGroup(group) => self.order_group = group,
+            Control::Slack(slack) => self.slack = Some(slack),
             Control::Quit | Control::Caching => self.ended = true,
             _ => {}
         }

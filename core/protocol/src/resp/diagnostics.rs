@@ -22,7 +22,7 @@ pub enum SlowLogRequest {
     Reset,
 }
 
-/// The subcommands of `CLIENT`, apart from `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `LOAD`, `WROTE`, `TRACKING` and `CACHING`.
+/// The subcommands of `CLIENT`, apart from `TICKETS`, `ABSENCES`, `UNORDERED`, `ORDER`, `SLACK`, `LOAD`, `WROTE`, `TRACKING` and `CACHING`.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ClientRequest<'w> {
     /// `CLIENT SETNAME` or `CLIENT SETINFO`.

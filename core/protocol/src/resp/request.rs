@@ -59,6 +59,8 @@ pub enum Control<'w> {
     Unordered,
     /// `CLIENT ORDER`: from now on, writes keep their order only with those that were sent under the same number.
     OrderGroup(u64),
+    /// `CLIENT SLACK`: from now on, a busy follower may leave commands unread for this many microseconds.
+    Slack(u64),
     /// `CLIENT LOAD`: from now on, this is the `LOAD` option of each read that has none.
     PinLoad(u64),
     /// `CLIENT WROTE`: from now on, this shard's feed must have the writes up to this version, as if they were the connection's.
@@ -170,7 +172,7 @@ impl<'w> Request<'w> {
             | Request::Plan
             | Request::Feed(_)
             | Request::Control(
-                Tickets | Absences | Unordered | OrderGroup(_) | PinLoad(_) | LinkTypes | Topology
+                Tickets | Absences | Unordered | OrderGroup(_) | Slack(_) | PinLoad(_) | LinkTypes | Topology
                 | Cluster(_) | Locate(_) | Info,
             ) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
@@ -258,6 +260,7 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         b"ABSENCES" => Ok(Control::Absences),
         b"UNORDERED" => Ok(Control::Unordered),
         b"ORDER" => arguments.number("the number of the group").map(Control::OrderGroup),
+        b"SLACK" => arguments.number("the number of microseconds").map(Control::Slack),
         b"LOAD" => arguments.number("the number of the load").map(Control::PinLoad),
         b"WROTE" => {
             let shard =

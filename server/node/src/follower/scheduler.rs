@@ -6,11 +6,13 @@
 //! the worker's iteration itself, after its own.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use liana_model::Millis;
 use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags};
 
 use super::FollowerNode;
 use super::worker::Worker;
@@ -19,7 +21,7 @@ use crate::slow_steps::SlowStepTimer;
 
 /// An iteration that starts with no more events than this counts as short.
 const FEW_EVENTS: usize = 2;
-const EVENTS_PER_POLL: usize = 1024;
+pub const EVENTS_PER_POLL: usize = 1024;
 
 /// The steps of an iteration, for both the network worker and a plain worker.
 pub trait EventLoop<'a>: Send {
@@ -66,10 +68,10 @@ impl<'a> Scheduler<'a> {
         let mut events = Events::with_capacity(EVENTS_PER_POLL);
         let mailbox = &self.node.mailboxes[number];
         let mut timeout = Duration::ZERO;
-        let mut woke_at = None;
+        let (mut woke_at, mut beat) = (None, None);
         while !self.node.context.is_stopping() {
             let sleeps = !timeout.is_zero() && mailbox.fall_asleep();
-            let polled = poll.poll(&mut events, Some(if sleeps { timeout } else { Duration::ZERO }));
+            let polled = wait(&mut poll, &mut events, if sleeps { timeout } else { Duration::ZERO }, beat);
             mailbox.wake_up();
             match polled {
                 // After the process has been paused, the input that has waited must come in the same iteration as the
@@ -81,7 +83,7 @@ impl<'a> Scheduler<'a> {
                 other => other?,
             }
             woke_at.get_or_insert_with(Instant::now);
-            timeout = self.run_own_iteration(number, &events, poll.registry(), sleeps);
+            (timeout, beat) = self.run_own_iteration(number, &events, poll.registry(), sleeps);
             if let Some(woke_at) = woke_at.take_if(|_| !timeout.is_zero()) {
                 self.node.interrupt_moderation.sleep_after_iteration(woke_at);
             }
@@ -89,14 +91,14 @@ impl<'a> Scheduler<'a> {
         Ok(())
     }
 
-    /// Runs one iteration, and returns how long the thread may then sleep.
+    /// Runs one iteration, and returns how long the thread may then sleep, and when its next beat is.
     fn run_own_iteration(
         &self,
         number: usize,
         events: &Events,
         registry: &Registry,
         has_slept: bool,
-    ) -> Duration {
+    ) -> (Duration, Option<Instant>) {
         let mut scheduled = self.workers[number].lock();
         let _timer = SlowStepTimer::for_reads("an iteration of a follower's worker");
         let own = &mut scheduled.event_loop;
@@ -108,8 +110,9 @@ impl<'a> Scheduler<'a> {
             self.run_or_wake(idle_worker);
         }
         let timeout = own.poll_timeout().min(own.worker().until_tick());
+        let beat = own.worker().next_beat();
         scheduled.wakes_at = clock::after(timeout);
-        timeout
+        (timeout, beat)
     }
 
     /// Runs a sleeping worker's iteration. Wakes its thread if that fails, or if the iteration leaves work that is
@@ -127,6 +130,22 @@ impl<'a> Scheduler<'a> {
         }
         mailbox.notify();
     }
+}
+
+/// Waits for events until the timeout or the beat, whichever is first.
+fn wait(poll: &mut Poll, events: &mut Events, timeout: Duration, beat: Option<Instant>) -> io::Result<()> {
+    let until_beat = beat.map(|beat| beat.saturating_duration_since(Instant::now()));
+    let Some(until_beat) = until_beat.filter(|&until_beat| until_beat < timeout) else {
+        return poll.poll(events, Some(timeout));
+    };
+    // The poll's own timeout is in whole milliseconds, which is too coarse for a beat.
+    let until_beat = until_beat.try_into().expect("it is shorter than a tick");
+    let watched = PollFd::from_borrowed_fd(poll.registry().as_fd(), PollFlags::IN);
+    if rustix::event::poll(&mut [watched], Some(&until_beat))? == 0 {
+        events.clear();
+        return Ok(());
+    }
+    poll.poll(events, Some(Duration::ZERO))
 }
 
 impl<'a> EventLoop<'a> for Worker<'a> {

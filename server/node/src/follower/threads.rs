@@ -21,7 +21,8 @@ pub fn run(context: &NodeContext, ports: Ports, local_acceptor: &LocalAcceptor) 
     local_acceptor.open(node.mailboxes[polls.len() - 1].clone(), context.metrics.clone());
     let network_worker: Box<dyn EventLoop> =
         Box::new(NetworkWorker::new(node, polls[NETWORK_WORKER].registry(), ports)?);
-    let others = (1..polls.len()).map(|number| Box::new(Worker::new(node, number)) as _);
+    let others = (1..polls.len()).map(|number| Ok(Box::new(Worker::new(node, number)?) as _));
+    let others = others.collect::<io::Result<Vec<_>>>()?;
     let scheduler = Scheduler::new(node, std::iter::once(network_worker).chain(others));
     // The first thread to end stops the others.
     let run = &|(number, poll)| {

@@ -44,3 +44,5 @@ pub const BATCHING_PAUSE: Millis = 500;
 
 /// How often the network worker decides whether the load calls for interrupt moderation.
 pub const LOAD_INTERVAL: Millis = 20;
+/// How often a thread chooses the period of its [beats](super::beats).
+pub const BEAT_WINDOW: Millis = 200;

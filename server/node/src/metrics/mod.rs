@@ -44,6 +44,7 @@ pub struct Metrics {
     pub store_reads: IntCounter,
     pub blocking_reads: IntCounter,
     pub client_connections: IntGauge,
+    pub batched_connections: IntGauge,
     pub replicas: IntGauge,
     pub replicas_current: IntGauge,
     pub replicas_primary: IntGauge,
@@ -124,6 +125,7 @@ impl Metrics {
                 "Rows that this leader's workers waited for the store to read, because they had not been prefetched",
             ),
             client_connections: gauge("liana_client_connections", "Open client connections"),
+            batched_connections: gauge("liana_client_connections_batched", "Clients that wait for beats"),
             replicas: gauge("liana_replicas", "Replicas that this leader holds"),
             replicas_current: gauge(
                 "liana_replicas_current",

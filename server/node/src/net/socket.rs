@@ -71,6 +71,12 @@ impl Socket {
         Ok(Socket { raw, tls: tls.map(Box::new) })
     }
 
+    /// Moves the stream to another event loop, which will report whatever is ready. After a failure it may be in neither.
+    pub fn move_between(&mut self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
+        from.deregister(&mut self.raw.stream)?;
+        to.register(&mut self.raw.stream, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
     pub fn handle_event(&mut self, event: &Event) {
         self.raw.hung_up |= event.is_read_closed() || event.is_error();
         self.raw.readable |= event.is_readable() || self.raw.hung_up;

@@ -29,9 +29,11 @@ impl Connection {
             Control::Ping => self.reply(upstream, |reply| _ = reply.status("PONG")),
             Control::Echo(message) => self.reply(upstream, |reply| _ = reply.bulk(message)),
             // A client that accepts tickets also accepts replies that need none, and one that asks for less order accepts more.
-            Control::NoOp | Control::Tickets | Control::Unordered | Control::OrderGroup(_) => {
-                self.reply(upstream, ok)
-            }
+            Control::NoOp
+            | Control::Tickets
+            | Control::Unordered
+            | Control::OrderGroup(_)
+            | Control::Slack(_) => self.reply(upstream, ok),
             Control::Absences
             | Control::PinLoad(_)
             | Control::Wrote(..)

@@ -76,6 +76,13 @@ impl Gathering {
         self.setting.unwrap_or((TICK_PER_FOLLOWER * followers as u32).clamp(SHORTEST_TICK, LONGEST_TICK))
     }
 
+    /// How long a follower may take to look at a read. A reply that comes before the next tick delays no later round, and the
+    /// last quarter is for its misses.
+    #[inline]
+    pub fn slack(&self, followers: usize) -> Duration {
+        if self.is_on() { self.tick(followers) * 3 / 4 } else { Duration::ZERO }
+    }
+
     #[inline]
     pub fn note_read(&mut self, connection: &mut Counted) {
         self.window.reads += 1;

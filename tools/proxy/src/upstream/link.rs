@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
 use liana_client::{Stopwatch, check_region, info_field};
@@ -76,7 +77,7 @@ enum Expected {
     CaughtUp,
     /// A ping, behind which later commands are held.
     Gate,
-    /// The reply to `CLIENT LOAD`, `ORDER` or `WROTE`. A follower of an earlier release may lack the command, and serves without it.
+    /// The reply to `CLIENT LOAD`, `ORDER`, `SLACK` or `WROTE`. A follower of an earlier release may lack the command, and serves without it.
     Setting,
     /// The reply to `MULTI`, or to a command of its block.
     Queued,
@@ -102,6 +103,8 @@ pub struct Link {
     tickets: Tickets,
     pub write_load: WriteLoad,
     pinned_load: Option<u64>,
+    /// What the last `CLIENT SLACK` has said.
+    slack: Option<Duration>,
     /// The connection that the last `CLIENT ORDER` has named.
     last_writer: Option<ConnectionId>,
     /// The commands behind each gate.
@@ -137,6 +140,7 @@ impl Link {
             tickets: Tickets::default(),
             write_load: WriteLoad::default(),
             pinned_load: None,
+            slack: None,
             last_writer: None,
             held: VecDeque::new(),
             lease_asked: Stopwatch::start(),
@@ -244,6 +248,16 @@ impl Link {
         let is_new = self.pinned_load.replace(load) != Some(load);
         if is_new {
             self.send(&[b"CLIENT", b"LOAD", load.to_string().as_bytes()], Expected::Setting);
+        }
+        is_new
+    }
+
+    /// Tells the follower how long it may leave the following reads unread. Returns whether that took a command.
+    #[inline]
+    pub(super) fn allow_slack(&mut self, slack: Duration) -> bool {
+        let is_new = self.slack.replace(slack) != Some(slack);
+        if is_new {
+            self.send(&[b"CLIENT", b"SLACK", slack.as_micros().to_string().as_bytes()], Expected::Setting);
         }
         is_new
     }

@@ -228,6 +228,9 @@ impl Upstream {
             }
             self.held_links.push(id);
         }
+        if link.allow_slack(self.gathering.slack(self.followers.health.len())) {
+            self.followers.health[follower].progress.sent += 1;
+        }
         id
     }
 

@@ -38,6 +38,8 @@ impl Worker<'_> {
     }
 
     pub(super) fn report(&mut self) {
+        let before = std::mem::replace(&mut self.reported_on_beat, self.beats.connections());
+        self.context.metrics.batched_connections.add(self.reported_on_beat as i64 - before as i64);
         let requests = &self.context.metrics.requests;
         requests.reads.add(&std::mem::take(&mut self.latencies));
         requests.add(&std::mem::take(&mut self.thread_state.activity));

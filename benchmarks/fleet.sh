@@ -22,9 +22,9 @@ port=${PORT:-15000}
 . benchmarks/lib/graph.sh
 
 # These rates keep the followers' cores about half busy. Every build gets the same, so that costs can be compared.
-declare -A rate_for_core=([proxy]=9000 [own]=2500 [cluster]=2500)
+declare -A rate_for_core=([proxy]=4500 [own]=2500 [cluster]=2500)
 # Of 32 cores, the followers may have this many. The other programs need the rest to keep them half busy.
-declare -A most_cores=([proxy]=4 [own]=14 [cluster]=14)
+declare -A most_cores=([proxy]=8 [own]=14 [cluster]=14)
 # What one application host has: its renders/s, its processes, and the followers that its proxy sees.
 host_rate=${HOST_RATE:-6000} host_clients=512 fleet_followers=28
 direct_clients=1024

@@ -452,6 +452,46 @@ paths:
                 properties: {length: {type: integer}, oldest_position: &position {type: string, pattern: "^[0-9]+-[0-9]+$"}, latest_position: *position}
         <<: *errors
 
+  /v1/scan/objects/{type}:
+    parameters: [*type]
+    get:
+      operationId: scanObjects
+      summary: Visit every object of a type, a page at a time (OBJ.SCAN)
+      parameters: &scan
+        - {name: cursor, in: query, description: "The last page's `cursor`. Leave it out to begin.", schema: {type: string}}
+        - {name: count, in: query, description: The most items in the page., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: part, in: query, description: "Which of the `parts` to scan, from 0.", schema: {type: integer, minimum: 0, default: 0}}
+        - {name: parts, in: query, description: The number of scans that divide the items among them., schema: {type: integer, minimum: 1, default: 1}}
+      responses:
+        "200":
+          description: &page A page, which may be empty. The scan has ended when `cursor` is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursor, items]
+                properties:
+                  cursor: &cursor {type: [string, "null"]}
+                  items: {type: array, items: {$ref: "#/components/schemas/ScannedObject"}}
+        <<: *errors
+
+  /v1/scan/links/{type}:
+    parameters: [*type]
+    get:
+      operationId: scanLinks
+      summary: Visit every link of a type, a page at a time (LINK.SCAN)
+      parameters: *scan
+      responses:
+        "200":
+          description: *page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursor, items]
+                properties: {cursor: *cursor, items: {type: array, items: {$ref: "#/components/schemas/ScannedLink"}}}
+        <<: *errors
+
   /v1/link-types:
     get:
       operationId: linkTypes
@@ -635,6 +675,8 @@ components:
             required: [id1, version, id2, time]
             properties: {id1: *decimal, version: *decimal, id2: *decimal, time: *decimal, <<: *data}
             oneOf: *oneForm
+    ScannedObject: {type: object, required: [id, version], properties: {id: *decimal, version: *decimal, <<: *data}, oneOf: *oneForm}
+    ScannedLink: {type: object, required: [id1, id2, time], properties: {id1: *decimal, id2: *decimal, time: *decimal, <<: *data}, oneOf: *oneForm}
     Written:
       type: object
       required: [version, token]

@@ -61,6 +61,7 @@ mod reconfigure;
 mod recover;
 mod rust_client;
 mod rust_client_writes;
+mod scans;
 mod seats;
 mod security;
 mod standalone;

@@ -54,6 +54,26 @@ def test_a_list_is_cleared_and_an_object_is_purged(server):
         time.sleep(0.05)
 
 
+def scan(server, path, **options):
+    items, page = [], {"cursor": "0"}
+    while page["cursor"] is not None:
+        page = server("GET", path, cursor=page["cursor"], **options).json()
+        items += page["items"]
+    return items
+
+
+def test_the_objects_and_the_links_of_a_type_are_scanned(server):
+    server("PUT", "/v1/link-types/scanned", {})
+    versions = {}
+    for id in ("950", "951", str(2**63 - 2)):
+        versions[id] = server("PUT", f"/v1/objects/{id}", {"type": "scanned", "data": id}).json()["version"]
+    server("PUT", f"/v1/links/950/scanned/{LARGEST}", {"time": "5", "data_base64": "/w=="})
+    found = [it for part in (0, 1) for it in scan(server, "/v1/scan/objects/scanned", count=1, part=part, parts=2)]
+    assert sorted(found, key=str) == [{"id": id, "version": versions[id], "data": id} for id in sorted(versions)]
+    assert scan(server, "/v1/scan/links/scanned") == [{"id1": "950", "id2": LARGEST, "time": "5", "data_base64": "/w=="}]
+    assert server("GET", "/v1/scan/links/scanned", cursor="junk").json()["code"] == "ERR"
+
+
 def test_a_block_is_saved_whole_or_not_at_all(server):
     post = server("POST", "/v1/ids").json()["id"]
     writes = [

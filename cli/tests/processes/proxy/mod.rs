@@ -6,6 +6,7 @@ mod feed;
 mod limits;
 mod plans;
 mod reads;
+mod scans;
 mod socket;
 mod writes;
 

@@ -207,9 +207,9 @@ impl Overload {
         self.is_shedding(now) && self.is_below_threshold(priority, load, now)
     }
 
-    /// A consumer of the change feed loses nothing by waiting, so its reads have the lowest priority. They are refused
+    /// A scan or a consumer of the change feed loses nothing by waiting, so their reads have the lowest priority. They are refused
     /// whenever the thread sheds other reads, unless it sheds only those of connections that ask for too much.
-    pub fn refuses_feed_read(&self, now: Now) -> bool {
+    pub fn refuses_background_read(&self, now: Now) -> bool {
         self.is_shedding(now) && (self.with_priority.is_above(0) || self.without_priority.is_above(0))
     }
 

@@ -71,11 +71,11 @@ fn the_change_feed_is_shed_as_soon_as_any_other_read_is_and_is_served_again_afte
     for names_priorities in [false, true] {
         let (overload, now) = waiting_for_leaders();
         let mut follower = Follower { overload, now, names_priorities, ..Follower::default() };
-        assert!(!follower.overload.refuses_feed_read(now), "no read has been refused yet");
+        assert!(!follower.overload.refuses_background_read(now), "no read has been refused yet");
         assert!(follower.overload.refuses_miss(names_priorities.then_some(0), &follower.loads[0], now));
-        assert!(follower.overload.refuses_feed_read(now));
+        assert!(follower.overload.refuses_background_read(now));
         follower.offer(10, 2 * QUIET_PERIOD);
-        assert!(!follower.overload.refuses_feed_read(follower.now));
+        assert!(!follower.overload.refuses_background_read(follower.now));
     }
 }
 

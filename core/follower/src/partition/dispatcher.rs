@@ -78,6 +78,7 @@ impl Dispatcher {
             }
             ConnectionEvent::Message(
                 message @ (Message::Scanned { request, .. }
+                | Message::TypeScanned { request, .. }
                 | Message::FeedPage { request, .. }
                 | Message::StampedFeedPage { request, .. }
                 | Message::FeedRows { request, .. }

@@ -17,7 +17,7 @@ pub(crate) fn begin(client: ClientId, arrived_at: Millis, context: &mut Partitio
     let shard = context.shared.schema().topology.catalog_shard();
     let mut read = ReadJob::new(client, Protocol::Resp2, shard, Key::CATALOG, arrived_at);
     read.demand.required.floor = RequiredFreshness::FRESH;
-    read.catalog_check = Some(request);
+    read.for_request = Some(request);
     context.jobs.push(PartitionJob(JobKind::Read(read)));
     request
 }

@@ -103,6 +103,8 @@ impl ReadJob {
     pub fn fail(&self, error: &Error, context: &mut PartitionContext) {
         if self.key == Key::CATALOG {
             self.report_catalog(Err(error.clone()), context);
+        } else if let Some(request) = self.for_request {
+            context.jobs.push(PartitionJob(JobKind::ScanRefused(request, error.clone().into())));
         }
         context.hit_counts.misses += self.parts.len() as u64;
         for (reply_id, _) in &self.parts {
@@ -152,7 +154,7 @@ impl ReadJob {
 
     /// Tells whoever asked for a refresh of the catalog, a session or a partition, that it has ended.
     fn report_catalog(&self, state: Result<&[u8], Error>, context: &mut PartitionContext) {
-        let Some(request) = self.catalog_check else {
+        let Some(request) = self.for_request else {
             return context.answer(self.client, AnswerContent::Catalog(state.map(drop)));
         };
         let catalog = state.ok().map(|state| Catalog::decode(state).into());
@@ -166,7 +168,7 @@ impl ReadJob {
         let waits = self.waits.until(context.now.since(self.arrived_at));
         context.activity.read(self.parts.len(), &waits, result.err());
         let node = context.source(self.shard).node();
-        if self.catalog_check.is_none() {
+        if self.for_request.is_none() {
             context.trace_last_answer(Trace { waits, id: Some(self.key.id), shard: Some(self.shard), node });
         }
     }

@@ -20,7 +20,7 @@ use crate::shared::Gauge;
 use crate::timeouts::READ_TIMEOUT;
 
 /// With this many pages unanswered in all partitions, further scans are shed.
-const MAX_SCANS: usize = 64;
+pub(super) const MAX_SCANS: usize = 64;
 
 #[derive(Default)]
 pub struct Scans {
@@ -110,7 +110,7 @@ fn unknown_type() -> Error {
     Code::Unavailable.because("this follower has not yet heard of a link type")
 }
 
-fn busy() -> Error {
+pub(super) fn busy() -> Error {
     Code::Overloaded.because("too many pages are being read; try again later")
 }
 

@@ -45,7 +45,7 @@ impl Session {
         }
         // A reply that has been reserved cannot be filled before its command has been accounted for.
         let is_late = is_late(self.sent_at, thread);
-        if is_late || thread.overload.refuses_feed_read(thread.now) {
+        if is_late || thread.overload.refuses_background_read(thread.now) {
             thread.activity.read_feed(Err(Code::Overloaded));
             self.reply().error(&if is_late { waited_too_long() } else { too_busy() });
             return true;

@@ -50,6 +50,7 @@ mod read_ahead;
 mod reads;
 mod reply_buffer;
 mod sampler;
+mod scans;
 mod state;
 #[cfg(test)]
 mod tests;

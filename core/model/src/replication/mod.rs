@@ -25,6 +25,7 @@ pub mod seal;
 pub mod subscriptions;
 pub mod token;
 pub mod token_keys;
+pub mod type_scan;
 
 mod operation;
 mod outbox;

@@ -52,6 +52,8 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Fetch { .. } | Query { .. } | Hedge(_) | ClosedQuery { .. } | ReadFeed { .. } => Ok(()),
         // A scan needs a read view, which only an admin can open.
         Scan { .. } => Ok(()),
+        ScanType { .. } => Ok(()),
+        TypeScanned { .. } => Err(Forbidden::LeadersOnly),
         // A leader takes these only as a hint that it should ask the other leaders, if the cluster has keys.
         Epoch(_) | ConfigVersion(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),

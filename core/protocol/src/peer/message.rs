@@ -11,7 +11,7 @@
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra`, `FollowerAnswer` | `Seals`, `FurthestSeen`, `FollowerQuestion` |
-//! | Scans | `Scan` | `Scanned` |
+//! | Scans | `Scan`, `ScanType` | `Scanned`, `TypeScanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd`, `FeedRows` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `FollowerQuestion`, `FollowerAnswer`, `Relay`, `DeliveryWatch`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
@@ -31,6 +31,7 @@ use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::token_keys::TokenKey;
+use liana_model::type_scan::{TypePage, TypeScan};
 use liana_model::{Key, Millis, NodeId, RegionId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -381,6 +382,22 @@ pub enum Message {
     DetailedSurveyAnswer(Box<SurveyAnswer>, super::SurveyDetails),
     /// Takes the place of `Epoch` for a cluster config that names its history, which takes [`Format::EXACT`].
     ConfigVersion(ConfigVersion),
+    /// A follower asks its source for one page of `OBJ.SCAN` or `LINK.SCAN`.
+    ScanType {
+        /// The follower's number for the request.
+        request: u64,
+        /// What to read.
+        scan: Box<TypeScan>,
+        /// The follower's position, which the replica must have passed through.
+        from: ShardPosition,
+    },
+    /// The reply to a `ScanType`.
+    TypeScanned {
+        /// The follower's number for the request.
+        request: u64,
+        /// The page, or why there is none.
+        page: Result<TypePage, ScanError>,
+    },
 }
 
 impl From<SurveyAnswer> for Message {
@@ -431,6 +448,7 @@ impl Message {
             Message::Group {
                 message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
             } => Format::EXACT,
+            Message::ScanType { .. } | Message::TypeScanned { .. } => Format::EXACT,
             _ => Format::STRICT,
         }
     }

@@ -25,6 +25,9 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
         Message::Query { queries, .. } => are_valid_queries(queries),
         Message::ClosedQuery { hedge, .. } => are_valid_queries(&hedge.queries),
         Message::Hedge(hedge) => are_valid_queries(&hedge.queries),
+        Message::ScanType { scan, .. } => {
+            scan.shard < topology.catalog_shard() && scan.from.id <= MAX_NUMBER + 1
+        }
         Message::Subscribe { shard, subscriptions, .. } => {
             subscriptions.is_valid(|slot| is_slot_of(slot, *shard, topology))
         }

@@ -87,6 +87,8 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.clear", 3, WRITE, 1),
     command("link.define", 2, WRITE, 1),
     command("link.types", 1, READ, 0),
+    command("obj.scan", 3, READ, 1),
+    command("link.scan", 3, READ, 1),
     command("locate", 2, READ, 1),
     command("session.merge", 2, READ, 0),
     command("xread", 4, READ, 0),

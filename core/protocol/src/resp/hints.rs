@@ -23,7 +23,7 @@ fn alternative_to(keyword: &[u8]) -> Option<&'static str> {
             "follow changes with XREAD BLOCK on the streams changes:0, changes:1 and so on, or with `liana changes`"
         }
         b"SCAN" | b"KEYS" | b"RANDOMKEY" | b"DBSIZE" => {
-            "Liana does not list its ids; `liana export` writes out the graph"
+            "list the items of a type with OBJ.SCAN or LINK.SCAN, or with `liana export`"
         }
         b"GET" | b"HGET" | b"HGETALL" | b"EXISTS" => "read an object with OBJ.GET id",
         b"MGET" => "read many items at once with READ",

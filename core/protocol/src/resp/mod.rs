@@ -33,6 +33,7 @@ mod read_parser;
 mod reply;
 mod reply_reader;
 mod request;
+mod type_scan;
 mod write;
 
 pub use access::{Access, Login, MAX_LOGIN_DELAY, Password, User, Users, failed_login_delay, no_auth};
@@ -55,5 +56,6 @@ pub use read_parser::ReadParser;
 pub use reply::{Protocol, Reply};
 pub use reply_reader::{Parsed, ReplyReader, Unreadable};
 pub use request::{Control, NO_CLIENT_CACHING, Request};
+pub use type_scan::{ScanCursor, TypeScanRequest};
 pub(crate) use write::{MAX_PATCH, check_keep, check_retype};
 pub use write::{ObjectPlacement, WriteRequest};

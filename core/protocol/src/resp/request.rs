@@ -15,6 +15,7 @@ use super::error::{Code, ParseError, invalid};
 use super::feed::{self, FeedRequest};
 use super::read::{ReadKind, ReadRequest};
 use super::reply::Protocol;
+use super::type_scan::{self, TypeScanRequest};
 use super::write::{self, WriteRequest};
 
 /// The reason for refusing a client that would cache replies.
@@ -32,6 +33,8 @@ pub enum Request<'w> {
     Write(Box<WriteRequest>),
     /// `SHARD.SCAN` or `SHARD.CHANGES`, which a leader answers.
     Scan(Box<ScanRequest>),
+    /// `OBJ.SCAN` or `LINK.SCAN`, which leaders answer.
+    TypeScan(Box<TypeScanRequest>),
     /// A read of the change feed, which leaders answer.
     Feed(Box<FeedRequest>),
     /// Any other command.
@@ -138,6 +141,9 @@ impl<'w> Request<'w> {
         if keyword.as_bytes() == b"SHARD.CHANGES" {
             return admin::changes(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
         }
+        if let Some(request) = type_scan::parse(keyword.as_bytes(), &mut arguments)? {
+            return Ok(Request::TypeScan(Box::new(request)));
+        }
         if let Some(request) = feed::parse(keyword.as_bytes(), &mut arguments)? {
             return Ok(Request::Feed(Box::new(request)));
         }
@@ -158,7 +164,7 @@ impl<'w> Request<'w> {
             ) => true,
             Request::Control(Client(_) | SlowLog(_)) => true,
             // These commands may have to pause, for the catalog or for the connection's earlier writes.
-            Request::Control(LinkTypes) | Request::Feed(_) => !has_tickets,
+            Request::Control(LinkTypes) | Request::Feed(_) | Request::TypeScan(_) => !has_tickets,
             _ => false,
         }
     }
@@ -171,6 +177,7 @@ impl<'w> Request<'w> {
             Request::Read
             | Request::Plan
             | Request::Feed(_)
+            | Request::TypeScan(_)
             | Request::Control(
                 Tickets | Absences | Unordered | OrderGroup(_) | Slack(_) | PinLoad(_) | LinkTypes | Topology
                 | Cluster(_) | Locate(_) | Info,

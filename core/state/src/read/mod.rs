@@ -1,6 +1,6 @@
 //! Reads the graph from a view of the engine, on any thread, while the store goes on writing.
 //!
-//! [`items`] serves cache misses, [`scan`] serves backups and checks, [`feed`] serves `XREAD`, and [`purges`] finds
+//! [`items`] serves cache misses, [`scan`] serves backups and checks, [`type_scan`] serves clients' scans, [`feed`] serves `XREAD`, and [`purges`] finds
 //! the links that a purge must delete. [`crate::lists`] explains the rows of a list.
 
 mod expiry;
@@ -8,6 +8,7 @@ mod feed;
 mod items;
 mod purges;
 mod scan;
+mod type_scan;
 
 pub use self::feed::FeedView;
 pub use self::items::{Reader, StoredItem, states_from_memory};

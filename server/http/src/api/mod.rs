@@ -12,6 +12,7 @@ mod links;
 mod objects;
 mod output;
 mod plan;
+mod scans;
 mod values;
 
 use std::sync::{Arc, LazyLock};
@@ -58,6 +59,8 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/plan", post(plan::run))
         .route("/v1/write", post(block::write))
         .route("/v1/ids", post(objects::new_id))
+        .route("/v1/scan/objects/{type}", get(scans::objects))
+        .route("/v1/scan/links/{type}", get(scans::links))
         .route("/v1/changes", get(feed::shards))
         .route("/v1/changes/read", post(feed::read))
         .route("/v1/changes/{shard}", get(feed::range))

@@ -61,6 +61,7 @@ mod replays;
 mod restarts;
 mod restored_disks;
 mod resumed_primaries;
+mod scans;
 mod seats;
 mod second_copy;
 mod serial_syncs;

@@ -80,6 +80,9 @@ impl PartitionState {
                 &mut self.context,
             ),
             Message::FeedRows { request, page } => self.scans.rows_arrived(request, page, &mut self.context),
+            Message::TypeScanned { request, page } => {
+                self.type_scans.scanned(request, page, &mut self.context)
+            }
             Message::Scanned { request, page } => self.scans.scanned(request, page, &mut self.context),
             _ => {}
         }

@@ -28,7 +28,7 @@ use crate::monitoring::{Activity, Status};
 use crate::overload::MissWait;
 use crate::partition::Input;
 use crate::partition::report::status_of_shards;
-use crate::reads::{DeepPipelines, FreshnessQueue, Misses, RecentFloors, Scans};
+use crate::reads::{DeepPipelines, FreshnessQueue, Misses, RecentFloors, Scans, TypeScans};
 use crate::shared::{Gauge, PartitionView, Shared, Usage};
 use crate::subscriptions::Unsubscriber;
 use crate::timeouts::READ_TIMEOUT;
@@ -58,6 +58,7 @@ pub struct PartitionState {
     fills: Vec<Fill>,
     writes: Writes,
     scans: Scans,
+    type_scans: TypeScans,
     feed_reads: FeedReads,
     unsubscriber: Unsubscriber,
     /// This partition owns the catalog's shard, and must fetch the catalog: it has no copy yet, or may have
@@ -106,6 +107,7 @@ impl PartitionState {
             fills: Vec::new(),
             writes,
             scans: Scans::default(),
+            type_scans: TypeScans::default(),
             feed_reads: FeedReads::default(),
             unsubscriber: Unsubscriber::new(view.unsubscribe_policy, &view.topology, view.me),
             needs_catalog,
@@ -152,6 +154,10 @@ impl PartitionState {
             JobKind::Scan(scan) => {
                 self.context.need_stream(scan.request.shard());
                 self.scans.submit(*scan, &mut self.context)
+            }
+            JobKind::TypeScan(scan) => self.type_scans.submit(scan, &mut self.context),
+            JobKind::ScanRefused(request, error) => {
+                self.type_scans.refused(request, &error, &mut self.context)
             }
             JobKind::Feed(feed) => self.feed_reads.submit(*feed, &mut self.context),
             JobKind::Activate(shard) => self.context.need_stream(shard),
@@ -219,6 +225,7 @@ impl PartitionState {
         self.misses.tick(is_given_up, view, &mut self.context, now);
         self.writes.tick(view, &mut self.context, now);
         self.scans.tick(&mut self.context, now);
+        self.type_scans.tick(&mut self.context);
         self.feed_reads.tick(&mut self.context);
     }
 
@@ -275,7 +282,7 @@ impl PartitionState {
             (Gauge::Misses, self.misses.len()),
             (Gauge::Deferred, self.misses.deferred()),
             (Gauge::Queued, self.queued()),
-            (Gauge::Scans, self.scans.len()),
+            (Gauge::Scans, self.scans.len() + self.type_scans.len()),
         ];
         let wait = self.miss_wait.get(self.context.now);
         let waits =

@@ -44,6 +44,13 @@ impl PartitionState {
         }
         let witnesses = Witnesses::judge(&read.witnesses, |entry| self.context.shared.fate_of(entry));
         match gate::may_read(&read.demand, &facts, witnesses) {
+            verdict @ (Ok(())
+            | Err(Denial::Wait(Wait::NewerState | Wait::Source | Wait::Stream | Wait::Load)))
+                if read.for_scan().is_some() =>
+            {
+                let request = read.for_scan().expect("the guard has checked it");
+                self.type_scans.judged(request, verdict.is_ok(), view, &mut self.context)
+            }
             Ok(()) | Err(Denial::Wait(Wait::NewerState | Wait::Source)) => self.look_for(read, false, view),
             Err(Denial::Wait(Wait::Stream | Wait::Load)) => self.look_for(read, true, view),
             Err(Denial::Wait(Wait::Watermark)) => self.await_watermark(read, view),

@@ -1,0 +1,209 @@
+//! Carries out `OBJ.SCAN` and `LINK.SCAN`, which bypass the cache. Each page takes two steps:
+//!
+//! 1. A read without parts takes the shard through [the gate](crate::gate). A scan enters a shard with `FRESH`. Its cursor then
+//!    keeps the watermark as a floor, so the shard's further pages cross no region, whichever follower serves them.
+//! 2. The source reads the page, at that position or a later one.
+//!
+//! A command goes on to further pages and shards while it has room and time.
+
+use std::collections::BTreeMap;
+
+use liana_model::scan::ScanError;
+use liana_model::type_scan::{ScannedItem, TypePage, TypeScan};
+use liana_model::{Key, Millis, NodeId, ShardId};
+use liana_protocol::peer::Message;
+use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanCursor, TypeScanRequest};
+
+use super::scans::{MAX_SCANS, busy};
+use crate::context::PartitionContext;
+use crate::gate::{RequiredFreshness, Summary};
+use crate::job::{AnswerContent, ClientId, JobKind, PartitionJob, ReadJob, ReplyId, error_reply};
+use crate::shared::{Gauge, PartitionView};
+use crate::timeouts::{READ_TIMEOUT, SCAN_GOES_ON_FOR, TICK};
+
+/// A command takes no further page once its items have this much data.
+const REPLY_BYTES: usize = 512 << 10;
+
+/// One command, whose cursor moves on as its pages arrive.
+pub(crate) struct TypeScanJob {
+    pub client: ClientId,
+    pub protocol: Protocol,
+    pub reply_id: ReplyId,
+    pub request: TypeScanRequest,
+    pub arrived_at: Millis,
+    /// The last bulk load that the connection has been shown, or that these pages show.
+    pub load: u64,
+    /// `None` until the first page has come.
+    pub items: Option<Vec<ScannedItem>>,
+}
+
+#[derive(Default)]
+pub struct TypeScans {
+    /// By the number of the request that each awaits.
+    waiting: BTreeMap<u64, (Box<TypeScanJob>, Step)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    AtGate,
+    /// The request shares the fate of the stream that was opened at that time.
+    Sent(NodeId, Millis),
+    /// It starts again on the next tick.
+    TurnedAway {
+        was_busy: bool,
+    },
+}
+
+impl TypeScanJob {
+    pub fn shard(&self) -> ShardId {
+        self.request.cursor.expect("a scan that has ended is answered").shard
+    }
+
+    fn cursor(&mut self) -> &mut ScanCursor {
+        self.request.cursor.as_mut().expect("a scan that has ended is answered")
+    }
+
+    fn room(&self) -> usize {
+        self.request.count.saturating_sub(self.items.as_ref().map_or(0, Vec::len))
+    }
+
+    fn deadline(&self) -> Millis {
+        self.arrived_at + if self.items.is_some() { SCAN_GOES_ON_FOR } else { READ_TIMEOUT }
+    }
+
+    /// A command that has made progress answers with that, and its next call meets the error.
+    fn fail(&self, error: &Error, context: &mut PartitionContext) {
+        match self.items {
+            Some(_) => self.answer(context),
+            None => {
+                context.answer(self.client, AnswerContent::Read(self.reply_id, error_reply(error).into()))
+            }
+        }
+    }
+
+    fn answer(&self, context: &mut PartitionContext) {
+        let mut bytes = Vec::new();
+        self.request.reply(self.items.as_deref().unwrap_or_default(), Reply::new(&mut bytes, self.protocol));
+        context.answer_query(self.client, self.reply_id, bytes.into(), Summary { load: Some(self.load) });
+    }
+}
+
+impl TypeScans {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn submit(&mut self, job: Box<TypeScanJob>, context: &mut PartitionContext) {
+        if self.len() + context.usage.others(Gauge::Scans) >= MAX_SCANS {
+            return job.fail(&busy(), context);
+        }
+        self.ask_gate(job, context);
+    }
+
+    fn ask_gate(&mut self, mut job: Box<TypeScanJob>, context: &mut PartitionContext) {
+        let request = context.next_request();
+        let mut read = ReadJob::new(job.client, job.protocol, job.shard(), Key::object(0), job.arrived_at);
+        read.demand.required.floor = floor_of(job.cursor());
+        read.demand.shown_load = job.load;
+        read.for_request = Some(request);
+        context.jobs.push(PartitionJob(JobKind::Read(read)));
+        self.waiting.insert(request, (job, Step::AtGate));
+    }
+
+    /// The gate has found the shard fit for the scan, or else held for now.
+    pub fn judged(
+        &mut self,
+        request: u64,
+        is_fit: bool,
+        view: &PartitionView,
+        context: &mut PartitionContext,
+    ) {
+        let Some((job, step)) = self.waiting.get_mut(&request) else { return };
+        *step = Step::TurnedAway { was_busy: false };
+        let (shard, source) = (job.shard(), context.source(job.shard()));
+        let Some(node) = source.node().filter(|_| is_fit) else { return };
+        if job.cursor().floor == 0 {
+            job.cursor().floor = view.watermark(shard).version;
+        }
+        job.load = job.load.max(view.shard(shard).bulk_load);
+        let scan = TypeScan {
+            shard,
+            kind: job.request.kind.clone(),
+            from: job.cursor().position,
+            limit: job.room(),
+        };
+        let (sent, from) = (Step::Sent(node, source.opened_at()), source.position());
+        if context.connections.send(node, &Message::ScanType { request, scan: scan.into(), from }) {
+            *step = sent;
+        }
+    }
+
+    pub fn refused(&mut self, request: u64, error: &Error, context: &mut PartitionContext) {
+        if let Some((job, _)) = self.waiting.remove(&request) {
+            job.fail(error, context);
+        }
+    }
+
+    pub fn scanned(
+        &mut self,
+        request: u64,
+        page: Result<TypePage, ScanError>,
+        context: &mut PartitionContext,
+    ) {
+        let Some((mut job, _)) = self.waiting.remove(&request) else { return };
+        let TypePage { items, next } = match page {
+            Ok(page) => page,
+            Err(reason) => {
+                self.waiting.insert(request, (job, Step::TurnedAway { was_busy: reason == ScanError::Busy }));
+                return;
+            }
+        };
+        match next {
+            Some(position) => job.cursor().position = position,
+            None => job.request.cursor = job.request.after(job.shard()),
+        }
+        let found = job.items.get_or_insert_default();
+        found.extend(items);
+        let has_room =
+            found.iter().map(|item| item.data().len()).sum::<usize>() < REPLY_BYTES && job.room() > 0;
+        if job.request.cursor.is_some() && has_room && context.now.steady < job.deadline() {
+            context.jobs.push(PartitionJob(JobKind::TypeScan(job)));
+        } else {
+            job.answer(context);
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut PartitionContext) {
+        for (request, (job, step)) in std::mem::take(&mut self.waiting) {
+            let source = context.source(job.shard());
+            let is_awaited = step == Step::AtGate
+                || source.node().is_some_and(|node| step == Step::Sent(node, source.opened_at()));
+            // The gate's own refusal names the cause, and is due at the same time.
+            let grace = if step == Step::AtGate && job.items.is_none() { 2 * TICK } else { 0 };
+            if job.deadline() + grace <= context.now.steady {
+                job.fail(&timeout(job.shard(), step), context);
+            } else if is_awaited {
+                self.waiting.insert(request, (job, step));
+            } else {
+                self.ask_gate(job, context);
+            }
+        }
+    }
+}
+
+fn floor_of(cursor: &ScanCursor) -> u64 {
+    fail::fail_point!("scan-starts-stale", |_| cursor.floor);
+    if cursor.floor == 0 {
+        return RequiredFreshness::FRESH;
+    }
+    fail::fail_point!("scan-forgets-floor", |_| 0);
+    cursor.floor
+}
+
+fn timeout(shard: ShardId, step: Step) -> Error {
+    match step {
+        Step::TurnedAway { was_busy: true } => busy(),
+        _ => Code::Unavailable
+            .because(format!("no copy of shard {shard} has answered in time; try again with this cursor")),
+    }
+}

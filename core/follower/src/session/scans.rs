@@ -1,0 +1,36 @@
+//! Admits a connection's scans.
+
+use liana_protocol::resp::{ScanRequest, TypeScanRequest};
+
+use super::reads::too_busy;
+use super::state::Session;
+use super::thread_state::ThreadState;
+use crate::job::{JobKind, PartitionJob, ScanJob};
+use crate::reads::TypeScanJob;
+use crate::timeouts::READ_TIMEOUT;
+
+impl Session {
+    pub(super) fn scan(&mut self, request: ScanRequest, thread: &mut ThreadState) {
+        let reply_id = self.output.reserve();
+        let deadline = self.sent_at + READ_TIMEOUT;
+        let job = ScanJob { client: self.client, protocol: self.protocol, reply_id, request, deadline };
+        thread.jobs.push(PartitionJob(JobKind::Scan(Box::new(job))));
+    }
+
+    /// Returns false if the session must pause for the connection's own writes, which the scan must show.
+    pub(super) fn scan_type(&mut self, request: TypeScanRequest, thread: &mut ThreadState) -> bool {
+        if request.cursor.is_none() {
+            request.reply(&[], self.reply());
+        } else if thread.overload.refuses_background_read(thread.now) {
+            self.reply().error(&too_busy());
+        } else if !self.own_writes.is_empty() {
+            return false;
+        } else {
+            let (client, protocol, reply_id) = (self.client, self.protocol, self.output.reserve());
+            let (arrived_at, load) = (self.sent_at, self.bulk_loads.shown);
+            let job = TypeScanJob { client, protocol, reply_id, request, arrived_at, load, items: None };
+            thread.jobs.push(PartitionJob(JobKind::TypeScan(Box::new(job))));
+        }
+        true
+    }
+}

@@ -1,0 +1,205 @@
+//! `OBJ.SCAN` and `LINK.SCAN` show each lasting item once, and no state from before the scan.
+
+use std::collections::BTreeMap;
+
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
+use liana_model::{Id, NodeId};
+use liana_sim::clients::{LIKES, Reply, TAG};
+use liana_sim::{Checked, Cluster, MS, Random, SECOND};
+
+use crate::fixtures::*;
+
+/// An object's id and 0, or a link's two ids.
+type Item = (Id, Id);
+
+struct Scan {
+    words: String,
+    cursor: Option<String>,
+    /// The number in each item's data.
+    found: BTreeMap<Item, u64>,
+}
+
+impl Scan {
+    fn new(words: &str) -> Scan {
+        Scan { words: words.into(), cursor: Some("0".into()), found: BTreeMap::new() }
+    }
+
+    /// Asks for one more page, and returns its error's code.
+    fn step(&mut self, cluster: &mut Cluster, follower: NodeId) -> Checked<Option<String>> {
+        let reply = ask(cluster, follower, &self.words.replace('?', self.cursor.as_ref().unwrap()))?;
+        let [cursor, items] = reply.parts() else { return Ok(reply.code().map(str::to_owned)) };
+        self.cursor = text(cursor);
+        for fields in items.parts() {
+            let (item, data) = match *fields.parts() {
+                [Reply::Integer(id), _, ref data] => ((id, 0), data),
+                [Reply::Integer(id1), Reply::Integer(id2), _, ref data] => ((id1, id2), data),
+                _ => panic!("{fields:?}"),
+            };
+            let earlier = self.found.insert(item, text(data).unwrap().parse().unwrap());
+            assert_eq!(earlier, None, "{item:?} came twice");
+        }
+        Ok(None)
+    }
+
+    fn finish(mut self, cluster: &mut Cluster, follower: NodeId) -> Checked<BTreeMap<Item, u64>> {
+        while self.cursor.is_some() {
+            assert_eq!(self.step(cluster, follower)?, None);
+        }
+        Ok(self.found)
+    }
+}
+
+fn ask(cluster: &mut Cluster, follower: NodeId, command: &str) -> Checked<Reply> {
+    let words: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+    cluster
+        .call(follower, |cluster, client| cluster.clients.admin_command(client, &words, &mut cluster.world))
+}
+
+fn text(reply: &Reply) -> Option<String> {
+    if let Reply::Bulk(bytes) = reply { Some(String::from_utf8_lossy(bytes).into()) } else { None }
+}
+
+fn link((id1, id2): Item, time: u64, number: u64) -> BlockWrite {
+    BlockWrite::Link {
+        id1,
+        kind: TAG,
+        id2,
+        edit: LinkEdit::Add { time: Some(time), data: number.to_string().into() },
+    }
+}
+
+/// Each id has a post or a photo, and a list of another type. Some have a short list of tags, and one a long one.
+fn fill(cluster: &mut Cluster, random: &mut Random) -> Checked<[BTreeMap<Item, u64>; 2]> {
+    let (mut writes, mut posts, mut tags) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    for id in 1..40 {
+        let kind = if id % 4 == 0 { "photo" } else { "post" };
+        let edit = ObjectEdit::Put { kind: kind.into(), data: id.to_string().into(), keep_type: false };
+        writes.push(BlockWrite::Object { id, if_version: None, edit });
+        posts.extend((kind == "post").then_some(((id, 0), id)));
+        let edit = LinkEdit::Add { time: Some(1), data: id.to_string().into() };
+        writes.push(BlockWrite::Link { id1: id, kind: LIKES, id2: 100, edit });
+        for id2 in 0..if id == 7 { 300 } else { id % 9 } {
+            writes.push(link((id, id2), random.in_range(0..1000), 100));
+            tags.insert((id, id2), 100);
+        }
+    }
+    save(cluster, HOME.follower, Operation::Block(Block(writes)))?;
+    Ok([posts, tags])
+}
+
+#[test]
+fn every_lasting_item_comes_once_whatever_is_written_and_whichever_node_fails() -> Checked {
+    for seed in 0..6 {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let mut random = Random::new(seed);
+        let before = fill(&mut cluster, &mut random)?;
+        cluster.clients.allow_failures();
+        let mut scans = ["OBJ.SCAN post ? COUNT 1", "LINK.SCAN tag ? COUNT 5"].map(Scan::new);
+        let mut number = 1000;
+        while scans.iter().any(|scan| scan.cursor.is_some()) {
+            let region = random.pick(&[HOME, NEAR, FAR]);
+            match random.in_range(0..24) {
+                0 => cluster.world.kill(region.leader),
+                1 => cluster.world.isolate(&region.nodes()),
+                2 => cluster.world.break_all_connections(region.follower),
+                3..9 => cluster.world.heal()?,
+                _ => {}
+            }
+            for (items, is_links) in before.iter().zip([false, true]) {
+                let item = random.pick(&Vec::from_iter(items.keys().copied()));
+                number += 1;
+                let write = if is_links {
+                    link(item, random.in_range(0..1000), number).to_operation()
+                } else {
+                    put(item.0, number)
+                };
+                cluster.write(region.follower, write)?;
+            }
+            for scan in scans.iter_mut().filter(|scan| scan.cursor.is_some()) {
+                let error = scan.step(&mut cluster, random.pick(&[HOME, NEAR, FAR]).follower)?;
+                assert!(matches!(error.as_deref(), None | Some("UNAVAILABLE" | "OVERLOADED")), "{error:?}");
+            }
+        }
+        for (scan, before) in scans.iter().zip(&before) {
+            assert!(scan.found.keys().eq(before.keys()), "seed {seed}: {}", scan.words);
+            assert!(scan.found.values().any(|&number| number > 1000), "no write has raced the scan");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_parts_of_a_scan_divide_its_items() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let [_, tags] = fill(&mut cluster, &mut Random::new(0))?;
+    for parts in [1, 2, 50] {
+        let mut found = Vec::new();
+        for part in 0..parts {
+            found.extend(
+                Scan::new(&format!("LINK.SCAN tag ? PART {part} {parts}"))
+                    .finish(&mut cluster, FAR.follower)?,
+            );
+        }
+        found.sort_unstable();
+        assert_eq!(found, Vec::from_iter(tags.clone()));
+    }
+    Ok(())
+}
+
+/// Returns a cluster in which [`FAR`] has heard nothing of the second post on [`SHARD`], and that post's id.
+fn with_a_lagging_region() -> Checked<(Cluster, Id)> {
+    let (mut cluster, first) = start_cluster(three_regions())?;
+    save(&mut cluster, FAR.follower, put(first, 1))?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&FAR.nodes());
+    let second = cluster.ids_on(SHARD).nth(1).unwrap();
+    save(&mut cluster, HOME.follower, put(second, 2))?;
+    Ok((cluster, second))
+}
+
+fn check_that_it_waits_for_the_region(mut scan: Scan, mut cluster: Cluster, id: Id) -> Checked {
+    assert_eq!(scan.step(&mut cluster, FAR.follower)?.as_deref(), Some("UNAVAILABLE"));
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(scan.finish(&mut cluster, FAR.follower)?[&(id, 0)], 2);
+    Ok(())
+}
+
+#[test]
+fn a_scan_does_not_start_on_a_copy_that_lacks_an_acknowledged_write() -> Checked {
+    let (cluster, id) = with_a_lagging_region()?;
+    check_that_it_waits_for_the_region(Scan::new("OBJ.SCAN post ?"), cluster, id)
+}
+
+#[test]
+fn a_cursor_does_not_go_on_at_a_copy_that_lacks_a_write_from_before_the_scan() -> Checked {
+    let (mut cluster, id) = with_a_lagging_region()?;
+    let mut scan = Scan::new("OBJ.SCAN post ? COUNT 1");
+    assert_eq!(scan.step(&mut cluster, HOME.follower)?, None);
+    assert_eq!(scan.found.len(), 1);
+    check_that_it_waits_for_the_region(scan, cluster, id)
+}
+
+#[test]
+fn a_shards_further_pages_need_no_other_region() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    for id in cluster.ids_on(SHARD).take(3) {
+        save(&mut cluster, HOME.follower, put(id, id))?;
+    }
+    let mut scan = Scan::new("OBJ.SCAN post ? COUNT 1");
+    assert_eq!(scan.step(&mut cluster, FAR.follower)?, None);
+    let began = cluster.world.now();
+    assert_eq!(scan.step(&mut cluster, FAR.follower)?, None);
+    assert!(scan.found.len() == 2 && cluster.world.now() - began < 20 * MS);
+    Ok(())
+}
+
+#[test]
+fn a_scan_is_refused_until_its_format_is_finalised() -> Checked {
+    let (mut cluster, _) = start_cluster(in_format(Format::STRICT, three_regions()))?;
+    assert_eq!(ask(&mut cluster, HOME.follower, "OBJ.SCAN post 0")?.code(), Some("ERR"));
+    Ok(())
+}

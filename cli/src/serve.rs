@@ -44,6 +44,10 @@ pub struct Args {
     /// the same after a restart]
     #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
     peer_port: Option<u16>,
+    /// The number of a standalone server's shards, which can never be changed. Give it at every start. Ask for 240 if the data
+    /// may outgrow 160 GB [default: 20]
+    #[arg(long, value_name = "N", conflicts_with = "cluster", env = "LIANA_SHARDS", value_parser = clap::value_parser!(u16).range(20..=4096))]
+    shards: Option<u16>,
     /// Listen on this address instead of 127.0.0.1 or the node's host in the cluster file. `::` means every interface, with
     /// IPv4 and IPv6. Beyond loopback, this needs --keys or --insecure
     #[arg(long, value_name = "IP")]
@@ -280,7 +284,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
                 cluster: args.cluster_port,
                 peer: args.peer_port,
             };
-            liana_node::serve_standalone(ports, options)
+            liana_node::serve_standalone(ports, args.shards, options)
         }
     }
 }

@@ -148,3 +148,26 @@ fn a_start_syncs_every_new_folder_above_its_data_and_the_identity_that_it_finds(
     // The last start's sync may have failed.
     assert_start_syncs(&["a/b/data/identity.toml", "a/b/data/identity-copy.toml"]);
 }
+
+#[test]
+fn a_folder_opens_only_with_the_shards_that_it_was_made_with() {
+    let env = TestEnv::new();
+    let server = env.serve("--shards 240");
+    let mut db = Client::connect(&env.address());
+    db.write_all((0..50).map(|id| format!("OBJ.PUT {id} user ann")));
+    assert!(db.call::<String>("INFO").contains("shards:240"));
+    drop(server);
+    let start_with_default =
+        format!("serve --data data --port {}", env.address().rsplit(':').next().unwrap());
+    let lose_identity = || {
+        ["identity.toml", "identity-copy.toml"]
+            .map(|name| std::fs::remove_file(env.path("data").join(name)).unwrap())
+    };
+    assert!(env.run_failing(&start_with_default).contains("other --shards"));
+    lose_identity();
+    assert!(env.run_failing(&start_with_default).contains("more than 20 shards"));
+    lose_identity();
+    let _server = env.serve("--shards 240");
+    let mut db = Client::connect(&env.address());
+    (0..50).for_each(|id| db.await_data(id, "ann"));
+}

@@ -12,6 +12,7 @@ pub mod admin;
 
 mod controller;
 mod figures;
+mod growth;
 mod hot;
 mod key_warnings;
 mod keys;

@@ -93,6 +93,9 @@ pub struct Report {
     /// The leaders that hold up a leader's elections, or have been excused from them.
     #[serde(default)]
     pub elections: ElectionReport,
+    /// The size of a leader's tables, without the change feed's.
+    #[serde(default)]
+    pub graph_bytes: u64,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
     /// A leader's longest wait for a sync or a read in the last few seconds. The release of format 11 does not give it.

@@ -125,6 +125,7 @@ impl Status {
                 .chain(problems::unfinished_change(&reports))
                 .chain(problems::outdated_files(&reports))
                 .chain(problems::missing_records(&reports))
+                .chain(crate::growth::warning(&reports))
                 .chain(restarts::warning(answers).filter(|_| !awaits_bootstrap))
                 .chain(controller.iter().flat_map(ControllerReport::warnings))
                 .collect(),

@@ -97,6 +97,21 @@ fn an_empty_node_that_has_not_learned_the_latest_config_is_named() {
 }
 
 #[test]
+fn shards_that_grow_too_large_or_too_few_are_a_warning() {
+    let warns = |cluster: &[_], sign: &str| Status::new(cluster).warnings.iter().any(|it| it.contains(sign));
+    let mut cluster = cluster();
+    for (gib, is_large) in [(7, false), (8, true)] {
+        cluster.iter_mut().for_each(|node| report(node).graph_bytes = gib << 30);
+        assert_eq!(warns(&cluster, "they hold 8 GiB each"), is_large);
+        assert_eq!(warns(&cluster, "outgrowing"), is_large);
+    }
+    cluster.iter_mut().for_each(|node| report(node).graph_bytes = 0);
+    let leader = cluster[0].clone();
+    cluster.extend([leader.clone(), leader.clone(), leader]);
+    assert!(warns(&cluster, "a region has 4 leaders"));
+}
+
+#[test]
 fn of_two_nodes_that_claim_a_shard_the_later_term_is_believed() {
     let mut cluster = cluster();
     report(&mut cluster[1]).replicas[0].primary_term = Some(2);

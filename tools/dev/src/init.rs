@@ -128,6 +128,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_new_cluster_has_shards_for_ten_times_its_leaders() {
+        let shards = |regions, leaders| {
+            let nodes =
+                ClusterSpec::uniform(regions, leaders, 1, liana_model::cluster::Survive::Nothing).nodes;
+            ClusterSpec::shards_for_growth(regions, &nodes)
+        };
+        assert_eq!(
+            [(1, 1), (5, 3), (5, 10), (3, 26), (5, 56), (5, 200)].map(|(r, l)| shards(r, l)),
+            [256, 255, 400, 2048, 4096, 4096]
+        );
+    }
+
+    #[test]
     fn a_machine_is_given_with_its_region() {
         let parse = |text: &str| text.parse().map(|it: MachineInRegion| it.region);
         assert_eq!(parse("eu=db1:9000"), Ok("eu".into()));

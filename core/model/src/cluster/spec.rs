@@ -10,6 +10,7 @@ use crate::format::{Format, Formats};
 const SHARDS_PER_LEADER: usize = 4;
 const MAX_DEFAULT_SHARDS: usize = 4096;
 const SHARDS_FOR_GROWTH: usize = 256;
+const PLANNED_GROWTH: usize = 10;
 
 /// A cluster file, not yet validated. A node may be started with any file of its cluster that names it, and it then
 /// learns of later configs from the other nodes.
@@ -206,11 +207,18 @@ impl ClusterSpec {
         (SHARDS_PER_LEADER * leaders).next_multiple_of(regions.max(1)).min(MAX_DEFAULT_SHARDS) as u16
     }
 
-    /// Enough shards for a cluster to grow to over a hundred leaders in each region. With up to 256 shards, every
-    /// follower keeps every stream open, and `journal/idle-shards.md` shows that they cost little.
-    pub fn shards_for_growth(regions: usize, leaders: usize) -> u16 {
-        let regions = regions.max(1);
-        Self::default_shards(regions, leaders).max((SHARDS_FOR_GROWTH / regions * regions) as u16)
+    /// Enough shards for the largest region to grow tenfold, and still give each leader a few. Up to 256 cost little, since
+    /// every follower then keeps every stream open (`journal/idle-shards.md`).
+    pub fn shards_for_growth(regions: usize, nodes: &[NodeSpec]) -> u16 {
+        let leaders = || nodes.iter().filter(|node| node.role == Role::Leader);
+        let of_region = |node: &NodeSpec| leaders().filter(|it| it.region == node.region).count();
+        let grown = PLANNED_GROWTH * leaders().map(of_region).max().unwrap_or(0);
+        let least = SHARDS_FOR_GROWTH - SHARDS_FOR_GROWTH % regions.max(1);
+        match Self::default_shards(regions, grown.max(leaders().count())).max(least as u16) {
+            // A shard is a range of slots, and would be a sixteenth larger than its neighbour.
+            many @ 1001.. => many.next_power_of_two(),
+            few => few,
+        }
     }
 
     /// A cluster for tests, with made-up addresses. Its regions lie in a row, 40 ms apart. Each has this many leaders

@@ -104,6 +104,14 @@ impl Store {
     /// Opens every replica that is on the disk, and adopts the later of the disk's cluster config and the given one.
     pub(super) fn restore(&mut self) -> Result<()> {
         let given = self.topology().clone();
+        // The folder's identity refuses this first, but it may have been lost.
+        if let Ok(Some(_)) = Inventory::load(&**self.batch.engine(), given.shards().end) {
+            let reason = format!(
+                "it has more than {} shards; delete its new identity files, and give the --shards that it was made with",
+                given.catalog_shard()
+            );
+            return Err(DiskError::Invalid(reason));
+        }
         let saved = match self.latest_saved_config() {
             Err(DiskError::Damaged(_)) if self.is_writable() => {
                 // The node's peers tell it the config again, as they would after it had lost its disk. The range is

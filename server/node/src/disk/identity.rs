@@ -112,7 +112,7 @@ impl Identity {
         );
         ensure!(
             *layout == mine.layout,
-            "{shown} was made with a cluster file that places the shards differently; use that file"
+            "{shown} was made with a cluster file that places the shards differently, or with other --shards; use those"
         );
         Ok(())
     }

@@ -234,6 +234,8 @@ impl<'a> Supervisor<'a> {
             has_history,
             damage,
             disk_wait_ms,
+            graph_bytes: (context.metrics.disk.table_bytes.get() - context.metrics.disk.feed_bytes.get())
+                .max(0) as u64,
             disk_is_nearly_full: context.metrics.disk.nearly_full.get() == 1,
             ..Report::default()
         };

@@ -43,12 +43,12 @@ pub struct StandalonePorts {
 /// Runs a standalone server until a signal stops it.
 ///
 /// Each tier has its own certificate, so a key folder must have those of `local-leader-1` and `local-follower-1`.
-pub fn serve_standalone(ports: StandalonePorts, options: Options) -> Result<()> {
+pub fn serve_standalone(ports: StandalonePorts, shards: Option<u16>, options: Options) -> Result<()> {
     let reload = ReloadSignal::listen()?;
     MemberMark::beside(&options.data)?.check_unset()?;
     let saved = saved_config(&options.data).filter(began_standalone);
     saved.iter().try_for_each(|saved| check_alone(saved, &options))?;
-    serve_alone(ports, saved, options, reload)
+    serve_alone(ports, shards, saved, options, reload)
 }
 
 /// If the node was once a standalone server, keeps it from being started as one again.
@@ -82,6 +82,7 @@ fn began_standalone(config: &Topology) -> bool {
 /// `saved` is the latest config, if the server has been reconfigured. Its addresses are replaced.
 fn serve_alone(
     ports: StandalonePorts,
+    shards: Option<u16>,
     saved: Option<Topology>,
     mut options: Options,
     reload: ReloadSignal,
@@ -109,9 +110,17 @@ fn serve_alone(
     let topology = Topology::new(match saved {
         Some(saved) => {
             let removed = &saved.nodes()[nodes.len()..];
+            let made_with = saved.spec().shards;
+            ensure!(
+                shards.is_none_or(|it| it == made_with),
+                "this server has {made_with} shards, which cannot be changed"
+            );
             ClusterSpec { nodes: [&nodes, removed].concat(), ..saved.spec().clone() }
         }
-        None => first_spec(id, DataFolder::format(&options.data)?.unwrap_or(Formats::KNOWN.newest), nodes),
+        None => {
+            let format = DataFolder::format(&options.data)?.unwrap_or(Formats::KNOWN.newest);
+            first_spec(id, format, shards.unwrap_or(SHARDS), nodes)
+        }
     })?;
 
     let tiers = vec![
@@ -122,12 +131,12 @@ fn serve_alone(
     process::run(topology, tiers, http, options, Origin::Standalone(addresses), reload)
 }
 
-fn first_spec(id: String, format: Format, nodes: Vec<NodeSpec>) -> ClusterSpec {
+fn first_spec(id: String, format: Format, shards: u16, nodes: Vec<NodeSpec>) -> ClusterSpec {
     ClusterSpec {
         id,
         format,
         survive: Survive::Nothing,
-        shards: SHARDS,
+        shards,
         copies: 1,
         cell_size: None,
         regions: vec![REGION.into()],

@@ -20,8 +20,8 @@ pub struct ReplicationArgs {
     /// Copies of each shard in each region
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
     copies: u8,
-    /// The number of shards, which cannot be changed later [default: about 256 for `init`, and four for each leader
-    /// for `dev`]
+    /// The number of shards, which cannot be changed later [default: for `init`, enough for a tenfold growth, and at
+    /// least about 256; for `dev`, four for each leader]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
     /// How many regions to divide the shards among, so that a region which is added later has shards of its own
@@ -56,21 +56,20 @@ impl ReplicationArgs {
         self.survive.unwrap_or(if regions >= 3 { Survive::Region } else { Survive::Node })
     }
 
-    /// Builds and validates the config of a new cluster. `default_shards` is called with the numbers of regions and
-    /// leaders.
+    /// Builds and validates the config of a new cluster. `default_shards` is called with the number of regions, and
+    /// the nodes.
     pub fn cluster(
         &self,
         regions: Vec<String>,
         nodes: Vec<NodeSpec>,
-        default_shards: fn(usize, usize) -> u16,
+        default_shards: fn(usize, &[NodeSpec]) -> u16,
     ) -> Result<ClusterSpec> {
-        let leaders = nodes.iter().filter(|node| node.role == Role::Leader).count();
         let planned = self.planned_regions.unwrap_or(regions.len());
         let cluster = ClusterSpec {
             id: format!("{:016x}", rand::random::<u64>()),
             format: self.format.unwrap_or(Formats::KNOWN.newest),
             survive: self.survive(regions.len()),
-            shards: self.shards.unwrap_or_else(|| default_shards(planned, leaders)),
+            shards: self.shards.unwrap_or_else(|| default_shards(planned, &nodes)),
             copies: self.copies.into(),
             cell_size: None,
             rtt_ms: match &self.rtt {

@@ -61,8 +61,9 @@ impl LayoutArgs {
                 let node = cluster_file::node(region, role, number, service.to_string(), http.to_string());
                 behind_relay(relay, NodeSpec { cluster_client: cluster_ports.next(), ..node })
             });
-        let cluster =
-            self.replication.cluster(self.regions.clone(), nodes.collect(), ClusterSpec::default_shards)?;
+        let cluster = self.replication.cluster(self.regions.clone(), nodes.collect(), |regions, nodes| {
+            ClusterSpec::default_shards(regions, nodes.iter().filter(|it| it.role == Role::Leader).count())
+        })?;
         Ok(Plan { cluster, relay, control, addresses })
     }
 

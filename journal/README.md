@@ -122,6 +122,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Batches and the change feed in the clients](client-batches-and-feed.md): one token for many concurrent writes, and why a cursor grows with the shards.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 - [Isolated blocks and atomic reads](transactions.md): the design, and what its model found.
+- [Scans of a type](scans.md): a cursor that keeps nothing open.
 
 ### Threads and batching
 

@@ -112,7 +112,7 @@ test_examples() {
     (cd clients/typescript && npm ci --no-audit --no-fund)
     stop_server
     start_server serve --data "$scratch/examples" --port "$port" --http-port $((port + 1)) --cluster-port $((port + 2))
-    PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_examples.py docs/test_cookbook.py
+    PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_examples.py docs/test_cookbook.py docs/test_live_changes.py
     stop_server
 }
 

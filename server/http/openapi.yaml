@@ -460,8 +460,8 @@ paths:
       parameters: &scan
         - {name: cursor, in: query, description: "The last page's `cursor`. Leave it out to begin.", schema: {type: string}}
         - {name: count, in: query, description: The most items in the page., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {name: part, in: query, description: "Which of the `parts` to scan, from 0.", schema: {type: integer, minimum: 0, default: 0}}
-        - {name: parts, in: query, description: The number of scans that divide the items among them., schema: {type: integer, minimum: 1, default: 1}}
+        - {name: part, in: query, description: "Which of the `parts` to scan, from 0.", schema: {type: integer, minimum: 0, maximum: 65535, default: 0}}
+        - {name: parts, in: query, description: The number of scans that divide the items among them., schema: {type: integer, minimum: 1, maximum: 65535, default: 1}}
       responses:
         "200":
           description: &page A page, which may be empty. The scan has ended when `cursor` is null.

@@ -62,6 +62,9 @@ async def run(graph, session, call, queries=(), writes=(), steps=(), **fields):
     match call:
         case "define_link" | "link_types":
             return await settled(getattr(graph, call)(**arguments(fields)))
+        case "scan_objects" | "scan_links":
+            pages = list(await settled(getattr(graph, call)(**arguments(fields))))
+            return [[item for page in pages for item in page.items], pages[0].cursor]
         case "key_id":
             return liana.key_id(**fields)
         case "links":

@@ -95,6 +95,18 @@ async fn run(client: &Client, session: &mut Session, call: &Value) -> Result<Val
     let writes = call["writes"].as_array().into_iter().flatten();
     Ok(match text(call, "call") {
         "define_link" => json!(client.define(text(call, "type"), call["inverse"].as_str()).await?),
+        "scan_objects" => {
+            let item = |it: liana_client::ScannedObject| {
+                json!([it.id, it.version, String::from_utf8_lossy(&it.data)])
+            };
+            scan(client.scan_objects(text(call, "type")), call, item).await?
+        }
+        "scan_links" => {
+            let item = |it: liana_client::ScannedLink| {
+                json!([it.id1, it.id2, it.time, String::from_utf8_lossy(&it.data)])
+            };
+            scan(client.scan_links(text(call, "type")), call, item).await?
+        }
         "link_types" => client.link_types().await?.into_iter().map(|it| (it.name, it.inverse)).collect(),
         "key_id" => json!(key_id(text(call, "space"), text(call, "key"))),
         "links" => {
@@ -117,6 +129,18 @@ async fn run(client: &Client, session: &mut Session, call: &Value) -> Result<Val
         }
         _ => with_write!(client, call, |write| send(write, session).await?),
     })
+}
+
+async fn scan<T>(scan: liana_client::Scan<'_, T>, call: &Value, item: impl Fn(T) -> Value) -> Result<Value> {
+    let scan = with(scan, call["cursor"].as_str(), |scan, cursor| scan.resume(cursor));
+    let scan = with(scan, optional(call, "page_size"), |scan, size| scan.page_size(size));
+    let mut scan = with(scan, optional(call, "parts"), |scan, parts| scan.part(number(call, "part"), parts));
+    let (mut items, mut cursors) = (Vec::new(), Vec::new());
+    while let Some(page) = scan.next_page().await? {
+        items.extend(page.into_iter().map(&item));
+        cursors.push(json!(scan.cursor()));
+    }
+    Ok(json!([items, cursors[0]]))
 }
 
 async fn send<V: Verb<Result: Into<Value>>>(write: Write<'_, V>, session: &mut Session) -> Result<Value> {

@@ -50,6 +50,7 @@ mod pool;
 mod read;
 mod reply;
 pub mod routing;
+mod scan;
 mod session;
 mod window;
 mod write;
@@ -64,6 +65,7 @@ pub use keys::key_id;
 #[doc(hidden)]
 pub use pool::{Directory, Discovery, Stopwatch, check_region, info_field, timeouts};
 pub use read::{Batch, ById, Dependent, Ids, Independent, Item, List, Plan, Read, Source, Step, each, item};
+pub use scan::{Scan, ScannedLink, ScannedObject};
 pub use session::Session;
 pub use window::{Sequence, Window};
 pub use write::{Block, Write, WriteBatch, Written, verb};

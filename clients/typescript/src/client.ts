@@ -4,6 +4,14 @@ import { type ConnectionKind, Connections } from "./connections.js";
 import { Deadline, type Limits } from "./deadline.js";
 import { Changes, type ChangesOptions } from "./feed.js";
 import { Region } from "./region.js";
+import {
+  type ScanOptions,
+  type ScanPage,
+  type ScannedLink,
+  type ScannedObject,
+  scanLinks,
+  scanObjects,
+} from "./scans.js";
 import { Session } from "./session.js";
 import { type Int, type Location, type Node, exact } from "./values.js";
 import { type Reply, type Word, decodeNodes, option, text } from "./wire.js";
@@ -51,6 +59,16 @@ export class Client {
   async linkTypes(limits?: Limits): Promise<Map<string, string | null>> {
     const reply = await this.#ask(0n, "read", ["LINK.TYPES"], limits);
     return new Map(reply.map(([type, inverse]: Reply) => [String(type), text(inverse)]));
+  }
+
+  /** Visits every object of a type, a page at a time. */
+  scanObjects(type: string, options: ScanOptions = {}): AsyncGenerator<ScanPage<ScannedObject>> {
+    return scanObjects(this.#calls, type, options);
+  }
+
+  /** Visits every link of a type, a page at a time. */
+  scanLinks(type: string, options: ScanOptions = {}): AsyncGenerator<ScanPage<ScannedLink>> {
+    return scanLinks(this.#calls, type, options);
   }
 
   async topology(limits?: Limits): Promise<Node[]> {

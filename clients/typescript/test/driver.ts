@@ -71,6 +71,23 @@ async function run(session: Session, it: Fields): Promise<unknown> {
       return graph.defineLink(it.type, options(it));
     case "link_types":
       return graph.linkTypes(options(it));
+    case "scan_objects":
+    case "scan_links":
+      const given = {
+        cursor: it.cursor,
+        pageSize: number(it.page_size),
+        part: number(it.part),
+        parts: number(it.parts),
+      };
+      const cursors = [];
+      for await (const page of graph[it.call === "scan_links" ? "scanLinks" : "scanObjects"](
+        it.type,
+        given,
+      )) {
+        all.push(...page.items);
+        cursors.push(page.cursor);
+      }
+      return [all, cursors[0]];
     case "key_id":
       return keyId(it.space, it.key);
     case "links":

@@ -72,6 +72,10 @@ func run(ctx context.Context, client *liana.Client, session *liana.Session, call
 	case "link_types":
 		types, err := client.LinkTypes(ctx)
 		return types, err
+	case "scan_objects":
+		return scan(ctx, client.ScanObjects, call)
+	case "scan_links":
+		return scan(ctx, client.ScanLinks, call)
 	case "key_id":
 		return liana.KeyID(call.text("space"), call.text("key")), nil
 	case "links":
@@ -238,6 +242,19 @@ func values[T any](all []T) []any {
 }
 
 // plain turns a struct into the list of its fields.
+func scan[T any](ctx context.Context, start func(context.Context, string, liana.ScanOptions, func(liana.ScanPage[T]) bool) error, call fields) (any, error) {
+	options := liana.ScanOptions{Cursor: call.text("cursor"), PageSize: call.number("page_size"), Part: call.number("part"), Parts: call.number("parts")}
+	items, cursors := []T{}, []string{}
+	err := start(ctx, call.text("type"), options, func(page liana.ScanPage[T]) bool {
+		items, cursors = append(items, page.Items...), append(cursors, page.Cursor)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return []any{plain(reflect.ValueOf(items)), cursors[0]}, nil
+}
+
 func plain(value reflect.Value) any {
 	list := []any{}
 	switch kind := value.Kind(); {

@@ -31,6 +31,9 @@ from .values import (
     Node,
     Object,
     Put,
+    ScannedLink,
+    ScannedObject,
+    ScanPage,
 )
 
 __all__ = [
@@ -60,6 +63,9 @@ __all__ = [
     "Object",
     "Overloaded",
     "Put",
+    "ScanPage",
+    "ScannedLink",
+    "ScannedObject",
     "Session",
     "Step",
     "TimedOut",

@@ -5,6 +5,7 @@ import time
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, Self, Unpack, overload
 
+from ._core import scans
 from ._core.calls import Calls
 from ._core.feed import POLL_SLACK_SECONDS, FeedReader, Start
 from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
@@ -16,7 +17,20 @@ from ._io.settings import Settings, seeds_of
 from .errors import LianaError, TimedOut
 from .plans import Answers, Step
 from .query import Query, page
-from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
+from .values import (
+    Added,
+    Change,
+    Changed,
+    Cleared,
+    Incremented,
+    Link,
+    Location,
+    Node,
+    Put,
+    ScannedLink,
+    ScannedObject,
+    ScanPage,
+)
 
 Later = Coroutine[Any, Any, A]
 
@@ -58,6 +72,20 @@ class Client:
 
     async def link_types(self, *, timeout: float | None = None) -> dict[str, str | None]:
         return await self._runner.run(self._calls.link_types(), within(timeout))
+
+    def scan_objects(
+        self, type: str, *, timeout: float | None = None, **options: Unpack[scans.ScanOptions]
+    ) -> AsyncIterator[ScanPage[ScannedObject]]:
+        return self._pages(scans.of_objects(self._calls, type, options), timeout)
+
+    def scan_links(
+        self, type: str, *, timeout: float | None = None, **options: Unpack[scans.ScanOptions]
+    ) -> AsyncIterator[ScanPage[ScannedLink]]:
+        return self._pages(scans.of_links(self._calls, type, options), timeout)
+
+    async def _pages(self, scan: scans.Scan[A], timeout: float | None) -> AsyncIterator[ScanPage[A]]:
+        while scan.cursor is not None:
+            yield await self._runner.run(scan.next_page(), within(timeout))
 
     async def topology(self, *, timeout: float | None = None) -> list[Node]:
         return await self._runner.run(self._calls.topology(), within(timeout))

@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any, Self, Unpack, overload
 
+from ._core import scans
 from ._core.calls import Calls
 from ._core.feed import POLL_SLACK_SECONDS, FeedReader, Start
 from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
@@ -16,7 +17,20 @@ from ._io.settings import Settings, seeds_of
 from .errors import LianaError, TimedOut
 from .plans import Answers, Step
 from .query import Query, page
-from .values import Added, Change, Changed, Cleared, Incremented, Link, Location, Node, Put
+from .values import (
+    Added,
+    Change,
+    Changed,
+    Cleared,
+    Incremented,
+    Link,
+    Location,
+    Node,
+    Put,
+    ScannedLink,
+    ScannedObject,
+    ScanPage,
+)
 
 
 class Client:
@@ -68,6 +82,26 @@ class Client:
     def link_types(self, *, timeout: float | None = None) -> dict[str, str | None]:
         """Every link type, with its inverse."""
         return self._runner.run(self._calls.link_types(), within(timeout))
+
+    def scan_objects(
+        self, type: str, *, timeout: float | None = None, **options: Unpack[scans.ScanOptions]
+    ) -> Iterator[ScanPage[ScannedObject]]:
+        """Visits every object of a type, a page at a time. `timeout` applies to each page.
+
+        `cursor` resumes after a page, and `page_size` is 1,000 by default. The scans with `part` from 0 to
+        `parts` - 1 divide the objects among them.
+        """
+        return self._pages(scans.of_objects(self._calls, type, options), timeout)
+
+    def scan_links(
+        self, type: str, *, timeout: float | None = None, **options: Unpack[scans.ScanOptions]
+    ) -> Iterator[ScanPage[ScannedLink]]:
+        """The same for the links of a type."""
+        return self._pages(scans.of_links(self._calls, type, options), timeout)
+
+    def _pages(self, scan: scans.Scan[A], timeout: float | None) -> Iterator[ScanPage[A]]:
+        while scan.cursor is not None:
+            yield self._runner.run(scan.next_page(), within(timeout))
 
     def topology(self, *, timeout: float | None = None) -> list[Node]:
         return self._runner.run(self._calls.topology(), within(timeout))

@@ -1,7 +1,9 @@
 """What the cluster answers."""
 
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Generic, Literal, NamedTuple, TypeVar
+
+Item = TypeVar("Item")
 
 
 # Objects and links are named tuples because a page has many, and a frozen dataclass is far slower to make.
@@ -69,6 +71,27 @@ class Incremented:
 
     time: int
     version: int
+
+
+class ScannedObject(NamedTuple):
+    id: int
+    version: int
+    data: bytes
+
+
+class ScannedLink(NamedTuple):
+    id1: int
+    id2: int
+    time: int
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class ScanPage(Generic[Item]):
+    """It may be empty. `cursor` resumes the scan after it, and is None on the last page."""
+
+    items: list[Item]
+    cursor: str | None
 
 
 class Change(NamedTuple):

@@ -15,9 +15,9 @@ pub struct Scan {
     cursor: Option<String>,
     count: Option<Decimal>,
     #[serde(default)]
-    part: u64,
+    part: u16,
     #[serde(default = "one")]
-    parts: u64,
+    parts: u16,
 }
 
 #[derive(Serialize)]
@@ -43,7 +43,7 @@ struct Link {
     data: Data,
 }
 
-fn one() -> u64 {
+fn one() -> u16 {
     1
 }
 
@@ -75,7 +75,7 @@ pub async fn links(
 impl Scan {
     fn command(self, name: &str, kind: Name) -> Command {
         let command = Command::new(name).word(kind).word(self.cursor.as_deref().unwrap_or("0"));
-        command.option("COUNT", self.count).word("PART").number(self.part).number(self.parts)
+        command.option("COUNT", self.count).word("PART").number(self.part.into()).number(self.parts.into())
     }
 }
 

@@ -1,0 +1,50 @@
+"""The commands of a scan, and their replies."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Generic, TypedDict
+
+from ..errors import LianaError
+from ..values import ScannedLink, ScannedObject, ScanPage
+from .calls import Calls
+from .commands import Command
+from .steps import Plan
+from .type_hints import A
+
+
+class ScanOptions(TypedDict, total=False):
+    cursor: str
+    page_size: int
+    part: int
+    parts: int
+
+
+@dataclass(slots=True)
+class Scan(Generic[A]):
+    calls: Calls
+    command: str
+    type: str
+    item: Callable[..., A]
+    cursor: str | None = "0"
+    page_size: int = 1000
+    part: int = 0
+    parts: int = 1
+
+    def next_page(self) -> Plan[ScanPage[A]]:
+        assert self.cursor is not None
+        options = ("COUNT", self.page_size, "PART", self.part, self.parts)
+        # A page may cross regions, so it must not hold up the connection for reads.
+        command = Command(self.part, "write", (self.command, self.type, self.cursor, *options))
+        [reply] = yield from self.calls.ask_all([command])
+        if isinstance(reply, LianaError):
+            raise reply
+        self.cursor = reply[0] and reply[0].decode()
+        return ScanPage([self.item(*fields) for fields in reply[1]], self.cursor)
+
+
+def of_objects(calls: Calls, type: str, options: ScanOptions) -> Scan[ScannedObject]:
+    return Scan(calls, "OBJ.SCAN", type, ScannedObject, **options)
+
+
+def of_links(calls: Calls, type: str, options: ScanOptions) -> Scan[ScannedLink]:
+    return Scan(calls, "LINK.SCAN", type, ScannedLink, **options)

@@ -11,6 +11,7 @@ mod error;
 pub mod keys;
 mod memory;
 mod readable;
+pub mod row_versions;
 mod table;
 mod traits;
 mod write_batch;

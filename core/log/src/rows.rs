@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use liana_engine::{CopyPrefix, DiskError, Read, Result, Space, WriteBatch, decode, keys};
+use liana_engine::row_versions::Fields;
+use liana_engine::{CopyPrefix, DiskError, Read, Result, Space, WriteBatch, keys};
 use liana_model::cluster::LogPosition;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
@@ -59,8 +60,9 @@ pub fn read_recent(engine: &dyn Read, prefix: CopyPrefix) -> Result<Vec<Entry>> 
 
 pub fn read_header(engine: &dyn Read, prefix: CopyPrefix) -> Result<Header> {
     let Some(bytes) = engine.get(Space::Log, &prefix.log_header())? else { return Ok(Header::default()) };
-    let with_led_term = |(header, term)| Header { led_term: Some(term), ..header };
-    decode(&bytes).map(with_led_term).or_else(|_| decode(&bytes))
+    let mut fields = Fields(&bytes);
+    let header = fields.take()?;
+    Ok(Header { led_term: fields.take_if_any()?, ..header })
 }
 
 pub fn write_header(prefix: CopyPrefix, header: &Header, batch: &mut WriteBatch) {

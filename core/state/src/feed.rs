@@ -20,6 +20,7 @@
 //! Each log entry carries the retention of the primary that proposed it, and time is the shard's age. Every replica
 //! therefore trims at the same log entry, whatever its own settings and its own clock say.
 
+use liana_engine::row_versions::versioned;
 use liana_engine::{Space, WriteBatch};
 use liana_model::Version;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
@@ -29,7 +30,6 @@ use liana_model::format::Format;
 use super::StateMachine;
 use super::applier::Applier;
 use super::feed_state::{FeedWriter, Segment};
-use super::row_versions::versioned;
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
 /// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.

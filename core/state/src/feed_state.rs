@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 
+use liana_engine::row_versions::Fields;
 use liana_engine::{CopyPrefix, Read, Result, Space};
 use liana_model::Millis;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedRetention};
 use liana_model::feed_row::{Cause, Mark};
 use serde::{Deserialize, Serialize};
-
-use super::row_versions::Fields;
 
 /// The part of the feed's bookkeeping that every write changes. It is saved with the state machine's other counters.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -66,7 +66,6 @@ mod pipeline;
 pub mod prefetch;
 pub(crate) mod purges;
 pub mod read;
-mod row_versions;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -77,6 +76,7 @@ mod upcoming_ids;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use liana_engine::row_versions::Fields;
 use liana_engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
 use liana_lineage::{ProposedEntry, TermTable};
 use liana_model::change::Change;
@@ -102,7 +102,6 @@ pub use self::outbox_cursor::OutboxCursor;
 use self::pause::Pause;
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
-use self::row_versions::Fields;
 pub use self::unfinished_purges::Purges;
 use self::upcoming_ids::UpcomingIds;
 
@@ -115,7 +114,7 @@ pub const MAX_COST: usize = 512 << 10;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct AppliedState {
     /// The newest format of any entry applied. It alone decides what the state machine writes, and it is
-    /// this row's [version](row_versions).
+    /// this row's [version](liana_engine::row_versions).
     format: Format,
     history: HistoryId,
     /// The nonce of the primary that proposed the last entry with a payload.

@@ -3,13 +3,12 @@
 use std::ops::Deref;
 
 use liana_engine::Result;
+use liana_engine::row_versions::{Fields, versioned};
 use liana_model::Version;
 use liana_model::command::{BareMove, Lineage};
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use serde::{Deserialize, Serialize};
-
-use super::row_versions::{Fields, versioned};
 
 /// How far a destination has applied the inverse writes of one source.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

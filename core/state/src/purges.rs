@@ -1,6 +1,7 @@
 //! Starts purges, and applies their steps and their deletes. [`liana_model::purge`] has the design.
 
 use liana_engine::Result;
+use liana_engine::row_versions::versioned;
 use liana_model::command::{InverseWrite, ObjectEdit, OutboxPayload, Outcome, Refusal};
 use liana_model::feed_row::Mark;
 use liana_model::format::Format;
@@ -9,7 +10,6 @@ use liana_model::{Id, Key, ShardId, Version};
 
 use super::applier::Applier;
 use super::assignments::{LinkId, both_directions};
-use super::row_versions::versioned;
 use super::unfinished_purges::Purges;
 use super::{OutboxCursor, StateMachine};
 

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_engine::row_versions::Fields;
 use liana_engine::{CopyPrefix, Read, Result, Space, keys};
 use liana_model::origin::Origin;
 use liana_model::purge::Purge;
 use liana_model::{Id, Key, Version};
-
-use super::row_versions::Fields;
 
 /// Objects wait to expire while a shard has this many of their purges. The limit is apart from that of the clients' purges.
 const MAX_EXPIRY_PURGES: usize = 65_536;

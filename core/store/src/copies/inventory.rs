@@ -1,6 +1,7 @@
 //! The row that records a replica's history, how far the replica can be trusted, and which copy is which.
 
-use liana_engine::{CopyPrefix, DiskError, Read, ReadableRows, Result, Space, WriteBatch, decode, keys};
+use liana_engine::row_versions::Fields;
+use liana_engine::{CopyPrefix, DiskError, Read, ReadableRows, Result, Space, WriteBatch, keys};
 use liana_model::ShardId;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::history::{HistoryId, ShardPosition};
@@ -61,14 +62,13 @@ impl Inventory {
 
     pub(crate) fn load(engine: &dyn Read, shard: ShardId) -> Result<Option<Inventory>> {
         let Some(bytes) = engine.get(Space::Log, &keys::inventory(shard).start)? else { return Ok(None) };
-        let with_borrowed = |(inventory, borrowed)| Inventory { borrowed: Some(borrowed), ..inventory };
-        let with_both = |(inventory, borrowed, excused_in): (_, (HistoryId, _), _)| Inventory {
-            borrowed: (borrowed.0 != HistoryId::NONE).then_some(borrowed),
-            excused_in: Some(excused_in),
-            ..inventory
-        };
-        let with_more = decode(&bytes).map(with_both).or_else(|_| decode(&bytes).map(with_borrowed));
-        with_more.or_else(|_| decode(&bytes)).map(Some)
+        let mut fields = Fields(&bytes);
+        let inventory = fields.take()?;
+        let (borrowed, excused_in): (Option<(HistoryId, _)>, Option<_>) =
+            (fields.take_if_any()?, fields.take_if_any()?);
+        // A blank one only keeps the place before `excused_in`.
+        let borrowed = borrowed.filter(|(history, _)| excused_in.is_none() || *history != HistoryId::NONE);
+        Ok(Some(Inventory { borrowed, excused_in, ..inventory }))
     }
 
     /// Replaces an inventory that cannot be read or trusted. Every prefix that has a row counts as a copy, and is

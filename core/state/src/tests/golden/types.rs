@@ -37,6 +37,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         peer::Objection, peer::Relayed, command::ReportedOutcome, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,
         feed::FeedQuery, scan::ScanError, Result<scan::Page, scan::ScanError>, subscriptions::Subscription, subscriptions::SlotEntry,
+        liana_model::type_scan::ScannedType, liana_model::type_scan::ScannedItem,
         raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress, raft::Comparison,
     ];
     assert_frozen("types.txt", &describe(&registry));

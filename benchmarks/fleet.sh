@@ -14,7 +14,7 @@
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15
 #   PORT        the first of a thousand ports                                           15000
 #   DEV_FLAGS, PROXY_FLAGS   more flags for `liana dev` and `liana proxy`
-#   WORKLOAD, USERS and CACHE_SHARE are in lib/graph.sh. The followers together count as one cache.
+#   WORKLOAD, USERS, CACHE_SHARE and LEAN_LEADERS are in lib/graph.sh. The followers together count as one cache.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 port=${PORT:-15000}
@@ -62,7 +62,7 @@ start_cluster() {
     local file node number spare=() kept=()
     pin $$ "${cpus[@]}"
     liana=$1 start_server dev --dir "$scratch/dev" --port "$port" --followers "$listed" --threads 1 \
-        --follower-memory $((cache_kib / followers))KiB --leader-memory "${cache_kib}KiB" ${DEV_FLAGS:-} >/dev/null
+        --follower-memory $((${follower_kib:-$cache_kib} / followers))KiB --leader-memory "${leader_kib:-$cache_kib}KiB" ${DEV_FLAGS:-} >/dev/null
     for file in "$scratch"/dev/*/pid; do
         node=$(basename "$(dirname "$file")")
         # Nothing needs the other regions' further followers, and each would idle at 1% of a core.

@@ -56,7 +56,8 @@ pub struct Args {
     /// port [default: the address at which the client's connection arrived]
     #[arg(long, value_name = "HOST", value_parser = parse_host, conflicts_with = "cluster", env = "LIANA_ANNOUNCE")]
     announce: Option<String>,
-    /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
+    /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use,
+    /// or up to three quarters for a follower in a container]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<ByteSize>,
     /// The number of a follower's serving threads, or of a leader's workers [default: one for each core that the
@@ -255,6 +256,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
     let options = Options {
         data: args.data.unwrap_or_else(|| "liana-data".into()),
         memory,
+        is_memory_default: args.memory.is_none(),
         threads: args.threads.map_or_else(usable_cores, usize::from),
         workers: args.threads.map_or_else(usable_cores, usize::from),
         scrub_rate: args.scrub_rate.as_u64(),

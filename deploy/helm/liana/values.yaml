@@ -26,13 +26,14 @@ keys:
 # HTTP clients must then use the host in the cluster file or an IP address. Add other names with --http-host in extraArgs.
 insecure: false
 
-# A node gives half of its memory limit to its caches, and starts a thread for each core that it may use.
+# A leader's memory limit must be 6% of its store's size, and it uses half of that. Give any further memory to the followers, whose
+# caches get up to three quarters of it. A node starts a thread for each core that it may use.
 # A CPU limit would pause it for tens of milliseconds at a time, so `threads` bounds it instead.
 leader:
   threads: 2
   resources:
-    requests: {cpu: "2", memory: 4Gi}
-    limits: {memory: 4Gi}
+    requests: {cpu: "2", memory: 3Gi}
+    limits: {memory: 3Gi}
   storage:
     size: 100Gi
     # The default is the cluster's default class.
@@ -59,8 +60,8 @@ leader:
 follower:
   threads: 2
   resources:
-    requests: {cpu: "2", memory: 4Gi}
-    limits: {memory: 4Gi}
+    requests: {cpu: "2", memory: 5Gi}
+    limits: {memory: 5Gi}
   extraArgs: []
   tolerations: []
 

@@ -24,8 +24,10 @@ pub struct Options {
     pub keys: Option<KeyFolder>,
     /// The data folder.
     pub data: PathBuf,
-    /// The bytes for a follower's cache, or for a leader's caches and buffers.
+    /// The bytes for a follower's cache, for a leader's caches and buffers, or for both if the process runs both.
     pub memory: usize,
+    /// Whether the operator has not chosen `memory`. A follower by itself may then raise it.
+    pub is_memory_default: bool,
     /// The number of a follower's threads. A very low file limit reduces it.
     pub threads: usize,
     /// The maximum number of threads among which a leader divides its shards.
@@ -88,6 +90,8 @@ pub struct NodeContext {
     /// Whether the process runs both tiers, and bootstraps itself in an empty folder.
     pub is_standalone: bool,
     pub options: Options,
+    /// The tier's share of [`Options::memory`].
+    pub memory: usize,
     /// The tier's certificate and the users. With them, every connection needs TLS and every client a password.
     pub keys: Option<Arc<Keyring>>,
     pub connection_limits: ConnectionLimits,
@@ -112,6 +116,7 @@ impl NodeContext {
             keys: None,
             data: PathBuf::new(),
             memory: 0,
+            is_memory_default: false,
             threads: 1,
             workers: 1,
             scrub_rate: 0,
@@ -133,6 +138,7 @@ impl NodeContext {
         };
         NodeContext {
             me,
+            memory: 0,
             is_standalone: false,
             options,
             keys: None,

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use liana_model::cluster::Role;
 use rustix::process::{Resource, getrlimit};
 
 use crate::metrics::resident_bytes;
@@ -43,11 +44,32 @@ pub async fn return_freed_near_margin(setting: usize) {
 /// Returns the bytes that the process may use: the lowest of the machine's memory, the limits of its control groups, and
 /// its own limits on address space and data.
 pub fn available() -> usize {
-    let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
     let own_limits = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current);
     // These count all that is mapped, of which the threads' stacks and the allocator's spare room take up to half.
     let limits = own_limits.map(|bytes| bytes as usize / 2);
-    limits.chain(control_group_limit(&groups, Path::new("/sys/fs/cgroup"))).fold(machine_memory(), Ord::min)
+    limits.chain(own_control_group_limit()).fold(machine_memory(), Ord::min)
+}
+
+fn own_control_group_limit() -> Option<usize> {
+    control_group_limit(&read_to_string("/proc/self/cgroup").ok()?, Path::new("/sys/fs/cgroup"))
+}
+
+/// The cache of a follower whose control group has a limit, or else 0. Without a limit, the rest of the machine may be a leader's.
+pub fn for_contained_follower(client_memory: usize) -> usize {
+    let is_contained = own_control_group_limit().is_some_and(|limit| limit < machine_memory());
+    if is_contained { largest_cache(available(), client_memory) } else { 0 }
+}
+
+/// Leaves the margin for the worst clients, and `client_memory` once more for the kernel's socket buffers.
+fn largest_cache(limit: usize, client_memory: usize) -> usize {
+    (limit / 4 * 3).min(limit.saturating_sub(128 * MIB + 4 * client_memory))
+}
+
+/// Divides the memory of a process that runs both tiers. A leader's cache answers few misses, so the follower gets three
+/// quarters, once the leader has enough for its buffers.
+pub fn share_of(role: Role, setting: usize) -> usize {
+    let leader = (setting / 4).max((setting / 2).min(512 * MIB));
+    if role == Role::Leader { leader } else { setting - leader }
 }
 
 /// Asks the kernel, because a hardened service may not see `/proc/meminfo`.
@@ -179,6 +201,14 @@ mod tests {
                 setting
             );
         }
+    }
+
+    #[test]
+    fn a_follower_gets_the_memory_that_its_leader_and_its_clients_can_spare() {
+        let shares = |mib| [Role::Leader, Role::Follower].map(|role| share_of(role, mib * MIB) / MIB);
+        assert_eq!([512, 1536, 16_384].map(shares), [[256, 256], [512, 1024], [4096, 12_288]]);
+        let cache = |mib| largest_cache(mib * MIB, 512 * MIB) / MIB;
+        assert_eq!([2048, 5120, 65_536].map(cache), [0, 2944, 49_152]);
     }
 
     #[test]

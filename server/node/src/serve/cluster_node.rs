@@ -41,7 +41,7 @@ pub fn serve_node(file: &Path, name: &str, record: Option<&Path>, options: Optio
 fn serve_config(
     topology: Topology,
     me: NodeId,
-    mut options: Options,
+    options: Options,
     record: Option<ConfigRecord>,
     reload: ReloadSignal,
 ) -> Result<()> {
@@ -58,7 +58,6 @@ fn serve_config(
     }
     drop(followers);
     let http = listen(&node.http, &options)?;
-    options.memory /= tiers.len();
     process::run(topology, tiers, http, options, Origin::ClusterFile(record), reload)
 }
 

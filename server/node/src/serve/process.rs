@@ -62,6 +62,9 @@ pub fn run(
     liana_model::seed_hash_tables(rand::random());
     descriptors::raise_file_limit();
     memory::choose_page_size(roles.contains(&Role::Follower));
+    if options.is_memory_default && roles == [Role::Follower] {
+        options.memory = options.memory.max(memory::for_contained_follower(options.limits.memory));
+    }
     options.threads = options.threads.min(descriptors::max_threads());
     tasks::fit_threads(&mut options, &roles)?;
     let connection_limits =
@@ -90,6 +93,7 @@ pub fn run(
         topology: topology.clone(),
         me,
         is_standalone,
+        memory: options.memory,
         options,
         keys: tiers[0].keys.clone(),
         connection_limits,
@@ -104,7 +108,7 @@ pub fn run(
     )?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if roles.contains(&Role::Leader) {
-        runtime.spawn(memory::return_freed_near_margin(context.options.memory * roles.len()));
+        runtime.spawn(memory::return_freed_near_margin(context.options.memory));
         runtime.spawn(context.lifecycle.clone().keep_record(record, context.metrics.clone()));
     }
     runtime.block_on(supervise(&context, tiers, &folder, http, standalone))
@@ -134,7 +138,7 @@ fn log_start(topology: &Topology, tiers: &[Tier], http: &Listeners, options: &Op
         http = address(Some(http)),
         data = %options.data.display(),
         threads = options.threads,
-        memory_mib = (options.memory * tiers.len()) >> 20,
+        memory_mib = options.memory >> 20,
         "starting"
     );
 }
@@ -153,8 +157,11 @@ async fn supervise(
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
     let may_be_dialled = standalone.as_ref().is_some_and(|addresses| addresses.may_be_dialled);
     let mut running = JoinSet::new();
+    let has_both = tiers.len() > 1;
     for tier in tiers {
-        let context = NodeContext { me: tier.node, keys: tier.keys, ..context.clone() };
+        let role = context.topology.node(tier.node).role;
+        let memory = if has_both { memory::share_of(role, context.memory) } else { context.memory };
+        let context = NodeContext { me: tier.node, memory, keys: tier.keys, ..context.clone() };
         running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone(), may_be_dialled));
     }
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());

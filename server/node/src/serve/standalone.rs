@@ -84,7 +84,7 @@ fn serve_alone(
     ports: StandalonePorts,
     shards: Option<u16>,
     saved: Option<Topology>,
-    mut options: Options,
+    options: Options,
     reload: ReloadSignal,
 ) -> Result<()> {
     let leader_keys = open_keyring(&options, &node_name(Role::Leader))?;
@@ -127,7 +127,6 @@ fn serve_alone(
         Tier { node: LEADER, ports: Ports { main: peer, cluster: None }, keys: leader_keys },
         Tier { node: FOLLOWER, ports: Ports { main: client, cluster: Some(cluster) }, keys: follower_keys },
     ];
-    options.memory /= tiers.len();
     process::run(topology, tiers, http, options, Origin::Standalone(addresses), reload)
 }
 

@@ -15,7 +15,7 @@ const SEGMENT_BITS: u32 = 22;
 const TARGET_SEGMENTS: usize = 256;
 const MIN_SEGMENT_BYTES: usize = 128;
 /// A smaller cache does without huge pages, because the unused part of its last one would be too large a share.
-const HUGE_PAGES_FROM_BYTES: usize = 12 * HUGE_PAGE;
+const HUGE_PAGES_FROM_BYTES: usize = 4 * HUGE_PAGE;
 /// Eviction allocates segments for the entries that it reinserts, so some segment numbers are kept free.
 const SPARE_SEGMENT_NUMBERS: usize = 1024;
 pub const CPU_CACHE_LINE: usize = 64;

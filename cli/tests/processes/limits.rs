@@ -91,6 +91,15 @@ fn an_idle_connection_is_closed_on_either_port_and_a_busy_one_is_not() {
 }
 
 #[test]
+fn idle_connections_are_closed_even_if_they_are_more_than_one_tick_reviews() {
+    let env = TestEnv::new();
+    let _server = env.serve("--idle-timeout 1 --threads 1");
+    for idle in Vec::from_iter((0..300).map(|_| connect(&env.address()))) {
+        assert_eq!(read_until_closed(idle), "");
+    }
+}
+
+#[test]
 fn clients_that_do_not_read_or_do_not_finish_cost_bounded_memory_and_others_are_served() {
     let env = TestEnv::new();
     let server = env.serve("--client-memory 128MiB");

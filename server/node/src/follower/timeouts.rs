@@ -46,3 +46,5 @@ pub const BATCHING_PAUSE: Millis = 500;
 pub const LOAD_INTERVAL: Millis = 20;
 /// How often a thread chooses the period of its [beats](super::beats).
 pub const BEAT_WINDOW: Millis = 200;
+/// A thread looks at each of its clients at least this often, to enforce their timeouts and to update `CLIENT LIST`.
+pub const REVIEW_CLIENTS_WITHIN: Millis = 1000;

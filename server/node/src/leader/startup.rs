@@ -36,8 +36,7 @@ pub fn run(
     proof: Option<&mut ProofFile>,
 ) -> Result<(), Failure> {
     let available = memory::available().saturating_sub(context.options.memory - context.memory);
-    let mut budget =
-        LeaderBudget::of_model(context.memory, available, context.options.store_scale);
+    let mut budget = LeaderBudget::of_model(context.memory, available, context.options.store_scale);
     DiskUsage::of(folder.path())?.fit(&mut budget.store);
     let read_only = start == StartMode::ReadOnly;
     let rocks = RocksEngine::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;

@@ -30,8 +30,8 @@ use super::client::Client;
 use super::scheduler::EVENTS_PER_POLL;
 use crate::clock;
 
-/// A tick moves at most this many connections off the beat, since each takes two system calls.
-const MOVES_PER_TICK: usize = 512;
+/// The longest period, and so the most slack that is of any use.
+const LONGEST_PERIOD: Micros = 4000;
 
 /// One thread's beats. Only that thread may move a connection onto them, since it might otherwise sleep through the next.
 pub struct Beats {
@@ -107,14 +107,14 @@ impl Beats {
         self.next = Instant::now() + Duration::from_micros(period - clock::uncorrected().wall_us % period);
     }
 
-    /// Moves a connection onto the beat or off it, if that is called for. Returns whether it was.
+    /// Moves a connection onto the beat or off it, if that is called for.
     #[inline]
-    pub fn place(&mut self, client: &mut Client, token: Token, main: &Registry) -> bool {
+    pub fn place(&mut self, client: &mut Client, token: Token, main: &Registry) {
         // A client with more to send or to take than its socket holds would get only so much for each beat.
         let fits = self.chooser.period().is_some_and(|period| client.slack.allows(period, client.is_on_beat))
             && !client.is_backed_up();
         if fits == client.is_on_beat {
-            return false;
+            return;
         }
         let (from, to) = if fits { (main, self.poll.registry()) } else { (self.poll.registry(), main) };
         if client.socket.move_between(from, to, token).is_err() {
@@ -122,7 +122,6 @@ impl Beats {
         }
         client.is_on_beat = fits;
         self.connections = if fits { self.connections + 1 } else { self.connections - 1 };
-        true
     }
 
     /// Notes that a client's session has been given new input, before which it had `pending` replies.
@@ -138,16 +137,7 @@ impl Beats {
         self.connections -= usize::from(client.is_on_beat);
     }
 
-    /// Chooses the period, and moves off the beat those idle connections that it no longer suits.
-    pub fn tick(&mut self, clients: &mut Slab<Client>, main: &Registry, now: Now) {
+    pub fn tick(&mut self, now: Now) {
         self.chooser.choose(now.steady);
-        if self.connections > 0 {
-            let on_beat = clients.iter_mut().filter(|(_, client)| client.is_on_beat);
-            let moves = on_beat.map(|(key, client)| self.place(client, Token(key), main));
-            moves.filter(|&has_moved| has_moved).take(MOVES_PER_TICK).for_each(drop);
-        }
     }
 }
-
-/// The longest period, and so the most slack that is of any use.
-const LONGEST_PERIOD: Micros = 4000;

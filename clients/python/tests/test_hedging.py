@@ -53,9 +53,26 @@ def test_nothing_moves_while_most_are_late(monitor):
     assert not any(run(monitor, 40, "abc"))
 
 
-def test_nothing_moves_for_a_second_after_another_follower_sheds_load(monitor):
-    monitor.progress("b").overloaded += 1
-    assert run(monitor, 400, "a").index(True) == 200
+@pytest.mark.parametrize(
+    ("followers", "shedding", "moves_at"), [("ab", "b", 200), ("abcd", "b", 4), ("abcd", "bc", 200)]
+)
+def test_nothing_moves_for_a_second_after_many_others_shed_load(monitor, followers, shedding, moves_at):
+    monitor.watch(followers)
+    for address in shedding:
+        monitor.progress(address).overloaded += 1
+    first = run(monitor, 1, "a")
+    assert monitor.shedding == set(shedding)
+    assert (first + run(monitor, 400, "a")).index(True) == moves_at
+
+
+def test_up_to_half_are_penalized_while_the_rest_have_room_and_a_quarter_once_those_are_busy(monitor):
+    monitor.watch("abcdefghijkl")
+    for _ in range(50):
+        run(monitor, 14, "abcde"), run(monitor, 6, "")
+    assert monitor.avoided == set("abcde")
+    for _ in range(5):
+        run(monitor, 3, "fghijkl"), run(monitor, 1, "")
+    assert len(monitor.avoided) == 3
 
 
 def test_one_read_in_twenty_may_be_hedged():

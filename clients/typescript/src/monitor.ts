@@ -48,6 +48,10 @@ class Follower {
     return this.#loadScore > BUSY_LOAD_SCORE;
   }
 
+  get isShedding(): boolean {
+    return this.overloadedFor > 0;
+  }
+
   get isChronicallySlow(): boolean {
     return this.#lastPenalty >= CHRONIC_PENALTY;
   }
@@ -107,13 +111,16 @@ export class Monitor {
     const all = [...this.followers.values()];
     all.forEach((follower) => follower.observe());
     const busy = all.filter((follower) => follower.isBusy).length;
-    const overloaded = all.filter((follower) => follower.overloadedFor > 0);
+    const shedding = all.filter((follower) => follower.isShedding).length;
+    const others = all.length - 1;
+    // In a large region some follower nearly always sheds load, which says nothing of the others.
+    const many = Math.min(2 + (others >> 2), Math.max(1, others));
     for (const follower of all) {
-      // If most of the others are busy, or one sheds load, they cannot take this follower's reads.
-      const othersAreBusy = busy - Number(follower.isBusy) > (all.length - 1) >> 1;
+      // If most of the others are busy, or many shed load, they cannot take this follower's reads.
+      const othersAreBusy = busy - Number(follower.isBusy) > others >> 1;
       // But they have been carrying the reads of a chronically slow follower, which may be why they are busy.
       const othersHaveRoom = !othersAreBusy || follower.isChronicallySlow;
-      follower.advise(othersHaveRoom && overloaded.every((it) => it === follower));
+      follower.advise(othersHaveRoom && shedding - Number(follower.isShedding) < many);
     }
     keepEnoughFollowers(all);
     this.avoided = new Set(
@@ -134,7 +141,10 @@ function keepEnoughFollowers(all: Follower[]): void {
     (one, other) => Number(one.isLate) - Number(other.isLate) || one.avoidedFor - other.avoidedFor,
   );
   const penalized = avoided.filter((follower) => !follower.isLate).length;
-  const excess = Math.max(0, avoided.length - (all.length >> 1), penalized - Math.ceil(all.length / 4));
+  const carriers = all.filter((follower) => follower.avoidedFor === 0);
+  const strained = carriers.filter((follower) => follower.isBusy || follower.isShedding).length;
+  const mostPenalized = 2 * strained > carriers.length ? Math.ceil(all.length / 4) : all.length >> 1;
+  const excess = Math.max(0, avoided.length - (all.length >> 1), penalized - mostPenalized);
   for (const follower of avoided.slice(0, excess)) [follower.avoidedFor, follower.hedge] = [0, false];
 }
 

@@ -51,7 +51,9 @@ export class Region {
     const isHealthy = (address: string) =>
       address !== late && this.#health.isAlive(address) && !this.connections.monitor.avoided.has(address);
     const healthy = this.#router!.addresses.filter(isHealthy);
-    return healthy.length > 0 ? this.#router!.choose(id, healthy) : undefined;
+    if (healthy.length === 0) return undefined;
+    const second = this.#router!.choose(id, healthy);
+    return this.connections.monitor.followers.get(second)?.isShedding ? undefined : second;
   }
 
   send(

@@ -43,11 +43,24 @@ test("a follower that stays slow is avoided nearly always", () => {
   ok(count(minute) > 0.98 * minute.length);
 });
 
-test("nothing moves while most are late, or for a second after another sheds load", () => {
+test("nothing moves while most are late, or for a second after many others shed load", () => {
   equal(count(run(fourFollowers(), 40, "abc")), 0);
-  const monitor = fourFollowers();
-  monitor.progress("b").overloaded++;
-  equal(run(monitor, 400, "a").indexOf(true), 200);
+  const movesAt = (followers: string, shedding: string) => {
+    const monitor = new Monitor();
+    monitor.watch([...followers]);
+    for (const address of shedding) monitor.progress(address).overloaded++;
+    return run(monitor, 400, "a").indexOf(true);
+  };
+  deepEqual([movesAt("ab", "b"), movesAt("abcd", "b"), movesAt("abcd", "bc")], [200, 4, 200]);
+});
+
+test("up to half are penalized while the rest have room, and a quarter once those are busy", () => {
+  const monitor = new Monitor();
+  monitor.watch([..."abcdefghijkl"]);
+  for (let round = 0; round < 50; round++) [run(monitor, 14, "abcde"), run(monitor, 6, "")];
+  deepEqual([...monitor.avoided], [..."abcde"]);
+  for (let round = 0; round < 5; round++) [run(monitor, 3, "fghijkl"), run(monitor, 1, "")];
+  equal(monitor.avoided.size, 3);
 });
 
 test("one read in twenty may be hedged", () => {

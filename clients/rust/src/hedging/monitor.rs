@@ -25,7 +25,7 @@ const LOAD_SCORE_STEP: u32 = 8;
 /// the last slow tick.
 const BUSY_LOAD_SCORE: u32 = 2 * LOAD_SCORE_STEP;
 const MAX_LOAD_SCORE: u32 = 200;
-/// An `OVERLOADED` reply stops hedging for this many ticks.
+/// A follower counts as shedding load for this many ticks after an `OVERLOADED` reply.
 const OVERLOAD_TICKS: u32 = 200;
 
 /// Running totals of a client's reads and pings at one follower.
@@ -50,6 +50,8 @@ pub struct Advice {
     pub hedge: bool,
     /// Send this follower a `PING` now. Its reply will show that the follower has caught up.
     pub ping: bool,
+    /// Send this follower no hedge, because it sheds load.
+    pub spare: bool,
 }
 
 /// Tracks the health of a region's followers, which are identified by their indexes.
@@ -101,13 +103,15 @@ impl Monitor {
         }
         let others = self.followers.len().saturating_sub(1);
         let busy = self.count(Health::is_busy);
-        let overloaded = self.count(|health| health.overloaded_for > 0);
+        let shedding = self.count(Health::is_shedding);
+        // In a large region some follower nearly always sheds load, which says nothing of the others.
+        let many = (2 + others / 4).min(others.max(1));
         for health in &mut self.followers {
             // A read that moves to another follower is a miss there. So reads stay if most other followers are busy,
-            // or if any is shedding load. The exception is a chronically slow follower: the others have been carrying
+            // or if many are shedding load. The exception is a chronically slow follower: the others have been carrying
             // its reads, which may be why they are busy.
             let others_are_busy = busy - usize::from(health.is_busy()) > others / 2;
-            let others_shed = overloaded > usize::from(health.overloaded_for > 0);
+            let others_shed = shedding - usize::from(health.is_shedding()) >= many;
             health.advise((!others_are_busy || health.is_chronically_slow()) && !others_shed);
         }
         self.keep_enough_followers();
@@ -116,8 +120,12 @@ impl Monitor {
     /// Ends the penalties that are nearest their ends, while the remaining followers would have too much to carry.
     fn keep_enough_followers(&mut self) {
         let all = self.followers.len();
+        let carriers = self.count(|health| !health.advice.avoid);
+        let strained =
+            self.count(|health| !health.advice.avoid && (health.is_busy() || health.is_shedding()));
+        let most_penalized = if 2 * strained > carriers { all.div_ceil(4) } else { all / 2 };
         let is_penalized = |health: &Health| health.advice.avoid && !health.is_late();
-        while self.count(|health| health.advice.avoid) > all / 2 || self.count(is_penalized) > all.div_ceil(4)
+        while self.count(|health| health.advice.avoid) > all / 2 || self.count(is_penalized) > most_penalized
         {
             let avoided = self.followers.iter_mut().filter(|health| health.advice.avoid);
             let Some(health) = avoided.min_by_key(|health| (health.is_late(), health.avoided_for)) else {
@@ -141,6 +149,10 @@ impl Health {
 
     fn is_busy(&self) -> bool {
         self.load_score > BUSY_LOAD_SCORE
+    }
+
+    fn is_shedding(&self) -> bool {
+        self.overloaded_for > 0
     }
 
     fn is_chronically_slow(&self) -> bool {
@@ -175,6 +187,7 @@ impl Health {
         // ping tells them apart.
         let awaits_only_tickets = oldest.is_awaited && now.is_awaited && now.sent == oldest.replied;
         self.advice.ping = becomes_late || awaits_only_tickets;
+        self.advice.spare = self.is_shedding();
     }
 
     fn advise(&mut self, may_move_reads: bool) {
@@ -283,10 +296,35 @@ mod tests {
     }
 
     #[test]
-    fn nothing_moves_for_a_second_after_another_follower_sheds_load() {
+    fn nothing_moves_for_a_second_after_many_other_followers_shed_load() {
+        for (followers, shedding, moves_at) in
+            [(2, 1, 200), (4, 1, 4), (4, 2, 200), (120, 30, 4), (120, 31, 200)]
+        {
+            let mut region = Region::new(followers);
+            region.progress[1..=shedding].iter_mut().for_each(|progress| progress.overloaded += 1);
+            let advice = region.run(400, &[0]);
+            assert_eq!(advice.iter().position(|advice| advice.hedge || advice.avoid), Some(moves_at));
+        }
+    }
+
+    #[test]
+    fn a_follower_that_sheds_load_is_spared_hedges_for_a_second() {
         let mut region = Region::new(4);
-        region.progress[1].overloaded += 1;
-        assert_eq!(region.run(400, &[0]).iter().position(|advice| advice.hedge || advice.avoid), Some(200));
+        region.progress[0].overloaded += 1;
+        assert_eq!(region.run(400, &[]).iter().position(|advice| !advice.spare), Some(200));
+    }
+
+    #[test]
+    fn up_to_half_are_penalized_while_the_rest_have_room_and_a_quarter_once_those_are_busy() {
+        for expected in [5, 6] {
+            let mut region = Region::new(12);
+            let (starved, rest) = (Vec::from_iter(0..expected), Vec::from_iter(expected..12));
+            (0..50).for_each(|_| _ = (region.run(14, &starved), region.run(6, &[])));
+            let penalized = |region: &Region| region.monitor.count(|health| health.advice.avoid);
+            assert_eq!(penalized(&region), expected);
+            (0..5).for_each(|_| _ = (region.run(3, &rest), region.run(1, &[])));
+            assert_eq!(penalized(&region), 3);
+        }
     }
 
     #[test]
@@ -309,6 +347,6 @@ mod tests {
         let mut monitor = Monitor::new(2);
         let open_ticket = Progress { sent: 1, replied: 1, overloaded: 0, is_awaited: true };
         (0..5).for_each(|_| monitor.tick(|_| open_ticket));
-        assert_eq!(monitor.advice(0), Advice { avoid: false, hedge: false, ping: true });
+        assert_eq!(monitor.advice(0), Advice { ping: true, ..Advice::default() });
     }
 }

@@ -130,7 +130,7 @@ impl Follower {
     }
 
     pub fn is_healthy(&self) -> bool {
-        !self.is_suspect() && !self.activity.is_avoided()
+        !self.is_suspect() && !self.activity.is_avoided() && !self.activity.is_shedding()
     }
 
     /// Whether a command to this follower has failed or timed out, and the follower has not answered a probe since.

@@ -182,7 +182,7 @@ impl Connection {
             && upstream.now < read.awaited_until
             && part.tried.last() == Some(&(late as u16))
             && let Some(second) = upstream.followers.choose_better(part.id, &part.tried)
-            && !upstream.followers.is_avoided(second)
+            && upstream.followers.takes_hedges(second)
             && upstream.hedges.try_hedge(part.items())
         {
             upstream.metrics.hedges.inc();

@@ -87,8 +87,9 @@ impl Followers {
             .filter(|&at| !tried.contains(&(at as u16)) && !self.health[at].is_suspect)
     }
 
-    pub fn is_avoided(&self, follower: usize) -> bool {
-        self.monitor.advice(follower).avoid
+    pub fn takes_hedges(&self, follower: usize) -> bool {
+        let advice = self.monitor.advice(follower);
+        !advice.avoid && !advice.spare
     }
 
     pub fn note_max_request(&mut self, follower: usize, limit: usize) {

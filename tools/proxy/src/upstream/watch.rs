@@ -133,6 +133,10 @@ impl Upstream {
             return Vec::new();
         }
         let old = std::mem::replace(&mut self.followers, Followers::new(directory.clone()));
+        // Slots move while machines are slow, which is when the penalties matter.
+        if directory.followers == old.directory.followers {
+            self.followers.monitor = old.monitor;
+        }
         let index_of = |follower| directory.followers.iter().position(|it| it == follower).unwrap_or(GONE);
         let indexes = Vec::from_iter(old.directory.followers.iter().map(index_of));
         for (health, &index) in old.health.into_iter().zip(&indexes).filter(|&(_, &index)| index != GONE) {

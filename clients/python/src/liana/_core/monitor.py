@@ -100,14 +100,16 @@ class Roster:
 
     def __init__(self) -> None:
         self.addresses: Sequence[str] = ()
-        # The monitor that has ticked last avoids these.
+        # The monitor that has ticked last avoids the first, and sends the second no hedge.
         self.avoided: set[str] = set()
+        self.shedding: set[str] = set()
 
 
 class Monitor:
     def __init__(self) -> None:
         self.followers: dict[str, Follower] = {}
         self.avoided: set[str] = set()
+        self.shedding: set[str] = set()
         # A seed address has a connection before it is known to be one of the region's followers.
         self._ever_seen: defaultdict[str, Follower] = defaultdict(Follower)
 
@@ -126,13 +128,17 @@ class Monitor:
         for follower in followers:
             follower.observe()
         busy = sum(follower.is_busy() for follower in followers)
-        overloaded = sum(follower.overloaded_for > 0 for follower in followers)
+        self.shedding = {address for address, follower in self.followers.items() if follower.overloaded_for}
+        others = len(followers) - 1
+        # In a large region some follower nearly always sheds load, which says nothing of the others.
+        many = min(2 + others // 4, max(1, others))
         for follower in followers:
-            # If most of the others are busy, or one sheds load, they cannot take this follower's reads.
-            others_are_busy = busy - follower.is_busy() > (len(followers) - 1) // 2
+            # If most of the others are busy, or many shed load, they cannot take this follower's reads.
+            others_are_busy = busy - follower.is_busy() > others // 2
             # But they have been carrying a chronically slow follower's reads, which may be why they are busy.
             others_have_room = not others_are_busy or follower.is_chronically_slow()
-            follower.advise(others_have_room and overloaded == (follower.overloaded_for > 0))
+            others_shed = len(self.shedding) - (follower.overloaded_for > 0) >= many
+            follower.advise(others_have_room and not others_shed)
         self._keep_enough_followers()
         self.avoided = {address for address, follower in self.followers.items() if follower.avoided_for}
 
@@ -142,7 +148,10 @@ class Monitor:
         avoided = [follower for follower in self.followers.values() if follower.avoided_for]
         avoided.sort(key=lambda follower: (follower.late_until is not None, follower.avoided_for))
         penalized = sum(follower.late_until is None for follower in avoided)
-        for follower in avoided[: max(0, len(avoided) - count // 2, penalized - (count + 3) // 4)]:
+        carriers = [follower for follower in self.followers.values() if not follower.avoided_for]
+        strained = sum(follower.is_busy() or follower.overloaded_for > 0 for follower in carriers)
+        most_penalized = (count + 3) // 4 if 2 * strained > len(carriers) else count // 2
+        for follower in avoided[: max(0, len(avoided) - count // 2, penalized - most_penalized)]:
             follower.avoided_for, follower.hedge = 0, False
 
 

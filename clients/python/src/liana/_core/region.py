@@ -72,7 +72,8 @@ class Region:
         """The follower to hedge a read of the id at, if any is healthy."""
         assert self._router
         healthy = self._health.healthy(self._router.addresses) - self.roster.avoided - {late}
-        return self._router.choose(id, healthy) if healthy else None
+        second = self._router.choose(id, healthy) if healthy else None
+        return None if second in self.roster.shedding else second
 
     def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
         for request in requests:

@@ -29,7 +29,7 @@ class Pool:
         self._pools, self._roster = pools, pools.roster
         self._monitor = Monitor()
         self._watched: Sequence[str] = ()
-        self._roster.avoided = set()
+        self._roster.avoided, self._roster.shedding = set(), set()
         self._connections: dict[tuple[str, ConnectionKind], Connection] = {}
         self._next_tick: Cancellable | None = None
         self._region: str | None = None
@@ -101,7 +101,7 @@ class Pool:
             self._watched = self._roster.addresses
             self._monitor.watch(self._watched)
         self._monitor.tick()
-        self._roster.avoided = self._monitor.avoided
+        self._roster.avoided, self._roster.shedding = self._monitor.avoided, self._monitor.shedding
         self._next_tick = None if self._monitor.is_idle() else self.loop.call_later(TICK_SECONDS, self._tick)
         for address, follower in self._monitor.followers.items():
             if follower.hedge:

@@ -53,11 +53,11 @@ impl LianaClient<'_> {
             }
             let indexes = self.read_state.rounds.indexes_of_command(part);
             let second = self.reader_again(Part { indexes, ..part }, follower);
-            let Some(connection) = second.filter(|connection| !self.is_avoided(connection % self.followers))
-            else {
-                return;
-            };
-            let Some(hedger) = &mut self.read_state.hedger else { return };
+            let (Some(connection), Some(hedger)) = (second, &mut self.read_state.hedger) else { return };
+            let advice = hedger.monitor.advice(connection % self.followers);
+            if advice.avoid || advice.spare {
+                continue;
+            }
             if !hedger.budget.try_hedge(indexes.len()) {
                 return;
             }

@@ -11,7 +11,8 @@
 //! cost what its flow's recent reads did. A new flow's reads are assumed to be large, and the estimate falls
 //! within a few answers if they prove small.
 //!
-//! Each leader has its own window, so a leader that has stalled delays no read from another leader.
+//! Each leader has its own window, so a leader that has stalled delays no read from another leader. A short
+//! queue that is stuck behind such a leader may use the window of the region's [second copy](crate::reads).
 
 mod flow;
 mod large_hits;
@@ -38,8 +39,7 @@ type FlowId = (ClientId, NodeId);
 /// The flows that have a queue for one leader.
 #[derive(Default)]
 struct Backlog {
-    /// How many flows have a queue.
-    queued_flows: usize,
+    queued_flows: BTreeSet<ClientId>,
     /// The flows that are not blocked, in the order in which they will be served.
     round_robin: VecDeque<ClientId>,
     /// Every queued read is of one of these shards.
@@ -71,11 +71,11 @@ impl Backlog {
     }
 
     /// Notes that the flow's queue has become empty, and frees it.
-    fn remove(&mut self, flow: &mut Flow) {
+    fn remove(&mut self, client: ClientId, flow: &mut Flow) {
         flow.queue = VecDeque::new();
         flow.is_blocked = false;
         flow.first_deadline = Millis::MAX;
-        self.queued_flows -= 1;
+        self.queued_flows.remove(&client);
     }
 }
 
@@ -138,7 +138,7 @@ impl Admission {
         let backlog = self.backlogs.entry(leader).or_default();
         backlog.shards.insert(shard);
         if is_first {
-            backlog.queued_flows += 1;
+            backlog.queued_flows.insert(client);
             backlog.round_robin.push_front(client);
             self.mark_ready(leader);
         }
@@ -169,13 +169,13 @@ impl Admission {
                 return None;
             }
             backlog.round_robin.pop_front();
-            if !flow.has_room(backlog.queued_flows) {
+            if !flow.has_room(backlog.queued_flows.len()) {
                 flow.is_blocked = true;
                 continue;
             }
             let mut read = flow.queue.pop_front().expect("it has a queue");
             if flow.queue.is_empty() {
-                backlog.remove(flow);
+                backlog.remove(client, flow);
             } else {
                 backlog.schedule(client, flow);
             }
@@ -189,6 +189,39 @@ impl Admission {
             read.admitted_to = Some(leader);
             return Some(read);
         }
+    }
+
+    /// The flows that have a queue which is too short to be a backlog of their own making, in a fixed order.
+    pub fn short_queues(&self) -> Vec<FlowId> {
+        let flows = self
+            .backlogs
+            .iter()
+            .flat_map(|(&leader, it)| it.queued_flows.iter().map(move |&client| (client, leader)));
+        let mut short = Vec::from_iter(flows.filter(|id| self.flows[id].queue.len() < SHORT_QUEUE));
+        short.sort_unstable();
+        short
+    }
+
+    pub fn first_queued(&self, id: FlowId) -> Option<&ReadJob> {
+        self.flows.get(&id)?.queue.front().map(Box::as_ref)
+    }
+
+    /// Admits the flow's first read to another local leader, if its connection has room there.
+    pub fn admit_first_to(&mut self, id: FlowId, other: NodeId) -> Option<Box<ReadJob>> {
+        let mut read = self.flows.get_mut(&id)?.queue.pop_front()?;
+        let is_admitted = self.admit(&mut read, other, || 0);
+        let flow = self.flows.get_mut(&id).expect("it had a queue");
+        if !is_admitted {
+            flow.queue.push_front(read);
+            return None;
+        }
+        if flow.queue.is_empty() {
+            let backlog = self.backlogs.get_mut(&id.1).expect("a backlog is never removed");
+            backlog.remove(id.0, flow);
+            backlog.round_robin.retain(|&client| client != id.0);
+        }
+        self.queued -= 1;
+        Some(read)
     }
 
     /// Notes what an unfinished read has cost so far.
@@ -235,19 +268,21 @@ impl Admission {
         let mut leaving = VecDeque::new();
         for (&leader, backlog) in &mut self.backlogs {
             let shards_before = backlog.shards.len();
-            backlog.shards.retain(|&shard| backlog.queued_flows > 0 && source_of(shard) == Some(leader));
-            if backlog.queued_flows == 0 {
+            backlog
+                .shards
+                .retain(|&shard| !backlog.queued_flows.is_empty() && source_of(shard) == Some(leader));
+            if backlog.queued_flows.is_empty() {
                 continue;
             }
             let has_lost_a_shard = backlog.shards.len() < shards_before;
             let stays = |read: &ReadJob| now < read.deadline && source_of(read.shard) == Some(leader);
-            for (_, flow) in
+            for (&(client, _), flow) in
                 self.flows.iter_mut().filter(|(id, flow)| id.1 == leader && !flow.queue.is_empty())
             {
                 if has_lost_a_shard || flow.first_deadline <= now {
                     flow.keep_queued(stays, &mut leaving);
                     if flow.queue.is_empty() {
-                        backlog.remove(flow);
+                        backlog.remove(client, flow);
                     }
                 }
             }
@@ -261,7 +296,7 @@ impl Admission {
     }
 
     fn queued_flows(&self, leader: NodeId) -> usize {
-        self.backlogs.get(&leader).map_or(0, |backlog| backlog.queued_flows)
+        self.backlogs.get(&leader).map_or(0, |backlog| backlog.queued_flows.len())
     }
 
     #[inline]

@@ -15,6 +15,23 @@ use crate::timeouts::{BACKLOG_SEARCH_EVERY, HEDGE_AFTER, HEDGE_SEARCH_EVERY};
 const PROBES_PER_SEARCH: usize = 4;
 
 impl Misses {
+    /// Returns the reads that have waited for admission to a slow source, and are now admitted to the second copy. The caller
+    /// must resume them before it calls [`Misses::hedge`].
+    #[inline]
+    pub fn divert_queued(&mut self, context: &mut PartitionContext) -> Vec<Box<ReadJob>> {
+        let queued = context.admission.queued();
+        // An answer of the second copy makes room at both leaders, and the overdue reads should not go to the slow one.
+        let is_due = std::mem::take(&mut self.hedges.has_won)
+            || (context.has_second_copies && context.now.steady >= self.hedges.search_at);
+        let mut diverted = Vec::new();
+        if queued > 0 && is_due && self.len() + queued < MAX_MISSES_FOR_HEDGING {
+            for flow in context.admission.short_queues() {
+                diverted.extend(std::iter::from_fn(|| self.hedges.divert_queued(flow, context)));
+            }
+        }
+        diverted
+    }
+
     /// Hedges the misses that are overdue or diverted. Call this at the end of each iteration.
     #[inline]
     pub fn hedge(&mut self, context: &mut PartitionContext) {

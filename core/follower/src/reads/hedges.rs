@@ -6,6 +6,9 @@
 //! the source only if that fails. A diverted miss is no extra work for the leaders, so only hedges are
 //! charged to the [budget](super::leader_health).
 //!
+//! A read that waits for [admission](crate::admission) to the source is diverted too, after the same wait. The source is not
+//! known to be stalled then, and may just be as busy as the second copy, so the budget pays unless it is silent.
+//!
 //! The second copy's answer does not come on the stream, so it is never cached. The [gate](crate::gate) lets it be shown only
 //! if the stream could have given it.
 //!
@@ -24,7 +27,7 @@ use super::side_reads::{SentHedge, WaitingAt};
 use crate::context::PartitionContext;
 use crate::fallback::HedgeTarget;
 use crate::fallback::patched_queries::widened;
-use crate::job::ReadJob;
+use crate::job::{ClientId, ReadJob};
 use crate::timeouts::HEDGE_AFTER;
 
 /// With this many misses waiting, the region's leaders may all be overloaded, and hedges would add to that.
@@ -38,6 +41,8 @@ pub struct Hedges {
     pub(super) search_at: Millis,
     /// Some miss of a shard that is on a detour has yet to be considered.
     pub(super) has_detours: bool,
+    /// A hedge has been answered since the queues for admission were last looked at.
+    pub(super) has_won: bool,
     /// How many more hedges the present search may send.
     pub(super) allowance: usize,
 }
@@ -57,13 +62,32 @@ impl Hedges {
         }
         let Some(leader) = source.node().filter(|_| source.has_second_copy()) else { return false };
         self.leaders.note_miss(leader);
-        let diverts = self.leaders.is_silent(leader)
+        let diverts = (read.is_diverted || self.leaders.is_silent(leader))
             && waiting < MAX_MISSES_FOR_HEDGING
             && self.second_copy(read, context).is_some();
         if diverts {
             self.search_at = 0;
         }
         diverts
+    }
+
+    /// Admits the first read of the flow to the second copy, if it is due for that, and its connection has room there.
+    pub(super) fn divert_queued(
+        &mut self,
+        (client, leader): (ClientId, NodeId),
+        context: &mut PartitionContext,
+    ) -> Option<Box<ReadJob>> {
+        let read = context.admission.first_queued((client, leader))?;
+        let is_silent = self.leaders.is_silent(leader);
+        let is_overdue = read.queued_at.is_some_and(|at| context.now.since(at) >= HEDGE_AFTER);
+        let is_due = is_silent || (is_overdue && self.leaders.has_budget());
+        let copy = self.second_copy(read, context).filter(|&copy| is_due && copy != leader)?;
+        let mut read = context.admission.admit_first_to((client, leader), copy)?;
+        if !is_silent {
+            self.leaders.spend_budget();
+        }
+        read.is_diverted = true;
+        Some(read)
     }
 
     /// Moves streams away from the leaders that stay slow.

@@ -78,9 +78,13 @@ impl LeaderHealth {
         self.leaders.get(usize::from(leader)).is_some_and(|leader| leader.is_silent)
     }
 
+    pub fn has_budget(&self) -> bool {
+        self.debt + MISSES_PER_HEDGE <= BURST * MISSES_PER_HEDGE
+    }
+
     /// Returns false if the budget has no hedge left.
     pub fn spend_budget(&mut self) -> bool {
-        let is_affordable = self.debt + MISSES_PER_HEDGE <= BURST * MISSES_PER_HEDGE;
+        let is_affordable = self.has_budget();
         if is_affordable {
             self.debt += MISSES_PER_HEDGE;
         }

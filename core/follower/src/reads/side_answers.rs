@@ -161,6 +161,7 @@ impl Misses {
         }
         let Some(read) = self.take_hedged_read(hedge, context) else { return };
         context.activity.hedges.won += 1;
+        self.hedges.has_won = true;
         if let Some(source) = hedge.source {
             self.hedges.leaders.note_lost_race(source);
         }

@@ -58,6 +58,25 @@ fn while_the_source_stalls_the_first_miss_is_hedged_and_the_next_ones_wait_for_n
     Ok(())
 }
 
+/// A new connection may have only a few reads at a leader, so most of these wait for admission.
+#[test]
+fn misses_that_wait_for_admission_to_a_slow_source_take_no_longer_than_those_that_were_sent() -> Checked {
+    let (mut cluster, ids) = two_copies(24)?;
+    let healthy = cluster.world.setup().latencies;
+    cluster.world.set_latencies(PAIRED, Latencies { read: 2 * SECOND, ..healthy });
+    let client = cluster.connect(FOLLOWER);
+    let reads = Vec::from_iter(ids.iter().map(|&id| cluster.send_read(client, get(id))));
+    reads.iter().for_each(|&read| _ = cluster.keep_reply(read));
+    let mut answered_at = Vec::new();
+    for read in reads {
+        assert_eq!(data_or_error(cluster.reply(read)?), "before");
+        answered_at.push(cluster.world.now());
+    }
+    let spread = answered_at[answered_at.len() - 1] - answered_at[0];
+    assert!(spread < 10 * MS, "the last came {spread} us after the first");
+    Ok(())
+}
+
 #[test]
 fn an_answer_that_is_newer_than_the_stream_is_not_used() -> Checked {
     for is_deleted in [false, true] {

@@ -144,6 +144,9 @@ impl PartitionState {
     /// Resumes the queued reads that may proceed. The watermark may have fallen while they waited, so their
     /// freshness is checked again.
     pub(super) fn admit_queued(&mut self, view: &PartitionView, now: Now) {
+        for read in self.misses.divert_queued(&mut self.context) {
+            self.read(read, view);
+        }
         let mut last_client = None;
         while let Some(read) = self.context.admission.next(now.steady) {
             if last_client != Some(read.client) {

@@ -10,10 +10,13 @@ cluster, and its number seeds the victims and their stops. Every answer is check
                 followers  five followers
                 copies     two leaders that share shards
                 both       all of those
+              Two more rows have no noise, and one leader on one core, which serves all misses:
+                hot        one post is offered LIKES a second, 200,000 by default
+                lost       one of four followers dies for 15 s, and returns
     SHAPES    `proxy` for plain Redis clients of `liana proxy`,                   proxy rust
               and `rust` for the Rust client
     EARLIER   another `liana`, whose runs alternate with this build's. It brings its own proxy and Rust client
-    BUILDS    `earlier` or `present`, to run only that one
+    BUILDS    any of `earlier`, `present`, and `paused`, which is this build with its balancing paused
     RUNS      how many, or a range such as 2-3                                    3
     RATE      renders/s                                                           6000
     LENGTH    seconds, counted from the moment at which the starving begins       45
@@ -25,6 +28,7 @@ cluster, and its number seeds the victims and their stops. Every answer is check
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -41,19 +45,21 @@ from fleet_cost import quantile_ms, stolen_seconds
 from noisy_cluster import Cluster, Layout, pinned
 from noisy_hosts import ORDINARY, STARVED, noise
 
-ROWS = ("none", "followers", "copies", "both")
-# Each is one proxy, or one thread with a Rust client.
-APPLICATION_HOSTS = 2
+ROWS = ("none", "followers", "copies", "both", "hot", "lost")
+# An application host is one proxy, or one thread with a Rust client.
+RENDERS_PER_HOST = 3000
 # The load begins this long after the load generator has begun to connect.
 CONNECTING_SECONDS = 3
 WARM_UP_SECONDS = 6
 # The renders before and after this second are also counted apart, since taking work from a node takes time.
 ONSET_SECONDS = 20
+LOST_SECONDS = 15
 MOST_LATE_IN_CONTROL = 0.0005
 
 LIANA = os.environ.get("LIANA", f"{os.environ.get('CARGO_TARGET_DIR', 'target')}/release/liana")
-PROGRAMS = {"earlier": os.environ.get("EARLIER", ""), "present": LIANA}
+PROGRAMS = {"earlier": os.environ.get("EARLIER", ""), "present": LIANA, "paused": LIANA}
 GRAPH = ["--users", os.environ.get("USERS", "40000")]
+RATE, SECONDS = int(os.environ.get("RATE", "6000")), int(os.environ.get("LENGTH", "45"))
 CPUS = sorted(os.sched_getaffinity(0))
 CLIENT_CPUS = CPUS[-(len(CPUS) + 1) // 3 :]
 SERVER_CPUS = CPUS[: -len(CLIENT_CPUS)]
@@ -79,8 +85,13 @@ def new_cluster(trial: Trial, layout: Layout) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(PROGRAMS[trial.build], Path(folder), int(os.environ.get("PORT", "16000")), layout)
         cluster.cpus = dict.fromkeys(cluster.http, SERVER_CPUS)
+        if layout.leaders == 1:
+            cluster.cpus = {name: SERVER_CPUS[1:] for name in cluster.followers}
+            cluster.cpus[cluster.leaders[0]] = SERVER_CPUS[:1]
         try:
             cluster.start_all()
+            if trial.build == "paused":
+                cluster.call("reconfigure", "balancing", "off", "--connect", cluster.address)
             cluster.call("bench", "load", "--address", cluster.address, *GRAPH)
             yield cluster
         finally:
@@ -91,16 +102,17 @@ def new_cluster(trial: Trial, layout: Layout) -> Iterator[Cluster]:
 
 
 @contextmanager
-def renders(cluster: Cluster, shape: str, rate: int, seconds: int) -> Iterator[int]:
+def renders(cluster: Cluster, shape: str) -> Iterator[int]:
     """Gives the Unix time at which the renders begin to count. Their report goes to the cluster's folder."""
+    hosts = min(len(CLIENT_CPUS), -(-RATE // RENDERS_PER_HOST))
     if shape == "proxy":
-        proxies = [cluster.start_proxy(number, CLIENT_CPUS) for number in range(APPLICATION_HOSTS)]
+        proxies = [cluster.start_proxy(number, CLIENT_CPUS) for number in range(hosts)]
         command = [LIANA, "bench", "fleet", "--proxy", ",".join(proxies)]
     else:
         command = [cluster.liana, "bench", "fleet", "--rust-client"]
     start = int(time.time()) + 1
-    command += ["--address", cluster.address, *GRAPH, f"--threads={APPLICATION_HOSTS}", f"--rate={rate}"]
-    command += [f"--start-at={start}", f"--warm-up={WARM_UP_SECONDS}", f"--seconds={seconds}"]
+    command += ["--address", cluster.address, *GRAPH, f"--threads={hosts}", f"--rate={RATE}"]
+    command += [f"--start-at={start}", f"--warm-up={WARM_UP_SECONDS}", f"--seconds={SECONDS}"]
     command += [f"--json={cluster.folder}/report.json"]
     generator = subprocess.Popen(pinned(CLIENT_CPUS, *command), stdout=subprocess.DEVNULL)
     try:
@@ -121,23 +133,48 @@ def victims_of(trial: Trial, cluster: Cluster) -> list[str]:
     return {"none": [], "followers": followers, "copies": copies, "both": followers + copies}[trial.row]
 
 
-def starve(trial: Trial) -> Any:
-    seconds = int(os.environ.get("LENGTH", "45"))
+def report_of(cluster: Cluster) -> Any:
+    return json.loads((cluster.folder / "report.json").read_text())
+
+
+def starve(trial: Trial) -> tuple[Any, str]:
     with new_cluster(trial, Layout(leaders=8, followers=12, copies=2, shards=32)) as cluster:
         victims = victims_of(trial, cluster)
         guests = [(cluster.processes[it], STARVED if it in victims else ORDINARY) for it in cluster.http]
-        with renders(cluster, trial.shape, int(os.environ.get("RATE", "6000")), seconds) as start:
+        with renders(cluster, trial.shape) as start:
             with noise([(process, ORDINARY) for process, _ in guests], -trial.run):
                 sleep_until(start)
             with noise(guests, trial.run):
-                sleep_until(start + seconds)
-        return json.loads((cluster.folder / "report.json").read_text())
+                sleep_until(start + SECONDS)
+        return report_of(cluster), ""
+
+
+def like_one_post(trial: Trial) -> tuple[Any, str]:
+    with new_cluster(trial, Layout(leaders=1, followers=2, copies=1, shards=4)) as cluster:
+        post = [LIANA, "bench", "celebrity", "--address", cluster.address, "--liked=100"]
+        subprocess.run([*post, "--load"], check=True, stdout=subprocess.DEVNULL)
+        post += ["--renders=100", f"--likes={os.environ.get('LIKES', '200000')}", f"--seconds={SECONDS}"]
+        with renders(cluster, trial.shape) as start:
+            sleep_until(start)
+            said = subprocess.check_output(pinned(CLIENT_CPUS, *post, "--no-metrics"), text=True)
+        return report_of(cluster), re.findall(r"likes: +(\d+)/s", said)[0] + " likes/s saved, "
+
+
+def lose_follower(trial: Trial) -> tuple[Any, str]:
+    with new_cluster(trial, Layout(leaders=1, followers=4, copies=1, shards=4)) as cluster:
+        victim = random.Random(trial.run).choice(cluster.followers[1:])
+        with renders(cluster, trial.shape) as start:
+            sleep_until(start + ONSET_SECONDS - LOST_SECONDS)
+            cluster.kill(victim)
+            sleep_until(start + ONSET_SECONDS)
+            cluster.start(victim)
+        return report_of(cluster), ""
 
 
 def measure(trial: Trial) -> list[float]:
     """Prints one line, and returns the shares that were late: in all, during the onset, and after it."""
     began, stolen = time.monotonic(), stolen_seconds()
-    report = starve(trial)
+    report, remark = {"hot": like_one_post, "lost": lose_follower}.get(trial.row, starve)(trial)
     stats, servers = report["regions"]["r"], [it for it in report["servers"].values() if it]
     seconds = stats["seconds"]
     shares = [late(part) for part in (seconds, seconds[:ONSET_SECONDS], seconds[ONSET_SECONDS:])]
@@ -147,7 +184,7 @@ def measure(trial: Trial) -> list[float]:
         *(f"{share:.3%}" for share in shares),
         f"late, {stats['failed']} failed,",
         f"p50 {quantile_ms(stats['latency'], 0.5):.0f} p99 {quantile_ms(stats['latency'], 0.99):.0f} ms,",
-        f"misses {misses / (hits + misses):.0%},",
+        f"{remark}misses {misses / (hits + misses):.0%},",
         f"steal {(stolen_seconds() - stolen) / (time.monotonic() - began):.0%}",
         flush=True,
     )
@@ -170,7 +207,7 @@ def main() -> None:
         chosen("ROWS", "none both", ROWS),
         chosen("SHAPES", "proxy rust", ("proxy", "rust")),
         range(int(first or 1), int(last) + 1),
-        chosen("BUILDS", " ".join(builds), builds),
+        chosen("BUILDS", " ".join(builds[:-1]), builds),
     )
     print(f"Late in the whole run, in its first {ONSET_SECONDS} s, and after them:")
     worst: dict[tuple[str, str, str], list[float]] = {}

@@ -55,7 +55,12 @@ class Cluster:
     def start_all(self) -> None:
         for name in self.http:
             self.start(name)
-        self.call("bootstrap", "--cluster", self.file)
+        subprocess.run(
+            [self.liana, "bootstrap", "--cluster", self.file],
+            check=True,
+            stdout=subprocess.DEVNULL,
+            timeout=60,
+        )
         for name in self.http:
             self.await_ready(name)
 

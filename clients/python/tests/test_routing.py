@@ -32,3 +32,10 @@ def test_substitutes_and_warm_ids_stay_in_the_owners_cell_and_a_celebrity_does_n
 
     assert {settled(10) for _ in range(80)} == {"7", "4", "5"}
     assert len({settled(1) for _ in range(80)}) > 8
+
+
+def test_a_lent_slot_goes_to_the_follower_that_would_have_it_if_the_lender_were_down():
+    # The slot of id 1 is in the last of the four parts.
+    owners = {9842: "oregon-follower-2"}
+    chosen = [Router(NAMES, owners, lent={"oregon-follower-2": n}).choose(1, NAMES) for n in (3, 4)]
+    assert chosen == ["2", "1"]

@@ -18,6 +18,9 @@ use crate::graph::Id;
 pub(crate) const SLOTS: u64 = 16_384;
 /// Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart.
 const STRIDE: usize = 6257;
+/// A follower lends its slots in this many parts, which take turns in runs of this many slots.
+const LENT_PARTS: u64 = 4;
+const LENT_RUN: u64 = 16;
 /// The counters are halved after this many reads for each follower.
 const DECAY_INTERVAL: usize = 64;
 /// The counters for each follower. With this many, few ids share a counter with a hot id.
@@ -93,6 +96,23 @@ impl Routes {
         self
     }
 
+    /// Gives the slots that these followers have lent to their substitutes. Each name comes with the number of parts that it has
+    /// lent. Call this last.
+    pub fn with_lent(mut self, lenders: &[(String, u8)]) -> Routes {
+        let lent_by =
+            |name: &u64| lenders.iter().find(|it| fnv(&it.0) == *name).map_or(0, |it| u64::from(it.1));
+        let parts = Vec::from_iter(self.names.iter().map(lent_by));
+        let takers = Vec::from_iter((0..parts.len()).filter(|&at| parts[at] == 0));
+        for slot in 0..SLOTS {
+            if slot / LENT_RUN % LENT_PARTS < parts[usize::from(self.owners[slot as usize])]
+                && let Some(&taker) = takers.iter().max_by_key(|&&at| self.weight_for_slot(at, slot))
+            {
+                self.owners[slot as usize] = taker as u16;
+            }
+        }
+        self
+    }
+
     /// The follower that owns the id's slot.
     pub fn owner(&self, id: Id) -> usize {
         self.owners[slot(id) as usize].into()
@@ -101,12 +121,16 @@ impl Routes {
     /// The follower's rendezvous weight for the id. The owner has the highest weight, and when the owner is down, the
     /// follower with the next highest replaces it. That is one of its cell, if any is working.
     pub fn weight(&self, follower: usize, id: Id) -> u64 {
-        let owner = self.owner(id);
+        self.weight_for_slot(follower, slot(id))
+    }
+
+    fn weight_for_slot(&self, follower: usize, slot: u64) -> u64 {
+        let owner = usize::from(self.owners[slot as usize]);
         let is_in_cell = self.cells[owner].contains(&(follower as u16));
         if follower == owner {
             u64::MAX
         } else {
-            u64::from(is_in_cell) << 63 | mix(self.names[follower] ^ slot(id)) >> 1
+            u64::from(is_in_cell) << 63 | mix(self.names[follower] ^ slot) >> 1
         }
     }
 
@@ -218,6 +242,17 @@ mod tests {
         let routes = Routes::new(&names, &[(names[2].into(), 9000..=9842), ("gone".into(), 13_000..=14_000)]);
         assert_eq!([1, 5, 1000, i64::MAX as Id].map(|id| routes.owner(id) + 1), [3, 3, 1, 2]);
         assert!(routes.weight(2, 1) > routes.weight(1, 1) && routes.weight(1, 1) > routes.weight(0, 1));
+    }
+
+    #[test]
+    fn a_lent_slot_goes_to_the_follower_that_would_have_it_if_the_lenders_were_down() {
+        let (all, down) = (routes(6), [0, 1]);
+        let lent = routes(6).with_lent(&[("oregon-follower-1".into(), 4), ("oregon-follower-2".into(), 1)]);
+        for id in 0..2000 {
+            let fitness = |at| Fitness { is_trusted: !down.contains(&at), is_untried: true, is_prompt: true };
+            let is_kept = all.owner(id) == 1 && slot(id) % 64 >= 16;
+            assert_eq!(lent.owner(id), if is_kept { 1 } else { all.choose(id, None, fitness) });
+        }
     }
 
     #[test]

@@ -118,9 +118,11 @@ export class Region {
     const cells = field("cells") ? await ask("CLUSTER", "CELLS", this.name) : [];
     const slots = (name: string) =>
       owners.filter((row: Reply) => String(row[2][2]) === name).flatMap(slotsOf);
+    const lenders = (field("lent_slots") || "").split(",").map((pair) => pair.split("="));
+    const lent = (name: string) => Number(lenders.find((pair) => pair[0] === name)?.[1] ?? 0);
     const followers = decodeNodes(topology).flatMap(({ name, region, address }) =>
       region === this.name && address
-        ? [{ name, address: this.#reachedAt.get(name) ?? address, slots: slots(name) }]
+        ? [{ name, address: this.#reachedAt.get(name) ?? address, slots: slots(name), lent: lent(name) }]
         : [],
     );
     if (followers.length === 0)

@@ -3,6 +3,8 @@
 const SLOTS = 16384;
 /** Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart. */
 const STRIDE = 6257;
+/** A follower lends its slots in this many parts, which take turns in runs of this many slots. */
+const [LENT_PARTS, LENT_RUN] = [4, 16];
 /** An id needs one more follower for each HOT reads of it, among WINDOW for each follower. */
 const HOT = 32;
 const WINDOW = 64;
@@ -22,9 +24,12 @@ export class Router {
   /** The addresses in each follower's cell, beginning with its own. */
   readonly #cells = new Map<string | undefined, readonly string[]>();
 
+  /** How many parts of its slots each lender has lent, by its address. */
+  readonly #lent = new Map<string | undefined, number>();
+
   /** `cells` has the followers' names. */
   constructor(
-    followers: readonly { name: string; address: string; slots?: readonly number[] }[],
+    followers: readonly { name: string; address: string; slots?: readonly number[]; lent?: number }[],
     cells: readonly (readonly string[])[] = [],
   ) {
     const addresses = new Map(followers.map(({ name, address }) => [name, address]));
@@ -33,6 +38,7 @@ export class Router {
       known.forEach((address, at) => this.#cells.set(address, [...known.slice(at), ...known.slice(0, at)]));
     }
     for (const { address, slots } of followers) slots?.forEach((slot) => (this.#owners[slot] = address));
+    for (const { address, lent } of followers) if (lent) this.#lent.set(address, lent);
     this.addresses = followers.map((follower) => follower.address);
     this.#hashes = followers.map((follower) => fnv(follower.name));
   }
@@ -48,9 +54,12 @@ export class Router {
     if (neighbour && usable.includes(neighbour)) return neighbour;
     const slot = (neighbour ? crc : crc + step * STRIDE) % SLOTS;
     const owner = this.#owners[slot];
-    if (owner && (usable === this.addresses || usable.includes(owner))) return owner;
-    const inCell = this.#cells.get(owner)?.filter((address) => usable.includes(address));
-    return this.#heaviest(slot, inCell?.length ? inCell : usable);
+    const isLent = Math.floor(slot / LENT_RUN) % LENT_PARTS < (this.#lent.get(owner) ?? 0);
+    if (owner && !isLent && (usable === this.addresses || usable.includes(owner))) return owner;
+    const takers = isLent ? usable.filter((address) => !this.#lent.has(address)) : [];
+    const candidates = takers.length > 0 ? takers : usable;
+    const inCell = this.#cells.get(owner)?.filter((address) => candidates.includes(address));
+    return this.#heaviest(slot, inCell?.length ? inCell : candidates);
   }
 
   /** To be called between batches, since the reads of one id must go together to be of one version. */

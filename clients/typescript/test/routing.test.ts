@@ -30,3 +30,15 @@ test("substitutes and warm ids stay in the owner's cell, and a celebrity does no
   assert.deepEqual(chosen(10), new Set(["7", "4", "5"]));
   assert.ok(chosen(1).size > 8);
 });
+
+test("a lent slot goes to the follower that would have it if the lender were down", () => {
+  const all = ["1", "2", "3"];
+  const follower = (address: string, lent: number) => ({
+    name: `oregon-follower-${address}`,
+    address,
+    ...(address === "2" && { slots: [9842], lent }),
+  });
+  // The slot of id 1 is in the last of the four parts.
+  const choose = (lent: number) => new Router(all.map((it) => follower(it, lent))).choose(1n, all);
+  assert.deepEqual([choose(3), choose(4)], ["2", "1"]);
+});

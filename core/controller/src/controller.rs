@@ -13,11 +13,13 @@ use crate::absences::Absences;
 use crate::balance::Balance;
 use crate::broken_links::BrokenLinks;
 use crate::forgetting::Forgetting;
+use crate::lending::Lending;
 use crate::moves::{self, Evidence};
 use crate::observations::Observations;
 use crate::reconciler::Reconciler;
 use crate::report::Reporter;
 use crate::slots::Slots;
+use crate::slow_nodes::SlowNodes;
 
 const ROUND_INTERVAL: Millis = 1000;
 /// While shards move, each round's delay is added to every step.
@@ -35,6 +37,8 @@ pub struct Controller {
     broken_links: BrokenLinks,
     forgetting: Forgetting,
     slots: Slots,
+    slow_nodes: SlowNodes,
+    lending: Lending,
     reconciler: Reconciler,
     reporter: Reporter,
     /// The last change that was proposed, and when, until the config has changed.
@@ -82,7 +86,7 @@ impl Change {
         Change { config, reason: None }
     }
 
-    /// The change that makes these edits, each of which is about one leader, unless there are none.
+    /// The change that makes these edits, each of which is about one node, unless there are none.
     pub fn about(edits: Vec<(NodeId, Edit)>, what: &str, config: &Topology) -> Option<Change> {
         if edits.is_empty() {
             return None;
@@ -107,6 +111,8 @@ impl Controller {
             broken_links: BrokenLinks::default(),
             forgetting: Forgetting::default(),
             slots: Slots::default(),
+            slow_nodes: SlowNodes::default(),
+            lending: Lending::default(),
             reconciler: Reconciler::new(config),
             reporter: Reporter::default(),
             proposal: None,
@@ -140,6 +146,7 @@ impl Controller {
         self.absences.observe(&config, &self.seen, &excused);
         self.forgetting.observe(&config, &self.seen, &excused);
         self.broken_links.observe(&config, &self.seen);
+        self.slow_nodes.observe(&config, &self.seen);
         self.reconciler.set_stalled(self.seen.stalled(&config));
         for (shard, (epoch, arrival)) in self.seen.primaries().filter_map(|it| Some((it.shard, it.arrival?)))
         {
@@ -180,6 +187,7 @@ impl Controller {
             .next(config, now)
             .or_else(|| self.forgetting.next(config, &self.seen))
             .or_else(|| self.slots.next(config, &self.seen))
+            .or_else(|| self.slow_nodes.next(config, self.balance.largest_size(), now))
             .or_else(|| {
                 let evidence =
                     Evidence { seen: &self.seen, absences: &self.absences, balance: &self.balance, now };
@@ -187,6 +195,7 @@ impl Controller {
                     .next(config, &evidence)
                     .or_else(|| moves::next(&mut self.reconciler, &evidence))
             })
+            .or_else(|| self.lending.next(config, &self.seen))
             .or_else(|| self.balance.next(config, self.seen.clock))
     }
 

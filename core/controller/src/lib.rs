@@ -7,6 +7,8 @@
 //!  leaders --- answers ---> observations ---> absences   who is away, overdue or back
 //!     ^                                  +--> forgetting for whom restarted voters need not wait
 //!     |                                  +--> slots      which followers have come or gone, and the next slots to hand over
+//!     |                                  +--> slow nodes whose machines are slow, or have recovered
+//!     |                                  +--> lending    the slots that slow, absent or cold followers leave to their substitutes
 //!     |                                  +--> moves      the next step towards the placement that the config asks for
 //!     |                                  +--> balance    the measured loads, if they have long been uneven
 //!     +------------- gossip <--- catalog <--- compare-and-set
@@ -26,11 +28,13 @@ mod balance;
 mod broken_links;
 mod controller;
 mod forgetting;
+mod lending;
 mod moves;
 mod observations;
 mod reconciler;
 mod report;
 mod slots;
+mod slow_nodes;
 #[cfg(test)]
 mod tests;
 

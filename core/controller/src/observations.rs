@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::{Role, Topology, Vitals};
 use liana_model::{Millis, NodeId, Now, ShardId, mix64};
 use liana_protocol::peer::{PrimaryState, Survey, SurveyAnswer};
 
@@ -83,6 +83,15 @@ impl Observations {
     /// Whether every leader has answered, or has had the time to.
     pub fn is_complete(&self) -> bool {
         self.clock > ANSWER_LASTS || self.answers.values().all(|(_, answer)| answer.is_some())
+    }
+
+    /// What the leaders and their followers have measured of their machines.
+    pub fn vitals(&self) -> BTreeMap<NodeId, Vitals> {
+        self.answers()
+            .flat_map(|answer| &answer.details)
+            .flat_map(|details| &details.vitals)
+            .copied()
+            .collect()
     }
 
     pub fn primaries(&self) -> impl Iterator<Item = &PrimaryState> {

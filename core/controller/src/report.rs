@@ -39,6 +39,10 @@ impl Reporter {
         ControllerReport {
             away: upkeep.away.iter().map(|absence| self.away_leader(absence, reconciler, evidence)).collect(),
             full: upkeep.full.iter().map(|&leader| config.node(leader).name.clone()).collect(),
+            slow: (upkeep.slow.iter().filter(|it| upkeep.is_slow(it.node)))
+                .map(|it| config.node(it.node).name.clone())
+                .collect(),
+            lending: upkeep.lent.iter().map(|&(follower, _)| config.node(follower).name.clone()).collect(),
             moving: config.moving().count(),
             balancing_paused: config.spec().controller.balancing_paused,
             pinned: BTreeSet::from_iter(upkeep.pinned.iter().map(|&(shard, _)| shard)).into_iter().collect(),

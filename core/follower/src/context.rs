@@ -7,6 +7,7 @@ use std::sync::Arc;
 use liana_health::LagMeter;
 use liana_model::cluster::Topology;
 use liana_model::command::Command;
+use liana_model::format::Format;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
@@ -208,6 +209,9 @@ impl PartitionContext {
         if self.partition == 0 && self.local_leaders.takes_attendance(leader) {
             let keeps_up = self.shared.miss_wait() < HEDGE_AFTER;
             self.connections.send(leader, &Message::Attendance { keeps_up });
+            if self.shared.schema().topology.format() >= Format::EXACT {
+                self.connections.send(leader, &Message::Vitals(*lock(&self.shared.vitals)));
+            }
         }
     }
 

@@ -13,6 +13,12 @@ pub struct ControllerReport {
     pub away: Vec<AwayLeader>,
     /// The leaders that would have been given a replica, and had no room.
     pub full: Vec<String>,
+    /// The nodes that are relieved of work, because their machines are slow.
+    #[serde(default)]
+    pub slow: Vec<String>,
+    /// The followers that have lent some of their slots.
+    #[serde(default)]
+    pub lending: Vec<String>,
     /// How many shards are moving.
     pub moving: usize,
     /// Whether an operator has paused the balancing.
@@ -136,6 +142,8 @@ impl ControllerReport {
     /// What the controller is doing by itself, and what an operator has told it not to do.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = self.absences(false);
+        notes.extend(line("on a slow machine, so other nodes take the work", "node", &self.slow));
+        notes.extend(line("some slots are lent to other followers", "node", &self.lending));
         notes.extend((self.moving > 0).then(|| format!("the controller is moving {} shard(s)", self.moving)));
         notes.extend(
             self.balancing_paused

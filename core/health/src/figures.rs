@@ -27,6 +27,8 @@ pub struct Figures {
     pub write_p99_ms: Option<f64>,
     /// The worst [replication lag](crate::LagMeter) on any of the nodes.
     pub lag_ms: Option<Millis>,
+    /// The worst [scheduling delay](Report::scheduling_delay_ms) of any of the nodes.
+    pub scheduling_delay_ms: Option<f64>,
     /// CPU seconds used each second.
     pub cores: f64,
     /// The processes' resident memory.
@@ -49,6 +51,10 @@ impl Figures {
             write_p50_ms: traffic.write_latencies.quantile_ms(0.5),
             write_p99_ms: traffic.write_latencies.quantile_ms(0.99),
             lag_ms: reports.clone().filter_map(Report::lag_ms).max(),
+            scheduling_delay_ms: reports
+                .clone()
+                .filter_map(|report| report.scheduling_delay_ms)
+                .reduce(f64::max),
             cores: traffic.cores,
             memory_bytes: reports.clone().map(|report| report.memory_bytes).sum(),
             cache_bytes: reports.map(|report| report.cache_bytes).sum(),

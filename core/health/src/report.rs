@@ -63,6 +63,9 @@ pub struct Report {
     pub age_ms: Millis,
     /// How far the machine's clock is at least ahead of most other nodes' clocks. It is negative if the clock is behind.
     pub clock_offset_ms: i64,
+    /// The machine's [scheduling delay](liana_model::cluster::Vitals::delay_us). Earlier releases do not give it.
+    #[serde(default)]
+    pub scheduling_delay_ms: Option<f64>,
     /// The process's resident memory.
     pub memory_bytes: u64,
     /// The part of that memory that the node's cache uses.

@@ -41,6 +41,7 @@ mod reporter;
 mod serve;
 mod slow_steps;
 mod tasks;
+mod vitals;
 
 pub use context::{ClientLimits, Options};
 pub use liana_follower::SlowLogThresholds;

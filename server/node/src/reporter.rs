@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use liana_health::{HotItem, Report, Totals};
 
-use crate::clock;
 use crate::disk::spare_copies;
 use crate::metrics::{Metrics, cpu_seconds, resident_bytes};
 use crate::mutex::lock;
+use crate::{clock, vitals};
 
 /// Rates are averaged over about this many seconds.
 const RATE_WINDOW_SECONDS: usize = 3;
@@ -38,6 +38,7 @@ impl Reporter {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: clock::now().steady / 1000,
             may_lack_rows,
+            scheduling_delay_ms: Some(1e3 * vitals::delay_seconds()),
             keys: self.metrics.security.keys_report(),
             has_unfinished_change: report.leads_catalog() && self.metrics.reports.is_cluster_changing(),
             missing_peers: if report.follower.is_none() {

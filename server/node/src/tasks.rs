@@ -12,7 +12,7 @@ use liana_model::cluster::Role;
 use crate::context::Options;
 
 /// The threads of every node: the main one, the log's, the allocator's and so on.
-const OF_PROCESS: usize = 10;
+const OF_PROCESS: usize = 11;
 /// A leader's readers, RocksDB's threads, and its others that do not grow with its workers.
 const OF_LEADER: usize = 53;
 /// A worker's own thread, that of its write queue, and at most one more reader.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::process::{Signal, kill_process};
 
 use super::{connect_through, ids_of, lines_until_closed, start};
-use crate::harness::{TIMEOUT, TestEnv, Written, eventually};
+use crate::harness::{TIMEOUT, TestEnv, Written, eventually, reads, scrape_text};
 
 type Object = Option<(u64, String, String)>;
 
@@ -108,6 +108,27 @@ fn a_read_that_waits_for_a_stalled_follower_is_hedged() {
         proxy.metric("hedges_total") > before
     });
     kill_process(cluster.pid("a-follower-2"), Signal::CONT).unwrap();
+}
+
+#[test]
+fn a_follower_on_a_slow_machine_says_so_and_is_sent_no_read_of_the_slots_that_it_has_lent() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let (mut db, mut direct) = (proxy.client(), cluster.client_of("a-follower-1"));
+    let slow = &cluster.node("a-follower-2").http;
+    cluster.fault("stall a-follower-2 --ms 90 --every-ms 100");
+    eventually("it has lent everything", || {
+        direct.call::<String>("INFO").contains("lent_slots:a-follower-2=4")
+    });
+    assert!(scrape_text(slow, "liana_scheduling_delay_seconds").parse::<f64>().unwrap() > 0.003);
+    // It is prompt from now on, so only the loan keeps the proxy from it.
+    cluster.fault("heal");
+    let mut ids = ids_of(&cluster, "a-follower-2");
+    eventually("the proxy has heard of the loan", || {
+        let before = reads(slow, "miss");
+        ids.by_ref().take(20).for_each(|id| assert_eq!(db.call::<Object>(&format!("OBJ.GET {id}")), None));
+        reads(slow, "miss") == before
+    });
 }
 
 #[test]

@@ -25,6 +25,7 @@ pub struct Directory {
     pub followers: Vec<Listed>,
     pub(super) slots: Vec<(String, RangeInclusive<u16>)>,
     pub(super) cells: Vec<Vec<String>>,
+    pub(super) lenders: Vec<(String, u8)>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -37,7 +38,7 @@ impl Directory {
     /// Assigns the ids to the followers.
     pub fn routes(&self) -> Routes {
         let names: Vec<_> = self.followers.iter().map(|follower| follower.name.as_str()).collect();
-        Routes::new(&names, &self.slots).in_cells(&self.cells)
+        Routes::new(&names, &self.slots).in_cells(&self.cells).with_lent(&self.lenders)
     }
 }
 
@@ -96,8 +97,15 @@ pub async fn discover(asked: &Follower, known: Option<&Region>) -> Result<Arc<Re
         followers: listed.collect(),
         slots,
         cells,
+        lenders: info_field(&info, "lent_slots")
+            .map_or(Vec::new(), |all| all.split(',').filter_map(lender).collect()),
     });
     Ok(Arc::new(Region { routes: directory.routes(), directory, followers }))
+}
+
+fn lender(pair: &str) -> Option<(String, u8)> {
+    let (name, parts) = pair.split_once('=')?;
+    Some((name.into(), parts.parse().ok()?))
 }
 
 fn owned_range(row: redis::Value) -> Result<(String, RangeInclusive<u16>)> {

@@ -58,6 +58,7 @@ pub mod tests {
             followers: vec![],
             slots: vec![],
             cells: vec![],
+            lenders: vec![],
         }
         .into();
         let region = Region { directory, followers, routes: Routes::new(&["down"], &[]) };

@@ -99,7 +99,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
     let survive = spec.survive.as_str();
     let cells = Some(view.topology().most_cells()).filter(|&cells| cells > 1);
     let cells = cells.map_or(String::new(), |cells| format!("\r\ncells:{cells}"));
-    let load = view.shared.bulk_loads.latest();
+    let (lent, load) = (lent_slots(view), view.shared.bulk_loads.latest());
     // The catalog is the one shard that every follower watches.
     let is_cut_off = view.shared.route_status(view.topology().catalog_shard()).is_cut_off;
     let lines = [
@@ -110,7 +110,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
-        format!("shards:{}\r\ncopies:{}{cells}\r\nbulk_load:{load}", spec.shards, spec.copies),
+        format!("shards:{}\r\ncopies:{}{cells}{lent}\r\nbulk_load:{load}", spec.shards, spec.copies),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
             view.total(Gauge::CacheBytes),
@@ -118,6 +118,16 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
         ),
     ];
     lines.join("\r\n")
+}
+
+/// A line that names the region's followers that have lent slots, if any have.
+fn lent_slots(view: &NodeView) -> String {
+    let topology = view.topology();
+    let local =
+        topology.upkeep().lent.iter().filter(|&&(follower, _)| topology.distance(view.me(), follower) == 0);
+    let lenders =
+        Vec::from_iter(local.map(|&(follower, parts)| format!("{}={parts}", topology.node(follower).name)));
+    if lenders.is_empty() { String::new() } else { format!("\r\nlent_slots:{}", lenders.join(",")) }
 }
 
 fn link_types(reply: &mut Reply, view: &NodeView) {

@@ -97,10 +97,7 @@ impl<'a> NodeView<'a> {
 
     /// The owners among the working followers of this follower's region.
     pub(crate) fn working_owners(&self) -> &SlotOwners {
-        self.working_owners.get_or_init(|| {
-            let all = self.owners(self.topology().region_of(self.me()));
-            lock(&self.shared.directory).owners(all, self.topology().version(), self.me())
-        })
+        self.working_owners.get_or_init(|| lock(&self.shared.directory).owners(self.topology(), self.me()))
     }
 
     /// The shard's stable version, or zero while its view is withdrawn. A low value only delays the pruning

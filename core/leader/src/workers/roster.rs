@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{Topology, Vitals};
 use liana_model::owners::Attendees;
 use liana_protocol::peer::{Connections, Message};
 
@@ -22,6 +22,8 @@ pub struct Roster {
     members: BTreeMap<NodeId, u64>,
     /// Those of them that have last said that they can take no more slots.
     struggling: BTreeSet<NodeId>,
+    /// What each has last said of its machine.
+    vitals: BTreeMap<NodeId, Vitals>,
     /// Whether the list must be sent on the next tick.
     has_changed: bool,
     /// The lists of other cells' leaders, each with the tick in which it last came.
@@ -32,8 +34,8 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(me: NodeId) -> Roster {
-        let (members, struggling, lists) = Default::default();
-        Roster { me, ticks: 0, members, struggling, has_changed: false, lists, counterparts: None }
+        let (members, struggling, vitals, lists) = Default::default();
+        Roster { me, ticks: 0, members, struggling, vitals, has_changed: false, lists, counterparts: None }
     }
 
     /// The follower must be of this leader's region.
@@ -46,6 +48,15 @@ impl Roster {
                     .send(follower, &Message::FollowersOf { leader, followers: Some(followers.clone()) });
             }
         }
+    }
+
+    pub fn note_vitals(&mut self, follower: NodeId, vitals: Vitals) {
+        self.vitals.insert(follower, vitals);
+    }
+
+    /// The vitals of the followers that attend this leader.
+    pub fn vitals(&self) -> impl Iterator<Item = (NodeId, Vitals)> {
+        self.members().filter_map(|follower| Some((follower, *self.vitals.get(&follower)?)))
     }
 
     /// The followers that attend this leader.

@@ -10,6 +10,7 @@ use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::failure_domains::FailureDomains;
 use super::owners::{self, SlotRun};
 use super::regions;
+use super::slowness::Slowness;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::topology::Topology;
 use super::upkeep::{Absence, Loads, Policy, Rebalance};
@@ -68,6 +69,10 @@ pub enum Edit {
     Measured(Loads),
     /// Takes these nodes one step towards being forgotten, or back.
     Absentees(AbsenteeStep, BTreeSet<NodeId>),
+    /// Records that a node is slow, or has recovered.
+    Slow(Slowness),
+    /// Records how many parts of its slots a follower lends.
+    Lend(NodeId, u8),
 }
 
 impl Edit {
@@ -85,6 +90,7 @@ impl Edit {
             Edit::Move { .. } | Edit::Unpin(_) | Edit::Policy(_) | Edit::Hold | Edit::Measured(_) => false,
             Edit::Away(..) | Edit::Overdue(_) | Edit::Back(_) | Edit::HasRoom(..) => false,
             Edit::Absentees(..) => false,
+            Edit::Slow(_) | Edit::Lend(..) => false,
         }
     }
 }
@@ -275,12 +281,22 @@ impl Draft {
             Edit::HasRoom(node, true) => _ = self.changes.upkeep.full.remove(&node),
             Edit::HasRoom(node, false) => _ = self.changes.upkeep.full.insert(node),
             Edit::Absentees(ref step, ref nodes) => self.changes.absentees.take_step(step, nodes),
+            Edit::Slow(slowness) => self.note_slowness(slowness),
+            Edit::Lend(follower, parts) => self.changes.upkeep.lend(follower, parts),
             Edit::Measured(ref loads) => {
                 self.changes.upkeep.loads = loads.clone();
                 self.rebalance(Rebalance::Replicas);
             }
         }
         Ok(())
+    }
+
+    fn note_slowness(&mut self, slowness: Slowness) {
+        self.changes.upkeep.slow.retain(|it| it.node != slowness.node);
+        self.changes.upkeep.slow.push(slowness);
+        if self.node(slowness.node).role == Role::Leader {
+            self.rebalance(Rebalance::Ranks);
+        }
     }
 
     fn rebalance(&mut self, means: Rebalance) {
@@ -369,6 +385,8 @@ impl Draft {
         self.changes.upkeep.away.retain(|absence| absence.node != node);
         self.changes.upkeep.full.remove(&node);
         self.changes.absentees.note_removed(node);
+        self.changes.upkeep.slow.retain(|it| it.node != node);
+        self.changes.upkeep.lend(node, 0);
         if self.node(node).role == Role::Follower {
             self.changes.follower_changes.push(node);
         }

@@ -1,6 +1,6 @@
 //! The part of a cluster config by which the cluster repairs and balances itself.
 //!
-//! The controller only records what it has observed: which leaders are away or full, and how much work each shard is.
+//! The controller only records what it has observed: which nodes are away, full or slow, and how much work each shard is.
 //! Where the replicas then belong is a pure function of the config. So two controllers, or a controller and an operator's
 //! tool, can never work towards different placements.
 
@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::slowness::Slowness;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
@@ -61,6 +62,12 @@ pub struct Upkeep {
     /// The loads that were last measured.
     #[serde(skip_serializing_if = "is_default")]
     pub loads: Loads,
+    /// The nodes that are slow, or have been.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slow: Vec<Slowness>,
+    /// The followers that have [lent](super::is_lent) some parts of their slots, and how many.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lent: Vec<(NodeId, u8)>,
 }
 
 /// One leader that is away.
@@ -188,6 +195,7 @@ impl ClusterSpec {
                 .all(is_leader)
                 && upkeep.pinned.iter().all(|&(shard, node)| shard <= self.shards && is_leader(node))
                 && upkeep.at_once != Some(0)
+                && self.fits_slowness(upkeep)
                 && misses.iter().chain([bytes]).all(fits),
             "the changes do not fit the cluster; write the file again with: liana reconfigure file"
         );

@@ -6,7 +6,7 @@
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
 //! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
-//! | Which followers work | `Attendance` | `Followers`, `FollowersOf` |
+//! | Which followers work | `Attendance`, `Vitals` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
@@ -398,6 +398,8 @@ pub enum Message {
         /// The page, or why there is none.
         page: Result<TypePage, ScanError>,
     },
+    /// What a follower has measured of its machine. It goes with each `Attendance`, from [`Format::EXACT`] on.
+    Vitals(liana_model::cluster::Vitals),
 }
 
 impl From<SurveyAnswer> for Message {
@@ -444,7 +446,9 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::DetailedSurveyAnswer(..) | Message::ConfigVersion(_) => Format::EXACT,
+            Message::DetailedSurveyAnswer(..) | Message::ConfigVersion(_) | Message::Vitals(_) => {
+                Format::EXACT
+            }
             Message::Group {
                 message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
             } => Format::EXACT,

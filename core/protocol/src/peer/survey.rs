@@ -1,6 +1,6 @@
 //! What the controller asks every leader, and what each answers.
 
-use liana_model::cluster::Arrival;
+use liana_model::cluster::{Arrival, Vitals};
 use liana_model::history::ShardPosition;
 use liana_model::owners::Attendees;
 use liana_model::{Millis, NodeId, ShardId};
@@ -54,6 +54,8 @@ pub struct SurveyDetails {
     pub connected: Vec<NodeId>,
     /// Its replicas' positions, while a node may be about to be [forgotten](liana_model::cluster::Absentees).
     pub positions: Vec<(ShardId, ShardPosition)>,
+    /// Its own, and those of the followers that attend it.
+    pub vitals: Vec<(NodeId, Vitals)>,
 }
 
 impl SurveyDetails {

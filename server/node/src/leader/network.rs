@@ -22,6 +22,7 @@ use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::disk::ProofFile;
 use crate::mutex::lock;
 use crate::net::Mesh;
+use crate::vitals;
 
 /// A leader's connections, and the dispatcher that routes their messages to and from the workers.
 pub struct Network<'a> {
@@ -86,6 +87,7 @@ impl<'a> Network<'a> {
                 return Err(Failure::Fenced(Fenced::MayHaveReverted));
             }
             self.mesh.tick(self.dispatcher.mux.connections(), now);
+            self.dispatcher.vitals = vitals::of_node(self.node.mailboxes.len());
             self.dispatcher.tick();
             self.report();
         }

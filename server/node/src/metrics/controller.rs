@@ -9,6 +9,7 @@ use super::registry::register;
 pub struct ControllerMetrics {
     running: IntGauge,
     away: IntGaugeVec,
+    slow: IntGauge,
     moving: IntGauge,
     paused: IntGauge,
     busiest: GaugeVec,
@@ -28,6 +29,10 @@ impl ControllerMetrics {
         ControllerMetrics {
             running: gauge("liana_controller_running", "1 while this leader runs the controller"),
             away: register(registry, IntGaugeVec::new(away, &["outlook"])),
+            slow: gauge(
+                "liana_controller_slow_nodes",
+                "Nodes that are relieved of work, because their machines are slow",
+            ),
             moving: gauge("liana_controller_moving_shards", "Shards that are moving"),
             paused: gauge(
                 "liana_controller_balancing_paused",
@@ -41,6 +46,7 @@ impl ControllerMetrics {
         self.running.set(report.is_some().into());
         let none = ControllerReport::default();
         let report = report.unwrap_or(&none);
+        self.slow.set(report.slow.len() as i64);
         self.moving.set(report.moving as i64);
         self.paused.set(report.balancing_paused.into());
         for outlook in Outlook::ALL {

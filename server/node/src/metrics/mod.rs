@@ -17,7 +17,9 @@ mod watchdog;
 use std::sync::Mutex;
 
 use liana_model::cluster::{NodeSpec, Role};
-use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
+use prometheus::{
+    Counter, Gauge, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 use self::commands::CommandMetrics;
@@ -38,6 +40,7 @@ pub struct Metrics {
     registry: Registry,
     cpu: Counter,
     resident: IntGauge,
+    scheduling_delay: Gauge,
     pub hits: IntCounter,
     pub misses: IntCounter,
     pub fills: IntCounter,
@@ -103,13 +106,12 @@ impl Metrics {
         let reads =
             Opts::new("liana_reads_total", "Items read by clients, by whether the follower's cache had them");
         let reads = register(&registry, IntCounterVec::new(reads, &["result"]));
+        let cpu = Counter::new("process_cpu_seconds_total", "User and system CPU time in seconds");
         Metrics {
             missing_peers: Mutex::default(),
-            cpu: register(
-                &registry,
-                Counter::new("process_cpu_seconds_total", "User and system CPU time in seconds"),
-            ),
+            cpu: register(&registry, cpu),
             resident: gauge("process_resident_memory_bytes", "Resident memory in bytes"),
+            scheduling_delay: scheduling_delay_gauge(&registry),
             hits: reads.with_label_values(&["hit"]),
             misses: reads.with_label_values(&["miss"]),
             fills: counter(
@@ -188,10 +190,16 @@ impl Metrics {
     pub fn render(&self) -> String {
         self.cpu.inc_by((cpu_seconds() - self.cpu.get()).max(0.0));
         self.resident.set(resident_bytes() as i64);
+        self.scheduling_delay.set(crate::vitals::delay_seconds());
         self.reports.refresh();
         self.disk.refresh_io();
         TextEncoder::new().encode_to_string(&self.registry.gather()).expect("the metrics are valid")
     }
+}
+
+fn scheduling_delay_gauge(registry: &Registry) -> Gauge {
+    let help = "By how much an idle thread has lately overslept, on average";
+    register(registry, Gauge::new("liana_scheduling_delay_seconds", help))
 }
 
 pub fn cpu_seconds() -> f64 {

@@ -106,6 +106,7 @@ pub fn run(
         tiers.iter().flat_map(|tier| tier.keys.clone()).collect(),
         context.metrics.clone(),
     )?;
+    crate::vitals::start_measuring()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if roles.contains(&Role::Leader) {
         runtime.spawn(memory::return_freed_near_margin(context.options.memory));

@@ -37,6 +37,7 @@ mod reconfiguration;
 mod rival;
 mod run;
 mod setup;
+mod slow_machines;
 mod stages;
 mod state;
 mod throttling;

@@ -10,7 +10,7 @@ use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{
     absent_leader, bulk_load, failover, growth, partition_after_faults, random_faults, reconfiguration,
-    setup, throttling, upgrade, upkeep,
+    setup, slow_machines, throttling, upgrade, upkeep,
 };
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
@@ -32,6 +32,8 @@ const ABSENT_LEADER_ONE_IN: u64 = 10;
 const BULK_LOAD_ONE_IN: u64 = 20;
 /// One seed in this many goes on to a run of [`upkeep`].
 const UPKEEP_ONE_IN: u64 = 50;
+/// One of those in this many goes on to a run of [`slow_machines`].
+const SLOW_MACHINES_ONE_IN: u64 = 3;
 
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
@@ -60,7 +62,14 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
 
 /// Runs one seed of `liana-sim --controller`.
 pub fn simulate_upkeep(seed: u64, trace: bool) -> Checked<Totals> {
-    run_with_setup(seed, trace, upkeep::setup, upkeep::run)
+    let mut totals = run_with_setup(seed, trace, upkeep::setup, upkeep::run)?;
+    if seed % SLOW_MACHINES_ONE_IN == 2 {
+        totals.add(Totals {
+            runs: 0,
+            ..run_with_setup(seed, trace, slow_machines::setup, slow_machines::run)?
+        });
+    }
+    Ok(totals)
 }
 
 /// Draws a cluster and its traffic from the seed, and gives them to `trials`. A panic is reported as a

@@ -9,7 +9,7 @@ use crate::random::Random;
 use crate::time::MS;
 use crate::world::{Latencies, Proofs, Setup};
 
-pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup {
+pub fn draw(random: &mut Random, spec: impl FnOnce(&mut Random) -> ClusterSpec) -> Setup {
     let mut setup = Setup { spec: spec(random), ..Setup::standard(1, Survive::Nothing) };
     let mut size = |sizes: &[usize]| random.pick(sizes);
     setup.follower_cache_bytes = size(&[1 << 10, 4 << 10, 32 << 10, 4 << 20]);
@@ -25,6 +25,7 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
         sync: random.pick(&[200, 5 * MS, 30 * MS]),
         confirm: random.clone().fork().pick(&[0, 200, 5 * MS, 30 * MS]),
         read: random.pick(&[100, 5 * MS, 60 * MS]),
+        busy_percent: 0,
         cached_percent: random.clone().fork().fork().fork().fork().pick(&[0, 0, 50, 100]),
     };
     setup.leader.hot_threshold = random.pick(&[1, 1, 2, 64]);

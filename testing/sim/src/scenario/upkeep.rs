@@ -31,20 +31,32 @@ const QUIET: Micros = 6 * SECOND;
 const MAX_BALANCINGS: u32 = 4;
 
 pub fn setup(random: &mut Random) -> Setup {
+    let shapes = [
+        (3, 2, 1, Survive::Region),
+        (4, 2, 1, Survive::Region),
+        (3, 3, 2, Survive::Region),
+        (1, 5, 1, Survive::Node),
+        (2, 4, 1, Survive::Node),
+    ];
+    setup_among(&shapes, 1, random)
+}
+
+/// Each shape has its regions, their leaders and copies, and what it survives. Each region may have a seat besides its followers.
+pub fn setup_among(
+    shapes: &[(usize, usize, usize, Survive)],
+    followers: usize,
+    random: &mut Random,
+) -> Setup {
     let mut setup = setup::draw(random, |random| {
-        let (regions, leaders, copies, survive) = random.pick(&[
-            (3, 2, 1, Survive::Region),
-            (4, 2, 1, Survive::Region),
-            (3, 3, 2, Survive::Region),
-            (1, 5, 1, Survive::Node),
-            (2, 4, 1, Survive::Node),
-        ]);
+        let (regions, leaders, copies, survive) = random.pick(shapes);
         // A clone, so that the seeds without seats stay as they were.
         let has_seats = random.clone().fork().one_in(3);
-        let spec = ClusterSpec::uniform(regions, leaders, 1 + usize::from(has_seats), survive);
+        let spec = ClusterSpec::uniform(regions, leaders, followers + usize::from(has_seats), survive);
         let cell_size = has_seats.then_some(survive.leaders_needed(copies));
         let mut spec = ClusterSpec { shards: 5, copies, cell_size, ..spec };
-        spec.nodes.iter_mut().for_each(|node| node.seat = node.name.ends_with("follower-2"));
+        spec.nodes
+            .iter_mut()
+            .for_each(|node| node.seat = node.name.ends_with(&format!("follower-{}", followers + 1)));
         spec.controller.repair_after_seconds = Some(5);
         spec.controller.balance_after_seconds = random.one_in(2).then_some(5);
         spec
@@ -55,6 +67,11 @@ pub fn setup(random: &mut Random) -> Setup {
 }
 
 pub fn run(scenario: &mut Scenario) -> Checked {
+    run_after(|_| Ok(()), scenario)
+}
+
+/// What `first_stage` leaves in force overlaps with the faults.
+pub fn run_after(first_stage: fn(&mut Scenario) -> Checked, scenario: &mut Scenario) -> Checked {
     scenario.cluster.boot()?;
     scenario.traffic.load(&mut scenario.cluster);
     scenario.run_without_faults()?;
@@ -70,6 +87,7 @@ pub fn run(scenario: &mut Scenario) -> Checked {
         operator.random_edits = scenario.random.in_range(1..=3);
         scenario.operator = Some(operator);
     }
+    first_stage(scenario)?;
     mislead(scenario)?;
     if scenario.random.one_in(2) {
         random_faults::run(scenario)?;
@@ -82,7 +100,9 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     }
     let followers = scenario.cluster.world.tier(Role::Follower);
     settle(usage, scenario, |config| {
-        config.upkeep().away.is_empty() && !followers.iter().any(|&it| config.is_vacant(it))
+        config.upkeep().away.is_empty()
+            && !is_any_relieved(config)
+            && !followers.iter().any(|&it| config.is_vacant(it))
     })?;
     reconfiguration::check_members(scenario)?;
     if scenario.random.one_in(2) {
@@ -91,6 +111,11 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     }
     scenario.check_convergence()?;
     lose_a_leader(usage, scenario)
+}
+
+fn is_any_relieved(config: &Topology) -> bool {
+    let upkeep = config.upkeep();
+    !upkeep.lent.is_empty() || upkeep.slow.iter().any(|it| upkeep.is_slow(it.node))
 }
 
 /// Gives the balancing something to do.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liana_leader::Fenced;
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::{Role, Topology, Vitals};
 use liana_model::format::Formats;
 use liana_model::{ClockBounds, NodeId, Now};
 use liana_store::StartMode;
@@ -74,6 +74,16 @@ pub struct Machine {
     next_deferred_iteration: Micros,
     /// The next tick is scheduled only once this tick has been handled, so no ticks pile up during a pause.
     tick_due: bool,
+}
+
+impl Process {
+    fn set_vitals(&mut self, Latencies { iteration, busy_percent, .. }: Latencies) {
+        let vitals = Vitals { delay_us: (iteration / 2) as u32, busy_percent };
+        match self {
+            Process::Follower(process) => *process.shared.vitals.lock().expect("no thread panics") = vitals,
+            Process::Leader(process) => process.dispatcher.vitals = vitals,
+        }
+    }
 }
 
 impl Machine {
@@ -256,6 +266,7 @@ impl Machine {
         let own = self.uncorrected_clocks(environment.now());
         let Some(process) = &mut self.process else { return Ok(false) };
         let is_tick = std::mem::take(&mut self.tick_due);
+        process.set_vitals(self.latencies);
         let (tick_period, is_busy) = match process {
             Process::Follower(process)
                 if !self.release.contains(process.dispatcher.mux.topology().format()) =>

@@ -69,6 +69,8 @@ pub struct Latencies {
     pub read: Micros,
     /// The share of misses that need no such read, because the page cache has their rows.
     pub cached_percent: u64,
+    /// How busy the node says that it is.
+    pub busy_percent: u8,
 }
 
 impl Setup {
@@ -92,7 +94,14 @@ impl Setup {
             follower_page_bytes: 1 << 20,
             stream_policy: StreamPolicy::AllShards,
             unsubscribe_policy: UnsubscribePolicy::default(),
-            latencies: Latencies { iteration: 0, sync: 2 * MS, confirm: 0, read: MS, cached_percent: 0 },
+            latencies: Latencies {
+                iteration: 0,
+                sync: 2 * MS,
+                confirm: 0,
+                read: MS,
+                cached_percent: 0,
+                busy_percent: 0,
+            },
             proofs: Proofs::from_environment(),
             notices_lost_time: true,
         }

@@ -67,6 +67,7 @@ mod second_copy;
 mod serial_syncs;
 mod siblings;
 mod slow_disks;
+mod slow_machines;
 mod snapshots;
 mod stale_followers;
 mod subscriptions;

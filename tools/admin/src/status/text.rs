@@ -10,8 +10,8 @@ use crate::table::table;
 /// How many unhealthy nodes are listed without `--nodes`.
 const MAX_NODES: usize = 20;
 const MAX_PURGING_SHARDS: usize = 20;
-const METRIC_HEADINGS: [&str; 8] =
-    ["READS/S", "HITS", "READ P99", "WRITES/S", "WRITE P99", "FAILED/S", "LAG", "CORES"];
+const METRIC_HEADINGS: [&str; 9] =
+    ["READS/S", "HITS", "READ P99", "WRITES/S", "WRITE P99", "FAILED/S", "LAG", "CORES", "CPU DELAY"];
 
 pub fn render(status: &Status, every_node: bool) -> String {
     let mut sections = vec![regions(status)];
@@ -130,7 +130,9 @@ fn controller(report: &ControllerReport, in_full: bool) -> Vec<String> {
             regions.map(|row| [row[0].region.clone()].into_iter().chain(row.iter().map(share)).collect());
         sections.push(table(&["REGION", "MOST BYTES", "MOST MISSES", "MOST PRIMARIES"], rows));
     }
-    if !report.decisions.is_empty() && (in_full || !report.away.is_empty() || report.moving > 0) {
+    if !report.decisions.is_empty()
+        && (in_full || !report.away.is_empty() || !report.slow.is_empty() || report.moving > 0)
+    {
         let rows = report.decisions.iter().map(|decision| {
             let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(decision.at));
             vec![time.to_string(), decision.epoch.to_string(), decision.reason.clone()]
@@ -176,6 +178,7 @@ fn cells(figures: Option<&Figures>) -> [String; METRIC_HEADINGS.len()] {
             Some(format!("{:.0}", figures.failures.ceil())),
             figures.lag_ms.map(|ms| if ms < 10 { format!("{ms} ms") } else { time(ms as f64) }),
             Some(format!("{:.2}", figures.cores)),
+            figures.scheduling_delay_ms.map(time),
         ]
     });
     cells.unwrap_or_default().map(|cell| cell.unwrap_or_else(|| "-".into()))

@@ -150,7 +150,8 @@ class Region:
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
         if self.load is None and "bulk_load" in info:
             self.load = int(info["bulk_load"])
-        self._router = Router(addresses, owners, cells)
+        lenders = (pair.split("=") for pair in info.get("lent_slots", "").split(",") if pair)
+        self._router = Router(addresses, owners, cells, {name: int(parts) for name, parts in lenders})
         self.roster.addresses = list(addresses)
 
 

@@ -10,6 +10,8 @@ _WORD = 2**64 - 1
 _SLOTS = 16384
 # Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart.
 _STRIDE = 6257
+# A follower lends its slots in this many parts, which take turns in runs of this many slots.
+_LENT_PARTS, _LENT_RUN = 4, 16
 # An id needs one more follower for each _HOT reads of it, among _WINDOW for each follower.
 _HOT = 32
 _WINDOW = 64
@@ -17,16 +19,23 @@ _WINDOW = 64
 
 class Router:
     def __init__(
-        self, names: Mapping[str, str], owners: Mapping[int, str], cells: Sequence[Sequence[str]] = ()
+        self,
+        names: Mapping[str, str],
+        owners: Mapping[int, str],
+        cells: Sequence[Sequence[str]] = (),
+        lent: Mapping[str, int] | None = None,
     ) -> None:
-        """`names` has each follower's name by its address, `owners` by its slots, and `cells` by its cell."""
+        """`names` has each follower's name by its address, `owners` by its slots, and `cells` by its cell.
+
+        `lent` has the number of parts of its slots that a follower has lent, by its name.
+        """
         addresses = {name: address for address, name in names.items()}
         # The addresses in each follower's cell, beginning with its own.
         self._cells: dict[str | None, list[str]] = {}
         for cell in cells:
             known = [addresses[name] for name in cell if name in addresses]
             self._cells.update({names[it]: known[at:] + known[:at] for at, it in enumerate(known)})
-        self._names, self._owners = names, owners
+        self._names, self._owners, self._lent = names, owners, lent or {}
         self.addresses = random.sample(list(names), len(names))
         self._hashes = {address: _fnv(name) for address, name in names.items()}
         self._rankings: dict[int, list[str]] = {}
@@ -60,8 +69,13 @@ class Router:
         return self._rankings[slot]
 
     def _weight(self, address: str, slot: int) -> tuple[bool, bool, int]:
-        is_owner = self._names[address] == self._owners.get(slot)
-        return is_owner, address in self._cell(slot), _mix(self._hashes[address] ^ slot)
+        name, owner = self._names[address], self._owners.get(slot, "")
+        is_lent = slot // _LENT_RUN % _LENT_PARTS < self._lent.get(owner, 0)
+        return (
+            name not in self._lent if is_lent else name == owner,
+            address in self._cell(slot),
+            _mix(self._hashes[address] ^ slot),
+        )
 
     def _cell(self, slot: int) -> Sequence[str]:
         return self._cells.get(self._owners.get(slot), ())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::by_leader::ByLeader;
 use super::shares::{Measure, Shares, Work};
 use crate::cluster::failure_domains::FailureDomains;
-use crate::cluster::{Survive, Topology, placement};
+use crate::cluster::{SlowStage, Survive, Topology, placement};
 use crate::{NodeId, RegionId, ShardId};
 
 pub(super) struct RegionAssignment<'a> {
@@ -82,10 +82,15 @@ impl<'a> RegionAssignment<'a> {
         self.work(shard, 0)[Measure::Bytes as usize]
     }
 
-    /// Replaces the shard's leaders. Those that are away rank last, unless a sole voter would then change.
+    /// Replaces the shard's leaders. Those that are away rank last, unless a sole voter would then change. Those that are slow come
+    /// just before them.
     pub fn assign(&mut self, shard: ShardId, mut replicas: Vec<NodeId>) {
-        if self.topology.spec().survive != Survive::Nothing || !self.is_home[usize::from(shard)] {
-            replicas.sort_by_key(|&node| self.topology.upkeep().is_away(node));
+        let upkeep = self.topology.upkeep();
+        let has_sole_voter =
+            self.topology.spec().survive == Survive::Nothing && self.is_home[usize::from(shard)];
+        if !has_sole_voter || replicas.first().is_some_and(|&voter| !upkeep.is_away(voter)) {
+            let heeds_slowness = !self.is_pinned(shard);
+            replicas.sort_by_key(|&node| (upkeep.is_away(node), heeds_slowness && upkeep.is_slow(node)));
         }
         for (rank, node) in std::mem::take(&mut self.replicas[usize::from(shard)]).into_iter().enumerate() {
             self.shares.subtract(node, self.work(shard, rank));
@@ -96,6 +101,14 @@ impl<'a> RegionAssignment<'a> {
             self.held.entry(node).or_default().insert(shard);
         }
         self.replicas[usize::from(shard)] = replicas;
+    }
+
+    fn is_pinned(&self, shard: ShardId) -> bool {
+        self.topology
+            .upkeep()
+            .pinned
+            .range((shard, 0)..=(shard, NodeId::MAX))
+            .any(|&(_, node)| self.held.contains_key(&node))
     }
 
     fn is_unfit(&self, node: NodeId) -> bool {
@@ -127,7 +140,28 @@ impl<'a> RegionAssignment<'a> {
             };
             kept.extend(present.iter().copied().find(is_best));
         }
-        present.into_iter().filter(|node| kept.contains(node)).collect()
+        let mut kept = Vec::from_iter(present.into_iter().filter(|node| kept.contains(node)));
+        if self.needs_prompt_copy(shard, &kept) {
+            kept.pop();
+        }
+        kept
+    }
+
+    /// A miss has nowhere to go if all of the region's copies are slow. The last of them then moves, if a prompt leader can take
+    /// it. With one copy of each shard, that would empty the leader, which is left to an operator.
+    fn needs_prompt_copy(&self, shard: ShardId, replicas: &[NodeId]) -> bool {
+        fail::fail_point!("slow-copies-stay", |_| false);
+        let upkeep = self.topology.upkeep();
+        let [_, .., last] = *replicas else { return false };
+        let can_take =
+            |&node: &NodeId| !upkeep.is_slow(node) && self.domains.may_replace(last, node, replicas);
+        replicas.len() == self.copies(shard)
+            && replicas
+                .iter()
+                .all(|&node| upkeep.slow_stage(node) == SlowStage::Lasting && !upkeep.is_away(node))
+            && !self.has_mass_absence
+            && !self.is_pinned(shard)
+            && self.receivers.iter().any(can_take)
     }
 
     /// A new replica stays in the shard's cell if it can. All the leaders below their share count as equally empty, so they are filled one after another, and each
@@ -144,6 +178,7 @@ impl<'a> RegionAssignment<'a> {
                 (
                     (is_unfit, is_unfit && !placement.target.has(node)),
                     self.domains.overlap(node, others),
+                    self.topology.upkeep().is_slow(node),
                     !placement.from.contains(&node),
                     self.cells.get(node) != cell,
                     self.shares.excess(node, self.bytes(shard), total_bytes),

@@ -21,7 +21,7 @@ pub enum Measure {
 /// An amount of each [`Measure`].
 pub(super) type Work = [u64; Measure::ALL.len()];
 
-/// The work of those of a region's leaders that are staying, and are not away.
+/// The work of those of a region's leaders that are staying, and are neither away nor slow.
 pub struct Shares {
     leaders: ByLeader<Leader>,
     total: Work,
@@ -79,7 +79,10 @@ impl Shares {
     }
 
     pub(super) fn empty(topology: &Topology, region: RegionId) -> Shares {
-        let counts = |&node: &NodeId| topology.region_of(node) == region && !topology.upkeep().is_away(node);
+        let upkeep = topology.upkeep();
+        let counts = |&node: &NodeId| {
+            topology.region_of(node) == region && !upkeep.is_away(node) && !upkeep.is_slow(node)
+        };
         let leader =
             |node| (node, Leader { weight: topology.node(node).weight().into(), work: Work::default() });
         let leaders: ByLeader<_> =

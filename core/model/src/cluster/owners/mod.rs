@@ -30,6 +30,7 @@ use self::pools::Holders;
 pub use self::table::SlotRun;
 use self::table::SlotTable;
 use super::changes::ConfigChanges;
+use super::slowness::{LENT_PARTS, is_lent};
 use super::spec::Role;
 use super::topology::Topology;
 use super::upkeep::Rebalance;
@@ -79,6 +80,29 @@ impl SlotOwners {
             shares.append(&mut working);
         }
         distribute(orphaned, &mut shares);
+        SlotOwners { ranges: ranges_of(&shares), cells: self.cells.clone() }
+    }
+
+    /// Like [`SlotOwners::among`], but a follower's substitutes also have the parts that it has lent.
+    pub fn after_lending(
+        &self,
+        is_working: impl Fn(NodeId) -> bool,
+        lent_by: impl Fn(NodeId) -> u8,
+    ) -> SlotOwners {
+        let is_taker = |follower| is_working(follower) && lent_by(follower) == 0;
+        let lends = |&follower: &NodeId| is_working(follower) && lent_by(follower) > 0;
+        if !self.cells.keys().any(lends) || !self.ranges.iter().any(|&(_, owner)| is_taker(owner)) {
+            return self.among(is_working);
+        }
+        // The substitutes are those of a follower that is down, so they stay the same while the parts go back.
+        let (substitutes, mut shares) = (self.among(is_taker), Shares::new());
+        for (slots, owner) in self.ranges.iter().cloned() {
+            let parts = if is_working(owner) { lent_by(owner) } else { LENT_PARTS };
+            for slot in slots {
+                let follower = substitutes.of(slot).filter(|_| is_lent(slot, parts)).unwrap_or(owner);
+                shares.entry(follower).or_default().push(slot);
+            }
+        }
         SlotOwners { ranges: ranges_of(&shares), cells: self.cells.clone() }
     }
 
@@ -135,9 +159,11 @@ pub(super) fn carry_over(before: &Topology, next: &mut ConfigChanges) {
     next.slots.resize(before.regions().len(), Vec::new());
     let ends_balancing = before.upkeep().rebalance != Rebalance::No && next.upkeep.rebalance == Rebalance::No;
     for (region, runs) in (0..).zip(&mut next.slots) {
-        // The first copies move again when an absent leader is back or replaced.
-        let is_settled =
-            ends_balancing && next.upkeep.away.iter().all(|it| before.region_of(it.node) != region);
+        // The first copies move again when an absent leader is back or replaced, or a slow one has recovered.
+        let is_settled = ends_balancing
+            && !before
+                .present_in(region, Role::Leader)
+                .any(|it| next.upkeep.is_away(it) || next.upkeep.is_slow(it));
         let is_removed = |follower| next.removed.contains(&follower);
         let is_outdated =
             |runs: &[SlotRun]| runs.iter().any(|&(_, owner, heir)| is_removed(owner) || is_removed(heir));

@@ -332,3 +332,18 @@ fn the_slots_of_a_follower_that_is_down_stay_in_its_cell_unless_most_of_that_is_
         assert_eq!(all_slots().all(|slot| cell_of(&working, slot) == cell_of(all, slot)), stay);
     }
 }
+
+#[test]
+fn lent_slots_go_where_they_would_if_their_owner_were_down_and_no_other_slot_moves() {
+    let config = Topology::new(ClusterSpec::uniform(1, 2, 4, Survive::Nothing)).unwrap();
+    let (all, lender) = (config.slot_owners(0), 3);
+    let without = all.among(|follower| follower != lender);
+    for parts in 0..=LENT_PARTS {
+        let owners = all.after_lending(|_| true, |follower| if follower == lender { parts } else { 0 });
+        let kept = (0..SLOTS as Slot).filter(|&slot| owners.of(slot) != without.of(slot));
+        assert!(kept.clone().all(|slot| all.of(slot) == Some(lender) && owners.of(slot) == Some(lender)));
+        assert!(kept.count().abs_diff(SLOTS / 16 * usize::from(LENT_PARTS - parts)) <= 32);
+    }
+    let alone = all.after_lending(|follower| follower == lender, |_| LENT_PARTS);
+    assert_eq!(alone.ranges(), [(0..=SLOTS as Slot - 1, lender)], "a lender is better than no follower");
+}

@@ -70,6 +70,21 @@ func (ids IDs) After(linkType string, last Link, limit int64) *Step[ByID[Page]] 
 	return forEach(ids, After(0, linkType, last, limit))
 }
 
+// Oldest reads [Oldest] for each id.
+func (ids IDs) Oldest(linkType string, offset, limit int64) *Step[ByID[Page]] {
+	return forEach(ids, Oldest(0, linkType, offset, limit))
+}
+
+// Before reads [Before] for each id.
+func (ids IDs) Before(linkType string, last Link, limit int64) *Step[ByID[Page]] {
+	return forEach(ids, Before(0, linkType, last, limit))
+}
+
+// Since reads [Since] for each id.
+func (ids IDs) Since(linkType string, time, max int64) *Step[ByID[Recent]] {
+	return forEach(ids, Since(0, linkType, time, max))
+}
+
 // OneLink reads [OneLink] for each id.
 func (ids IDs) OneLink(linkType string, id2 int64) *Step[ByID[*Link]] {
 	return forEach(ids, OneLink(0, linkType, id2))

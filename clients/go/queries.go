@@ -21,7 +21,10 @@ type Link struct {
 // Length is that of a list, at one version.
 type Length struct{ Version, Count int64 }
 
-// Page is a part of a list, newest first. Count is the whole list's, at the same version.
+// Recent says that Newer of a list's Count links have a later time. It stops at the query's maximum.
+type Recent struct{ Version, Count, Newer int64 }
+
+// Page is a part of a list, in the order of its query. Count is the whole list's, at the same version.
 type Page struct {
 	Version, Count int64
 	Links          []Link
@@ -78,6 +81,24 @@ func Between(id1 int64, linkType string, high, low, limit int64) *Query[Page] {
 // After reads the links that follow last, which need not be in the list any more.
 func After(id1 int64, linkType string, last Link, limit int64) *Query[Page] {
 	return &Query[Page]{words: []any{"PAGE", id1, linkType, last.Time, last.ID2, limit}, decode: (*decoder).page}
+}
+
+// Oldest reads a list's oldest links, oldest first, after skipping offset of them.
+func Oldest(id1 int64, linkType string, offset, limit int64) *Query[Page] {
+	return &Query[Page]{words: []any{"REVRANGE", id1, linkType, offset, limit}, decode: (*decoder).page}
+}
+
+// Before reads the links that precede last, and so are newer, nearest first.
+func Before(id1 int64, linkType string, last Link, limit int64) *Query[Page] {
+	return &Query[Page]{words: []any{"REVPAGE", id1, linkType, last.Time, last.ID2, limit}, decode: (*decoder).page}
+}
+
+// Since counts the links with a later time, up to max.
+func Since(id1 int64, linkType string, time, max int64) *Query[Recent] {
+	return &Query[Recent]{words: []any{"SINCE", id1, linkType, time, max}, decode: func(d *decoder, reply any) Recent {
+		fields := d.list(reply, 3)
+		return Recent{d.number(fields[0]), d.number(fields[1]), d.number(fields[2])}
+	}}
 }
 
 // OneLink reads a link, or nil if there is none.

@@ -194,6 +194,54 @@ paths:
         - *timeout
       responses: *links
 
+  /v1/lists/{id1}/{type}/revrange:
+    parameters: *list
+    get:
+      operationId: reverseRange
+      summary: Read a list's links, oldest first (LINK.REVRANGE)
+      parameters:
+        - {name: offset, in: query, schema: *offset}
+        - *limitParameter
+        - *session
+        - *maxAge
+        - *fresh
+        - *priority
+        - *timeout
+      responses: *links
+
+  /v1/lists/{id1}/{type}/revpage:
+    parameters: *list
+    get:
+      operationId: reversePage
+      summary: Read the links before a position, nearest first (LINK.REVPAGE)
+      parameters:
+        - {name: time, in: query, required: true, schema: *decimal}
+        - {name: id2, in: query, required: true, schema: *decimal}
+        - *limitParameter
+        - *session
+        - *maxAge
+        - *fresh
+        - *priority
+        - *timeout
+      responses: *links
+
+  /v1/lists/{id1}/{type}/since:
+    parameters: *list
+    get:
+      operationId: since
+      summary: Count the links with a later time, up to a maximum (LINK.SINCE)
+      parameters:
+        - {name: time, in: query, required: true, schema: *decimal}
+        - {name: max, in: query, schema: *limit}
+        - *session
+        - *maxAge
+        - *fresh
+        - *priority
+        - *timeout
+      responses:
+        "200": {description: The counts., content: {application/json: {schema: {$ref: "#/components/schemas/Recent"}}}}
+        <<: *errors
+
   /v1/lists/{id1}/{type}/to/{ids}:
     parameters:
       - *id1
@@ -302,6 +350,7 @@ paths:
                         - {type: "null"}
                         - {$ref: "#/components/schemas/Object"}
                         - {$ref: "#/components/schemas/List"}
+                        - {$ref: "#/components/schemas/Recent"}
                         - {$ref: "#/components/schemas/Count"}
                         - {type: object, required: [error], properties: {error: &error {$ref: "#/components/schemas/Error"}}}
         <<: *errors
@@ -656,6 +705,10 @@ components:
       type: object
       required: [version, count]
       properties: &count {version: *decimal, count: {type: integer, description: The number of links in the whole list.}}
+    Recent:
+      type: object
+      required: [version, count, newer]
+      properties: {<<: *count, newer: {type: integer, description: "The number of links with a later time, or `max` if that is less."}}
     List:
       type: object
       required: [version, count, links]
@@ -718,6 +771,15 @@ components:
           required: [read, id1, type, time, id2]
           properties: {read: {const: page}, <<: *ofList, time: *decimal, id2: *decimal, limit: *limit}
         - <<: *closed
+          required: [read, id1, type]
+          properties: {read: {const: revrange}, <<: *ofList, offset: *offset, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, time, id2]
+          properties: {read: {const: revpage}, <<: *ofList, time: *decimal, id2: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, time]
+          properties: {read: {const: since}, <<: *ofList, time: *decimal, max: *limit}
+        - <<: *closed
           required: [read, id1, type, id2]
           properties: {read: {const: link}, <<: *ofList, id2: *decimal}
     IdOrRef: {type: string, pattern: "^([0-9]{1,19}|@[0-9]{1,19}(:[0-9]{1,19}:[0-9]{1,19})?)$"}
@@ -741,6 +803,15 @@ components:
         - <<: *closed
           required: [read, id1, type, time, id2]
           properties: {read: {const: page}, <<: *ofLists, time: *decimal, id2: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type]
+          properties: {read: {const: revrange}, <<: *ofLists, offset: *offset, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, time, id2]
+          properties: {read: {const: revpage}, <<: *ofLists, time: *decimal, id2: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, time]
+          properties: {read: {const: since}, <<: *ofLists, time: *decimal, max: *limit}
         - <<: *closed
           required: [read, id1, type, id2]
           properties: {read: {const: link}, <<: *ofLists, id2: *idOrRef}

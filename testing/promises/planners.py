@@ -1,4 +1,4 @@
-"""The clients that send plans: among plain reads, behind their own writes, and with each read option."""
+"""The clients that send plans: among other reads, behind their own writes, and with each read option."""
 
 import asyncio
 
@@ -10,9 +10,18 @@ SHORTER = [item for item, length in LONG.items() if length < 1000]
 
 
 class Planners(Workload):
+    def query(self, item, single=False):
+        """Also reads lists from their ends, and counts their new links, unless the format is too old for that."""
+        query = super().query(item, single)
+        if self.plan.get("begins_in_old_format") or self.rng.random() < 0.5:
+            return query
+        if query[0] == "TIMERANGE":
+            return ["SINCE", *item, query[4], query[5]]
+        return ["REV" + query[0], *query[1:]] if query[0] in ("RANGE", "PAGE") else query
+
     def links_query(self, item):
         """A query that usually returns some links."""
-        while (query := self.query(item))[0] == "COUNT":
+        while (query := self.query(item))[0] in ("COUNT", "SINCE"):
             pass
         return query if self.rng.random() < 0.4 else ["RANGE", *item, 0, self.rng.choice([1, 3, 12, 40])]
 
@@ -20,7 +29,7 @@ class Planners(Workload):
         rng, steps, sources = self.rng, [], []
 
         def add(item):
-            returns_links = item[0] not in ("OBJ", "COUNT")
+            returns_links = item[0] not in ("OBJ", "COUNT", "SINCE")
             is_cheap = isinstance(item[1], str) or LONG.get(tuple(item[1:3]), 0) < 1000
             is_quiet = may_hide and returns_links and is_cheap and rng.random() < 0.3
             steps.append({"item": item, "quiet": is_quiet})
@@ -59,7 +68,7 @@ class Planners(Workload):
                 futures = [self.ask(connection, self.any_item, options())]
                 if via == "http":
                     await futures[0]
-                futures.append(connection.read(self.queries(lambda: (self.rng.choice(HOT), "likes"))))
+                futures.append(connection.read(self.queries(self.any_item), options()))
                 await asyncio.wait(futures)
                 await self.pause(mean)
 

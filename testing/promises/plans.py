@@ -97,7 +97,7 @@ class Expansion:
 
     def id2s(self, step, element, answers):
         item = step["item"]
-        if item[0] in ("OBJ", "COUNT"):
+        if item[0] in ("OBJ", "COUNT", "SINCE"):
             return []
         if item[0] != "MERGE":
             return list(dict.fromkeys(link[0] for _, reply in answers for link in reply[2]))

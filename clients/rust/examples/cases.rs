@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures_util::TryStreamExt;
 use liana_client::{
-    ById, ChangeOp, Client, Count, Error, Ids, Item, Link, MergedLink, Object, Page, Read, Result, Session,
-    Start, Write, Written, each, item, key_id, verb::Verb,
+    ById, ChangeOp, Client, Count, Error, Ids, Item, Link, MergedLink, Object, Page, Read, Recent, Result,
+    Session, Start, Write, Written, each, item, key_id, verb::Verb,
 };
 use serde_json::{Value, json};
 
@@ -149,7 +149,8 @@ async fn send<V: Verb<Result: Into<Value>>>(write: Write<'_, V>, session: &mut S
 
 /// A batch's type must be known, so the queries go in one list for each type of answer.
 async fn read(client: &Client, session: &Session, call: &Value) -> Result<Value> {
-    let (mut objects, mut counts, mut links, mut pages) = (vec![], vec![], vec![], vec![]);
+    let (mut objects, mut counts, mut links, mut pages, mut recents) =
+        (vec![], vec![], vec![], vec![], vec![]);
     let queries = call["queries"].as_array().unwrap();
     for it in queries {
         let (id, kind, id2) = (number(it, "id"), text(it, "type"), number(it, "id2"));
@@ -157,15 +158,17 @@ async fn read(client: &Client, session: &Session, call: &Value) -> Result<Value>
             "obj" => objects.push(item::object(id)),
             "count" => counts.push(item::count(id, kind)),
             "link" => links.push(item::link(id, kind, id2)),
+            "since" => recents.push(item::since(id, kind, number(it, "time"), number(it, "max"))),
             _ => pages.push(page_item(it)),
         }
     }
-    let read = with_options(client.read((objects, counts, links, pages)), session, call);
-    let (mut objects, mut counts, mut links, mut pages) = read.await?;
+    let read = with_options(client.read((objects, counts, links, pages, recents)), session, call);
+    let (mut objects, mut counts, mut links, mut pages, mut recents) = read.await?;
     let answer = |query: &Value| match text(query, "query") {
         "obj" => object(number(query, "id"), objects.remove(0)),
         "count" => count(counts.remove(0)),
         "link" => links.remove(0).map(link).into(),
+        "since" => recent(recents.remove(0)),
         _ => page(pages.remove(0)),
     };
     Ok(queries.iter().map(answer).collect())
@@ -188,13 +191,15 @@ fn page_item(it: &Value) -> Item<Page> {
         "newest" => item::range(id, kind, number(it, "offset"), limit),
         "between" => item::time_range(id, kind, number(it, "low")..=number(it, "high"), limit),
         "page" => item::after(id, kind, &position(it), limit),
+        "oldest" => item::reverse_range(id, kind, number(it, "offset"), limit),
+        "reverse_page" => item::before(id, kind, &position(it), limit),
         other => panic!("there is no query {other}"),
     }
 }
 
 /// As in [`read`], the steps go in one list for each type of answer. One without `each` must give a page.
 async fn plan(client: &Client, session: &Session, call: &Value) -> Result<Value> {
-    let mut batch = (vec![], vec![], vec![], vec![], vec![], vec![], vec![]);
+    let mut batch = (vec![], vec![], vec![], vec![], vec![], vec![], vec![], vec![]);
     let (mut sources, mut lists) = (Vec::<Option<Ids>>::new(), vec![]);
     for it in call["steps"].as_array().unwrap() {
         macro_rules! push {
@@ -223,6 +228,9 @@ async fn plan(client: &Client, session: &Session, call: &Value) -> Result<Value>
             "newest" => push!(3, ids.range(kind, number(it, "offset"), limit)),
             "between" => push!(3, ids.time_range(kind, number(it, "low")..=number(it, "high"), limit)),
             "page" => push!(3, ids.after(kind, &last, limit)),
+            "oldest" => push!(3, ids.reverse_range(kind, number(it, "offset"), limit)),
+            "reverse_page" => push!(3, ids.before(kind, &last, limit)),
+            "since" => push!(7, ids.since(kind, last.time, number(it, "max")), |_| None),
             "link" => push!(4, ids.link(kind, last.id2)),
             "linked_from" => push!(5, ids.linked_from(number(it, "id"), kind)),
             "merge" => push!(6, ids.merge(kind, optional(it, "time").map(|_| &last), limit)),
@@ -238,6 +246,7 @@ async fn plan(client: &Client, session: &Session, call: &Value) -> Result<Value>
         3 => pairs(answers.3.remove(0), page),
         4 => pairs(answers.4.remove(0), |it| it.map(link).into()),
         5 => pairs(answers.5.remove(0), link),
+        7 => pairs(answers.7.remove(0), recent),
         _ => answers.6.remove(0).into_iter().map(merged).collect(),
     };
     Ok(lists.into_iter().map(answer).collect())
@@ -249,6 +258,10 @@ fn pairs<T>(answers: ById<T>, plain: fn(T) -> Value) -> Value {
 
 fn object(id: u64, object: Option<Object>) -> Value {
     json!(object.map(|it| (id, it.version, it.kind, utf8(it.data))))
+}
+
+fn recent(recent: Recent) -> Value {
+    json!([recent.version, recent.count, recent.newer])
 }
 
 fn count(count: Count) -> Value {

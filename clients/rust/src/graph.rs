@@ -47,7 +47,18 @@ pub struct Count {
     pub count: u64,
 }
 
-/// Some links of one list, newest first.
+/// How many of a list's links are newer than a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recent {
+    /// The list's version.
+    pub version: Version,
+    /// How many links the whole list holds.
+    pub count: u64,
+    /// How many have a later time, or the read's maximum if that is less.
+    pub newer: u64,
+}
+
+/// Some links of one list, in the order of their read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     /// The list's version.

@@ -59,7 +59,7 @@ pub use client::Client;
 pub use config::Config;
 pub use error::{Error, Result};
 pub use feed::{Change, ChangeOp, Changes, Start};
-pub use graph::{Count, Id, Link, LinkType, MergedLink, Object, Page, Version};
+pub use graph::{Count, Id, Link, LinkType, MergedLink, Object, Page, Recent, Version};
 pub use keys::key_id;
 /// What `liana proxy` shares with the client. It is not part of the client's stable interface.
 #[doc(hidden)]

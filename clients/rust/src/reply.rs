@@ -3,7 +3,7 @@
 use redis::{FromRedisValue, Value};
 
 use crate::error::{Error, Result};
-use crate::graph::{Count, Link, MergedLink, Object, Page};
+use crate::graph::{Count, Link, MergedLink, Object, Page, Recent};
 use crate::hedging::Shown;
 
 /// Turns an error reply, or the first error among the items of a `READ` or a `PLAN`, into an [`Error`].
@@ -52,6 +52,10 @@ pub fn object(reply: Value) -> Result<Option<Object>> {
 
 pub fn count(reply: Value) -> Result<Count> {
     parse(reply).map(|(version, count)| Count { version, count })
+}
+
+pub fn recent(reply: Value) -> Result<Recent> {
+    parse(reply).map(|(version, count, newer)| Recent { version, count, newer })
 }
 
 pub fn page(reply: Value) -> Result<Page> {

@@ -1,6 +1,6 @@
 // Decodes the answers to reads.
 
-import type { Count, GraphObject, Link, Links } from "./values.js";
+import type { Count, GraphObject, Link, Links, Recent } from "./values.js";
 import type { Reply } from "./wire.js";
 
 export function decodeObject(reply: Reply, id: bigint): GraphObject | null {
@@ -11,6 +11,10 @@ export function decodeObject(reply: Reply, id: bigint): GraphObject | null {
 
 export function decodeCount(reply: Reply): Count {
   return { version: BigInt(reply[0]), count: Number(reply[1]) };
+}
+
+export function decodeRecent(reply: Reply): Recent {
+  return { version: BigInt(reply[0]), count: Number(reply[1]), newer: Number(reply[2]) };
 }
 
 export function decodeLinks(reply: Reply): Links {

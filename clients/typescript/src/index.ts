@@ -39,4 +39,5 @@ export type {
   Location,
   Node,
   Put,
+  Recent,
 } from "./values.js";

@@ -3,7 +3,15 @@
 import { decodeLinks, decodeObject } from "./answers.js";
 import * as query from "./query.js";
 import type { Query } from "./query.js";
-import { type Count, type GraphObject, type Int, type Link, type Links, exact } from "./values.js";
+import {
+  type Count,
+  type GraphObject,
+  type Int,
+  type Link,
+  type Links,
+  type Recent,
+  exact,
+} from "./values.js";
 import type { Reply, Word } from "./wire.js";
 
 export const LARGEST = 2n ** 63n - 1n;
@@ -59,6 +67,18 @@ export class Ids {
 
   page(type: string, limit: number, after?: Position): Step<Map<bigint, Links>> {
     return this.#each(query.page(0, type, limit, after));
+  }
+
+  oldest(type: string, limit: number, options?: { offset?: number }): Step<Map<bigint, Links>> {
+    return this.#each(query.oldest(0, type, limit, options));
+  }
+
+  reversePage(type: string, limit: number, after?: Position): Step<Map<bigint, Links>> {
+    return this.#each(query.reversePage(0, type, limit, after));
+  }
+
+  since(type: string, time: Int, max: number): Step<Map<bigint, Recent>> {
+    return this.#each(query.since(0, type, time, max));
   }
 
   link(type: string, id2: Int): Step<Map<bigint, Link | null>> {

@@ -1,7 +1,15 @@
 // The things that a session can read, alone or in a batch. Each knows the type of its answer.
 
-import { decodeCount, decodeLinks, decodeObject } from "./answers.js";
-import { type Count, type GraphObject, type Int, type Link, type Links, exact } from "./values.js";
+import { decodeCount, decodeLinks, decodeObject, decodeRecent } from "./answers.js";
+import {
+  type Count,
+  type GraphObject,
+  type Int,
+  type Link,
+  type Links,
+  type Recent,
+  exact,
+} from "./values.js";
 import type { Reply, Word } from "./wire.js";
 
 export interface Query<T> {
@@ -36,6 +44,27 @@ export function between(id1: Int, type: string, limit: number, times: { high: In
 export function page(id1: Int, type: string, limit: number, after?: { time: Int; id2: Int }): Query<Links> {
   if (!after) return newest(id1, type, limit);
   return item("PAGE", id1, [type, exact(after.time), exact(after.id2), exact(limit)], decodeLinks);
+}
+
+/** A list's oldest links, oldest first, after skipping `offset` of them. */
+export function oldest(id1: Int, type: string, limit: number, { offset = 0 } = {}): Query<Links> {
+  return item("REVRANGE", id1, [type, exact(offset), exact(limit)], decodeLinks);
+}
+
+/** As `page`, but oldest first: the links that are next newer than `after`. */
+export function reversePage(
+  id1: Int,
+  type: string,
+  limit: number,
+  after?: { time: Int; id2: Int },
+): Query<Links> {
+  if (!after) return oldest(id1, type, limit);
+  return item("REVPAGE", id1, [type, exact(after.time), exact(after.id2), exact(limit)], decodeLinks);
+}
+
+/** Counts the links with a later time, up to `max`. */
+export function since(id1: Int, type: string, time: Int, max: number): Query<Recent> {
+  return item("SINCE", id1, [type, exact(time), exact(max)], decodeRecent);
 }
 
 /** One link, or null if there is none. */

@@ -24,7 +24,12 @@ export interface Count {
   count: number;
 }
 
-/** Part of a list, newest first. `count` is the whole list's, at the same version. */
+/** `newer` of the list's links have a later time. It stops at the query's maximum. */
+export interface Recent extends Count {
+  newer: number;
+}
+
+/** Part of a list, in the order of its query. `count` is the whole list's, at the same version. */
 export interface Links extends Count {
   links: Link[];
 }

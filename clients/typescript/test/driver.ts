@@ -38,12 +38,15 @@ function write(writer: any, it: Fields): unknown {
   return writer[method](...given, options(it));
 }
 
-function item({ query: kind, id, type, id2, time, high, low, limit, offset }: Fields) {
+function item({ query: kind, id, type, id2, time, high, low, limit, offset, max }: Fields) {
   if (kind === "obj") return query.obj(id);
   if (kind === "count") return query.count(id, type);
   if (kind === "newest") return query.newest(id, type, Number(limit), { offset: number(offset) });
   if (kind === "between") return query.between(id, type, Number(limit), { high, low });
   if (kind === "page") return query.page(id, type, Number(limit), { time, id2 });
+  if (kind === "oldest") return query.oldest(id, type, Number(limit), { offset: number(offset) });
+  if (kind === "reverse_page") return query.reversePage(id, type, Number(limit), { time, id2 });
+  if (kind === "since") return query.since(id, type, time, Number(max));
   return query.link(id, type, id2);
 }
 
@@ -60,6 +63,9 @@ function step(source: any, { query: kind, id, type, id2, time, high, low, limit,
   if (kind === "newest") return ids.newest(type, Number(limit), { offset: number(offset) });
   if (kind === "between") return ids.between(type, Number(limit), { high, low });
   if (kind === "page") return ids.page(type, Number(limit), { time, id2 });
+  if (kind === "oldest") return ids.oldest(type, Number(limit), { offset: number(offset) });
+  if (kind === "reverse_page") return ids.reversePage(type, Number(limit), { time, id2 });
+  if (kind === "since") return ids.since(type, time, Number(part.max));
   if (kind === "merge") return ids.merge(type, Number(limit), time && { time, id2 });
   return kind === "link" ? ids.link(type, id2) : ids.linkedFrom(id, type);
 }

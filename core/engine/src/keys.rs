@@ -255,6 +255,12 @@ impl CopyPrefix {
                 .end
     }
 
+    /// The rows of the links before the position, or of all the links.
+    pub fn link_rows_before(self, list: Key, position: Option<LinkPosition>) -> Range<RawKey> {
+        let all = self.link_rows_after(list, LinkPosition::TOP);
+        all.start..position.map_or(all.end, |position| self.link_row(list, position))
+    }
+
     /// A link's time, by which its link row is found.
     pub fn link_time(self, list: Key, id2: Id) -> RawKey {
         self.table_key(

@@ -58,6 +58,18 @@ pub trait Read: Send + Sync {
 
     /// Visits keys in ascending order.
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
+
+    /// Visits keys in descending order. It may fail if any part of the range is unreadable. This default reads the whole
+    /// range, so the snapshots of an engine on a disk have their own.
+    fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        let mut rows = Vec::new();
+        self.scan(space, range, &mut |key, value| {
+            rows.push((RawKey::from_slice(key), value.to_vec()));
+            true
+        })?;
+        rows.iter().rev().all(|(key, value)| visit(key, value));
+        Ok(())
+    }
 }
 
 /// An ordered key-value store. It has no method to sync, on purpose: the store asks its caller for a sync, and carries

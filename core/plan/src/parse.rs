@@ -104,8 +104,12 @@ fn parse_ref(word: &[u8], earlier: &mut [Step]) -> Parsed<Ref> {
 
 pub fn returns_links(query: &Query) -> bool {
     match query {
-        Query::Object | Query::Count => false,
-        Query::Range { .. } | Query::After { .. } | Query::ByIds(_) => true,
+        Query::Object | Query::Count | Query::Since { .. } => false,
+        Query::Range { .. }
+        | Query::After { .. }
+        | Query::ByIds(_)
+        | Query::FromEnd { .. }
+        | Query::Before { .. } => true,
     }
 }
 

@@ -143,6 +143,18 @@ def test_a_list_is_read_in_every_way(server):
     assert (absent, count["count"], link["links"]) == (None, 1, [{"id2": "7", "time": "110", "data": ""}])
 
 
+def test_a_list_is_read_from_its_end_and_its_new_links_are_counted(server):
+    server("PUT", "/v1/link-types/replies", {})
+    for id2 in 1, 2, 3:
+        server("PUT", f"/v1/links/790/replies/{id2}", {"time": str(10 * id2)})
+    asked = {"revrange": {"offset": 1}, "revpage": {"time": "10", "id2": "1", "limit": 1}, "since": {"time": "10"}}
+    alone = [server("GET", f"/v1/lists/790/replies/{read}", **fields) for read, fields in asked.items()]
+    assert [ids(alone[0]), ids(alone[1]), alone[2].json()["newer"]] == [["2", "3"], ["2"], 2]
+    items = [{"read": read, "id1": "790", "type": "replies"} | fields for read, fields in asked.items()]
+    assert server("POST", "/v1/read", {"items": items}).json()["items"] == [reply.json() for reply in alone]
+    assert server("POST", "/v1/plan", {"steps": items}).json()["steps"] == [reply.json() for reply in alone]
+
+
 def test_a_plan_follows_links(server):
     server("PUT", "/v1/link-types/wrote", {})
     for id1, id2, at in (801, 802, 2), (801, 803, 1), (802, 804, 5), (803, 805, 6):

@@ -22,6 +22,9 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.TIMERANGE id type n n n read",
     "LINK.PAGE id type n id n read",
     "LINK.GET id type id id id read",
+    "LINK.REVRANGE id type n n read",
+    "LINK.REVPAGE id type n id n read",
+    "LINK.SINCE id type n n read",
     "READ items read",
     "PLAN steps read",
     "OBJ.ADD name data write",
@@ -128,6 +131,9 @@ const READ_ITEMS: &[&str] = &[
     "TIMERANGE id type n n n",
     "PAGE id type n id n",
     "LINK id type id",
+    "REVRANGE id type n n",
+    "REVPAGE id type n id n",
+    "SINCE id type n n",
 ];
 /// Most of these return links, so that a later ref to one is valid.
 const STEPS: &[&str] = &[
@@ -139,6 +145,8 @@ const STEPS: &[&str] = &[
     "TIMERANGE ref type n n n",
     "PAGE ref type n id n",
     "LINK ref type id",
+    "REVRANGE ref type n n",
+    "SINCE ref type n n",
     "LINK id type ref",
     "QUIET LINK id type ref",
     "MERGE ref type n id n",

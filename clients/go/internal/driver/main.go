@@ -144,6 +144,12 @@ func step(q fields, earlier []liana.AnyStep) liana.AnyStep {
 		return ids.Between(kind, q.number("high"), q.number("low"), limit)
 	case "page":
 		return ids.After(kind, last, limit)
+	case "oldest":
+		return ids.Oldest(kind, q.number("offset"), limit)
+	case "reverse_page":
+		return ids.Before(kind, last, limit)
+	case "since":
+		return ids.Since(kind, last.Time, q.number("max"))
 	case "link":
 		return ids.OneLink(kind, last.ID2)
 	case "linked_from":
@@ -170,6 +176,12 @@ func query(q fields) liana.AnyQuery {
 		return liana.Between(id, kind, q.number("high"), q.number("low"), limit)
 	case "page":
 		return liana.After(id, kind, liana.Link{ID2: q.number("id2"), Time: q.number("time")}, limit)
+	case "oldest":
+		return liana.Oldest(id, kind, q.number("offset"), limit)
+	case "reverse_page":
+		return liana.Before(id, kind, liana.Link{ID2: q.number("id2"), Time: q.number("time")}, limit)
+	case "since":
+		return liana.Since(id, kind, q.number("time"), q.number("max"))
 	case "link":
 		return liana.OneLink(id, kind, q.number("id2"))
 	}

@@ -7,7 +7,7 @@ from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
 
 from . import query
 from .query import Query
-from .values import Count, Link, Links, Object
+from .values import Count, Link, Links, Object, Recent
 
 T = TypeVar("T")
 T_co = TypeVar("T_co", covariant=True)
@@ -66,6 +66,15 @@ class Ids:
 
     def page(self, type: str, limit: int, *, after: Link | None) -> Step[dict[int, Links]]:
         return self._each(query.page(0, type, limit, after=after))
+
+    def oldest(self, type: str, limit: int, *, offset: int = 0) -> Step[dict[int, Links]]:
+        return self._each(query.oldest(0, type, limit, offset=offset))
+
+    def reverse_page(self, type: str, limit: int, *, after: Link | None) -> Step[dict[int, Links]]:
+        return self._each(query.reverse_page(0, type, limit, after=after))
+
+    def since(self, type: str, time: int, max: int) -> Step[dict[int, Recent]]:
+        return self._each(query.since(0, type, time, max))
 
     def link(self, type: str, id2: int) -> Step[dict[int, Link | None]]:
         return self._each(query.link(0, type, id2))

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Generic, TypeVar
 
-from .values import Count, Link, Links, Object
+from .values import Count, Link, Links, Object, Recent
 
 T_co = TypeVar("T_co", covariant=True)
 
@@ -50,6 +50,23 @@ def page(id1: int, type: str, limit: int, *, after: Link | None) -> Query[Links]
     return Query(id1, ("PAGE", id1, type, after.time, after.id2, limit), _links)
 
 
+def oldest(id1: int, type: str, limit: int, *, offset: int = 0) -> Query[Links]:
+    """A list's oldest links, oldest first, after skipping `offset` of them."""
+    return Query(id1, ("REVRANGE", id1, type, offset, limit), _links)
+
+
+def reverse_page(id1: int, type: str, limit: int, *, after: Link | None) -> Query[Links]:
+    """As `page`, but oldest first: the links that are next newer than `after`."""
+    if after is None:
+        return oldest(id1, type, limit)
+    return Query(id1, ("REVPAGE", id1, type, after.time, after.id2, limit), _links)
+
+
+def since(id1: int, type: str, time: int, max: int) -> Query[Recent]:
+    """Counts the links with a later time, up to `max`."""
+    return Query(id1, ("SINCE", id1, type, time, max), _recent)
+
+
 def link(id1: int, type: str, id2: int) -> Query[Link | None]:
     """One link, or None if there is none."""
     return Query(id1, ("LINK", id1, type, id2), _first_link)
@@ -65,6 +82,10 @@ def _object(id: int, reply: Any) -> Object | None:
 
 def _count(reply: Any) -> Count:
     return Count(*reply)
+
+
+def _recent(reply: Any) -> Recent:
+    return Recent(*reply)
 
 
 def _first_link(reply: Any) -> Link | None:

@@ -27,8 +27,17 @@ class Count:
 
 
 @dataclass(frozen=True, slots=True)
+class Recent:
+    """`newer` of the list's `count` links have a later time. It stops at the query's maximum."""
+
+    version: int
+    count: int
+    newer: int
+
+
+@dataclass(frozen=True, slots=True)
 class Links:
-    """Part of a list, newest first. `count` is the whole list's, at the same version."""
+    """Part of a list, in the order of its query. `count` is the whole list's, at the same version."""
 
     version: int
     count: int

@@ -6,7 +6,7 @@ use redis::{Cmd, Value};
 
 use super::step::Ids;
 use crate::error::Result;
-use crate::graph::{Count, Id, Link, Object, Page};
+use crate::graph::{Count, Id, Link, Object, Page, Recent};
 use crate::reply;
 use crate::routing::{SLOTS, slot};
 
@@ -87,6 +87,21 @@ pub fn time_range(id1: Id, kind: &str, times: std::ops::RangeInclusive<u64>, lim
 /// Reads the links that follow `last`, which need not be in the list any more.
 pub fn after(id1: Id, kind: &str, last: &Link, limit: u64) -> Item<Page> {
     of_list("PAGE", id1, kind, &[last.time, last.id2, limit], reply::page)
+}
+
+/// Reads links by their offset from the list's end, oldest first.
+pub fn reverse_range(id1: Id, kind: &str, offset: u64, limit: u64) -> Item<Page> {
+    of_list("REVRANGE", id1, kind, &[offset, limit], reply::page)
+}
+
+/// Reads the links that precede `last`, and so are newer, nearest first.
+pub fn before(id1: Id, kind: &str, last: &Link, limit: u64) -> Item<Page> {
+    of_list("REVPAGE", id1, kind, &[last.time, last.id2, limit], reply::page)
+}
+
+/// Counts the links with a later time, up to `max`, which is at most 10,000.
+pub fn since(id1: Id, kind: &str, time: u64, max: u64) -> Item<Recent> {
+    of_list("SINCE", id1, kind, &[time, max], reply::recent)
 }
 
 /// Reads one link. The answer is `None` if the link does not exist.

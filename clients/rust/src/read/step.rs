@@ -8,7 +8,7 @@ use redis::Value;
 use super::batch::Batch;
 use super::item::{self, Item, Query};
 use crate::error::Result;
-use crate::graph::{Count, Id, Link, MergedLink, Object, Page};
+use crate::graph::{Count, Id, Link, MergedLink, Object, Page, Recent};
 use crate::reply::{self, parse};
 
 /// The greatest id, time or count.
@@ -94,6 +94,21 @@ impl Ids {
     /// Reads [`item::after`] for each id.
     pub fn after(&self, kind: &str, last: &Link, limit: u64) -> Step<ById<Page>> {
         self.pages(item::after(0, kind, last, limit))
+    }
+
+    /// Reads [`item::reverse_range`] for each id.
+    pub fn reverse_range(&self, kind: &str, offset: u64, limit: u64) -> Step<ById<Page>> {
+        self.pages(item::reverse_range(0, kind, offset, limit))
+    }
+
+    /// Reads [`item::before`] for each id.
+    pub fn before(&self, kind: &str, last: &Link, limit: u64) -> Step<ById<Page>> {
+        self.pages(item::before(0, kind, last, limit))
+    }
+
+    /// Reads [`item::since`] for each id.
+    pub fn since(&self, kind: &str, time: u64, max: u64) -> Step<ById<Recent>> {
+        self.step(item::since(0, kind, time, max), |reply| by_id(reply, reply::recent))
     }
 
     /// Reads [`item::link`] for each id.

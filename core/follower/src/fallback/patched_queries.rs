@@ -17,22 +17,35 @@ pub fn widened(query: &Query, margin: u64) -> Query {
         Query::Range { offset, limit } => {
             Query::Range { offset: offset.saturating_sub(margin), limit: limit + offset.min(margin) + margin }
         }
+        Query::FromEnd { offset, limit } => Query::FromEnd {
+            offset: offset.saturating_sub(margin),
+            limit: limit + offset.min(margin) + margin,
+        },
+        Query::Before { position, limit } => Query::Before { position, limit: limit + margin },
+        Query::Since { time, max } => Query::Since { time, max: max + margin },
         Query::After { position, low, limit } => Query::After { position, low, limit: limit + margin },
-        _ => query.clone(),
+        Query::Object | Query::Count | Query::ByIds(_) => query.clone(),
     }
 }
 
 /// Returns the answer to `query`, given the source's answer to the [`widened`] one. It applies up to `margin` changes, as
 /// far as they follow each other without a gap.
 pub fn patched(query: &Query, margin: u64, answer: &[u8], changes: &[Change]) -> Bytes {
-    let List { mut version, mut count, links, .. } = List::decode(answer);
-    let mut known: BTreeMap<LinkPosition, &[u8]> = links.map(|link| (link.position, link.data)).collect();
-    // How many of the list's links come before the known ones. Only a range needs that.
-    let mut skipped = if let Query::Range { offset, .. } = query { offset.saturating_sub(margin) } else { 0 };
+    let List { mut version, mut count, held, links } = List::decode(answer);
+    // Sorts in the order of the answer.
+    let rank = |LinkPosition { time, id2 }| if query.is_reversed() { (time, id2) } else { (!time, !id2) };
+    let mut known: BTreeMap<_, Link> = links.map(|link| (rank(link.position), link)).collect();
+    // How many of the list's links the answer has only counted: those before a range, or the new ones.
+    let mut counted = match *query {
+        Query::Range { offset, .. } | Query::FromEnd { offset, .. } => offset.saturating_sub(margin),
+        Query::Since { .. } => held,
+        _ => 0,
+    };
     let first = known.keys().next().copied();
-    let is_skipped = {
-        let skips_any = skipped > 0;
-        move |position: LinkPosition| skips_any && first.is_none_or(|first| position < first)
+    let skips_any = counted > 0;
+    let is_counted = |position: LinkPosition| match *query {
+        Query::Since { time, .. } => position.time > time,
+        _ => skips_any && first.is_none_or(|first| rank(position) < first),
     };
     // A write's changes share a version, and none may be shown without the others.
     let cut_at = changes.get(margin as usize).map_or(u64::MAX, |change| change.version);
@@ -44,33 +57,37 @@ pub fn patched(query: &Query, margin: u64, answer: &[u8], changes: &[Change]) ->
         version = change.version;
         if let Some(position) = *removed {
             count = count.saturating_sub(1);
-            skipped = skipped.saturating_sub(is_skipped(position).into());
-            known.remove(&position);
+            counted = counted.saturating_sub(is_counted(position).into());
+            known.remove(&rank(position));
         }
         if let Some((position, data)) = added {
             count += 1;
-            if is_skipped(*position) {
-                skipped += 1;
+            if is_counted(*position) {
+                counted += 1;
             } else {
-                known.insert(*position, data);
+                known.insert(rank(*position), Link { position: *position, data });
             }
         }
     }
-    let links = known.into_iter().map(|(position, data)| Link { position, data });
+    let links = known.into_values();
     let selected: Vec<Link> = match *query {
-        Query::Range { offset, limit } => {
-            links.skip((offset - skipped) as usize).take(limit as usize).collect()
+        Query::Range { offset, limit } | Query::FromEnd { offset, limit } => {
+            links.skip((offset - counted) as usize).take(limit as usize).collect()
+        }
+        Query::Before { position, limit } => {
+            links.filter(|link| link.position < position).take(limit as usize).collect()
         }
         Query::After { position, low, limit } => links
             .filter(|link| link.position > position && link.position.time >= low)
             .take(limit as usize)
             .collect(),
         Query::ByIds(ref ids) => links.filter(|link| ids.binary_search(&link.position.id2).is_ok()).collect(),
-        Query::Object | Query::Count => Vec::new(),
+        Query::Object | Query::Count | Query::Since { .. } => Vec::new(),
     };
+    let held = if let Query::Since { max, .. } = *query { counted.min(max) } else { selected.len() as u64 };
     let mut bytes = Vec::new();
     selected.iter().for_each(|link| link.encode(&mut bytes));
-    List { version, count, held: selected.len() as u64, links: Links(&bytes) }.encode().into()
+    List { version, count, held, links: Links(&bytes) }.encode().into()
 }
 
 #[cfg(test)]
@@ -96,9 +113,7 @@ mod tests {
     fn answer(query: &Query, state: &[u8]) -> Vec<u8> {
         let list = List::decode(state);
         let selection = query.select(&list).unwrap();
-        let mut bytes = Vec::new();
-        selection.links().for_each(|link| link.encode(&mut bytes));
-        List { held: selection.len, links: Links(&bytes), ..list }.encode()
+        List { held: selection.len, links: Links(&selection.encode()), ..list }.encode()
     }
 
     #[test]
@@ -117,6 +132,9 @@ mod tests {
                 Query::Range { offset: below(40), limit: below(8) },
                 Query::After { position, low: below(10), limit: below(8) },
                 Query::by_ids([below(40), below(40), below(40)]),
+                Query::FromEnd { offset: below(40), limit: below(8) },
+                Query::Before { position, limit: below(8) },
+                Query::Since { time: below(22), max: below(20) },
             ] {
                 let from_source = answer(&widened(&query, margin), &old);
                 assert_eq!(

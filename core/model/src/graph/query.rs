@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Id;
-use crate::list::{Capacity, LinkPosition, Links, List};
+use crate::format::Format;
+use crate::list::{Capacity, FIRST_PAGE, LinkPosition, Links, List};
 
 /// The most links that one query may ask for.
 pub const MAX_LIMIT: u64 = 10_000;
@@ -27,6 +28,9 @@ const LINKS_PER_LOOKUP: u64 = 10;
 
 /// To look up a link by id, a follower fetches a list of up to this length whole. For a longer list it asks the leader.
 const MAX_FETCHED_WHOLE: u64 = 128;
+
+/// Few counts reach their maximum. So if every link that a state holds is new, only this many times as many are fetched.
+const SINCE_GROWTH: u64 = 8;
 
 /// The read commands, reduced to what they ask of one item's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +57,27 @@ pub enum Query {
     },
     /// The links to these ids, which are sorted and distinct.
     ByIds(SmallVec<[Id; 2]>),
+    /// Links by their index from the list's end, oldest first.
+    FromEnd {
+        /// How many of the oldest links to skip.
+        offset: u64,
+        /// The most links to return.
+        limit: u64,
+    },
+    /// The links that precede a position, nearest first.
+    Before {
+        /// Only the links before this position are returned.
+        position: LinkPosition,
+        /// The most links to return.
+        limit: u64,
+    },
+    /// How many links are newer than a time. An answer gives that as the number of links that it holds, but has none.
+    Since {
+        /// Only the links with a later time are counted.
+        time: u64,
+        /// The counting stops here.
+        max: u64,
+    },
 }
 
 /// The links that answer a query.
@@ -70,9 +95,14 @@ impl<'a> Selection<'a> {
         Selection { len: list.held, bytes: list.links.0.into() }
     }
 
-    /// The selected links, in list order.
+    /// The selected links, in the order of the reply.
     pub fn links(&self) -> Take<Links<'_>> {
         Links(&self.bytes).take(self.len as usize)
+    }
+
+    /// The encoding of exactly the selected links.
+    pub fn encode(&self) -> Vec<u8> {
+        Links(&self.bytes).split_while(|taken, _| taken < self.len).1.to_vec()
     }
 }
 
@@ -93,11 +123,26 @@ impl Query {
             .sum()
     }
 
+    /// The format that a peer must know in order to decode the query.
+    pub fn first_format(&self) -> Format {
+        match self {
+            Query::FromEnd { .. } | Query::Before { .. } | Query::Since { .. } => Format::EXACT,
+            _ => Format::STRICT,
+        }
+    }
+
+    /// Whether the answer runs from older links to newer ones.
+    pub fn is_reversed(&self) -> bool {
+        matches!(self, Query::FromEnd { .. } | Query::Before { .. })
+    }
+
     /// Estimates the most links that the store would walk over to answer the queries.
     pub fn links_walked<'a>(queries: impl IntoIterator<Item = &'a Query>) -> u64 {
         let walk = |query: &Query| match *query {
-            Query::Range { offset, limit } => offset.saturating_add(limit),
-            Query::After { limit, .. } => limit,
+            Query::Range { offset, limit } | Query::FromEnd { offset, limit } => offset.saturating_add(limit),
+            Query::After { limit, .. } | Query::Before { limit, .. } | Query::Since { max: limit, .. } => {
+                limit
+            }
             Query::ByIds(ref ids) => LINKS_PER_LOOKUP * ids.len() as u64,
             Query::Object | Query::Count => 0,
         };
@@ -109,19 +154,23 @@ impl Query {
     pub fn after(&self, page: &List) -> Option<Query> {
         let position = page.links.last()?.position;
         let (low, limit) = match *self {
-            Query::Range { limit, .. } => (0, limit),
+            Query::Range { limit, .. } | Query::FromEnd { limit, .. } | Query::Before { limit, .. } => {
+                (0, limit)
+            }
             Query::After { low, limit, .. } => (low, limit),
             Query::ByIds(ref ids) => {
                 let found: BTreeSet<Id> = page.links.map(|link| link.position.id2).collect();
                 let rest: SmallVec<_> = ids.iter().copied().filter(|id| !found.contains(id)).collect();
                 return if rest.is_empty() { None } else { Some(Query::ByIds(rest)) };
             }
-            Query::Object | Query::Count => return None,
+            Query::Object | Query::Count | Query::Since { .. } => return None,
         };
-        if limit <= page.held {
-            return None;
-        }
-        Some(Query::After { position, low, limit: limit - page.held })
+        let limit = limit.checked_sub(page.held).filter(|&left| left > 0)?;
+        Some(if self.is_reversed() {
+            Query::Before { position, limit }
+        } else {
+            Query::After { position, low, limit }
+        })
     }
 
     /// Answers the query from a list's state. Returns `None` if the answer may include links that the state lacks.
@@ -155,6 +204,20 @@ impl Query {
                 let is_complete = found.len == ids.len() as u64 || list.is_whole();
                 if is_complete { Some(found) } else { None }
             }
+            Query::FromEnd { offset, limit } => {
+                let end = list.count.saturating_sub(offset);
+                (end <= list.held || limit == 0).then(|| select_backwards(links, end, limit))
+            }
+            Query::Before { position, limit } => {
+                let (end, _) = { links }.split_while(|_, link| link.position < position);
+                (end < list.held || list.is_whole() || limit == 0)
+                    .then(|| select_backwards(links, end, limit))
+            }
+            Query::Since { time, max } => {
+                let (len, _) = links.split_while(|taken, link| taken < max && link.position.time > time);
+                let is_complete = len == max || len < list.held || list.is_whole();
+                is_complete.then_some(Selection { len, bytes: Cow::Borrowed(&[]) })
+            }
         }
     }
 
@@ -174,7 +237,11 @@ impl Query {
                 list.held.saturating_add(*limit)
             }
             (Query::ByIds(_), Some(list)) if list.count > MAX_FETCHED_WHOLE => return None,
-            (Query::ByIds(_), Some(list)) => list.count,
+            (Query::ByIds(_) | Query::FromEnd { .. } | Query::Before { .. }, Some(list)) => list.count,
+            (Query::Since { .. }, Some(list)) if list.held >= Capacity::CACHE.links => return None,
+            (Query::Since { max, .. }, Some(list)) => {
+                (SINCE_GROWTH * list.held.max(FIRST_PAGE)).min(*max).min(Capacity::CACHE.links)
+            }
             _ => 0,
         };
         // An uncached list is probably short, so even a huge limit is worth one fill.
@@ -185,6 +252,16 @@ impl Query {
         // An eighth more lets the state still answer the query after a few deletes.
         Some((depth + depth / 8).min(Capacity::CACHE.links))
     }
+}
+
+/// Selects the last `limit` of the first `end` links, the last one first.
+#[inline(never)]
+fn select_backwards<'a>(links: Links<'a>, end: u64, limit: u64) -> Selection<'a> {
+    let len = limit.min(end);
+    let chosen = Vec::from_iter(links.skip((end - len) as usize).take(len as usize));
+    let mut bytes = Vec::new();
+    chosen.iter().rev().for_each(|link| link.encode(&mut bytes));
+    Selection { len, bytes: bytes.into() }
 }
 
 fn select_by_ids<'a>(mut links: Links<'a>, ids: &[Id]) -> Selection<'a> {

@@ -24,6 +24,7 @@ fn a_bad_plan_is_refused_with_its_reason() {
         ("RANGE 1 a 0 1 OBJ @2", "earlier step"),
         ("OBJ 1 OBJ @1", "returns no links"),
         ("COUNT 1 a OBJ @1", "returns no links"),
+        ("SINCE 1 a 5 5 OBJ @1", "returns no links"),
         ("RANGE 1 a 0 1 LINK @1 a @1", "at most one ref"),
         ("RANGE 1 a 0 1 RANGE 1 a @1 1", "misplaced"),
         ("RANGE 1 a 0 1 PAGE 1 a 5 @1 1", "misplaced"),

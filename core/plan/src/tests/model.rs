@@ -21,6 +21,8 @@ pub enum Item {
     Range { offset: usize, limit: usize },
     TimeRange { high: u64, low: u64, limit: usize },
     Page { time: u64, id2: Id, limit: usize },
+    RevRange { offset: usize, limit: usize },
+    RevPage { time: u64, id2: Id, limit: usize },
     Link(Place),
     Merge { time: u64, id2: Id, limit: usize },
 }
@@ -60,6 +62,8 @@ impl fmt::Display for Step {
             Item::Range { offset, limit } => write!(out, "RANGE {list} {offset} {limit}"),
             Item::TimeRange { high, low, limit } => write!(out, "TIMERANGE {list} {high} {low} {limit}"),
             Item::Page { time, id2, limit } => write!(out, "PAGE {list} {time} {id2} {limit}"),
+            Item::RevRange { offset, limit } => write!(out, "REVRANGE {list} {offset} {limit}"),
+            Item::RevPage { time, id2, limit } => write!(out, "REVPAGE {list} {time} {id2} {limit}"),
             Item::Link(id2) => write!(out, "LINK {list} {id2}"),
             Item::Merge { time, id2, limit } => write!(out, "MERGE {list} {time} {id2} {limit}"),
         }
@@ -149,6 +153,10 @@ fn answer(step: &Step, id: Id, ids_of_ref: &[Id], graph: &Graph) -> Element {
         Item::Range { offset, limit } => all.iter().copied().skip(offset).take(limit).collect(),
         Item::TimeRange { high, low, limit } => first(limit, &|time, _| (low..=high).contains(&time)),
         Item::Page { time, id2, limit } => first(limit, &|at, to| (at, to) < (time, id2)),
+        Item::RevRange { offset, limit } => all.iter().copied().rev().skip(offset).take(limit).collect(),
+        Item::RevPage { time, id2, limit } => {
+            all.iter().copied().rev().filter(|&at| at > (time, id2)).take(limit).collect()
+        }
         Item::Link(Place::Id(id2)) => first(1, &|_, to| to == id2),
         Item::Link(Place::Ref(..)) => first(usize::MAX, &|_, to| ids_of_ref.contains(&to)),
         Item::Merge { .. } => unreachable!(),

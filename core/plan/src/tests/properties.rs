@@ -31,6 +31,8 @@ fn items(ids: Id) -> impl Strategy<Value = Item> {
         3 => (0..3usize, limit()).prop_map(|(offset, limit)| Item::Range { offset, limit }),
         1 => (0..=TIMES, 0..3u64, limit()).prop_map(|(high, low, limit)| Item::TimeRange { high, low, limit }),
         1 => (0..=TIMES, 0..ids, limit()).prop_map(|(time, id2, limit)| Item::Page { time, id2, limit }),
+        1 => (0..3usize, limit()).prop_map(|(offset, limit)| Item::RevRange { offset, limit }),
+        1 => (0..=TIMES, 0..ids, limit()).prop_map(|(time, id2, limit)| Item::RevPage { time, id2, limit }),
         2 => (0..ids).prop_map(|id2| Item::Link(Place::Id(id2))),
         3 => (0..=TIMES, 0..ids, limit()).prop_map(|(time, id2, limit)| Item::Merge { time, id2, limit }),
     ]

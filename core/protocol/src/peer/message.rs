@@ -453,9 +453,17 @@ impl Message {
                 message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
             } => Format::EXACT,
             Message::ScanType { .. } | Message::TypeScanned { .. } => Format::EXACT,
+            Message::Query { queries, .. } | Message::Hedge(Hedge { queries, .. }) => {
+                first_format_of(queries)
+            }
+            Message::ClosedQuery { hedge, .. } => first_format_of(&hedge.queries),
             _ => Format::STRICT,
         }
     }
+}
+
+fn first_format_of(queries: &[Query]) -> Format {
+    queries.iter().map(Query::first_format).fold(Format::STRICT, Format::max)
 }
 
 /// A message that leaders pass on.

@@ -8,7 +8,7 @@ pub struct CommandId(pub(super) u8);
 
 impl CommandId {
     /// How many commands read items.
-    pub const READS: usize = 8;
+    pub const READS: usize = 11;
     /// `PLAN`, which is the last of those.
     pub const PLAN: CommandId = CommandId(Self::READS as u8 - 1);
 

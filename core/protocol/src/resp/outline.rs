@@ -111,8 +111,8 @@ impl ReadRequest {
                 Query::Object => 2,
                 Query::Count => 3,
                 Query::ByIds(_) => 4,
-                Query::Range { .. } => 5,
-                Query::After { .. } => 6,
+                Query::Range { .. } | Query::FromEnd { .. } | Query::Since { .. } => 5,
+                Query::After { .. } | Query::Before { .. } => 6,
             };
             rest.split_off(..length).expect("the item was parsed from these words")
         });
@@ -144,11 +144,20 @@ mod tests {
 
     #[test]
     fn a_read_is_divided_into_its_items_and_its_other_options() {
-        let items =
-            ["OBJ 1", "COUNT 2 upto", "RANGE 3 b 0 9", "TIMERANGE 4 c 9 0 1", "PAGE 5 d 9 0 1", "LINK 6 e 7"];
+        let items = [
+            "OBJ 1",
+            "COUNT 2 upto",
+            "RANGE 3 b 0 9",
+            "TIMERANGE 4 c 9 0 1",
+            "PAGE 5 d 9 0 1",
+            "LINK 6 e 7",
+            "REVRANGE 7 f 0 9",
+            "REVPAGE 8 g 9 0 1",
+            "SINCE 9 h 5 9",
+        ];
         let command = format!("READ {} SESSION x upto 5 FRESH", items.join(" "));
         let (all, mut read) = (words(&command), ReadRequest::default());
-        assert_eq!(Outline::parse(&all, &mut read).unwrap().link_types[..], words("upto b c d e"));
+        assert_eq!(Outline::parse(&all, &mut read).unwrap().link_types[..], words("upto b c d e f g h"));
         let (found, options) = read.split_words(&all);
         assert_eq!(found[..], items.map(words));
         assert_eq!(options.concat(), words("SESSION x FRESH"));

@@ -78,7 +78,7 @@ impl<'a> Reply<'a> {
         self.selection(selection);
     }
 
-    /// Writes the start of a list's answer, which must be followed by this many links.
+    /// Writes the start of a list's answer, which must be followed by this many links, unless the query only counts them.
     #[inline(always)]
     pub fn list_head(&mut self, query: &Query, list: &List, links: u64) {
         LineWriter::append(self.out, |line| {
@@ -86,7 +86,8 @@ impl<'a> Reply<'a> {
             line.text(if counting { b"*2\r\n:" } else { b"*3\r\n:" }).number(list.version);
             line.text(b"\r\n:").count(list.count).text(b"\r\n");
             if !counting {
-                line.text(b"*").count(links).text(b"\r\n");
+                let kind = if matches!(query, Query::Since { .. }) { b":" } else { b"*" };
+                line.text(kind).count(links).text(b"\r\n");
             }
         });
     }

@@ -169,7 +169,7 @@ impl StoredItem<'_> {
         for query in queries {
             let mut found = LinkBuffer::default();
             match query.select(&list) {
-                Some(selection) => selection.links().for_each(|link| found.push(link)),
+                Some(selection) => found = LinkBuffer { count: selection.len, bytes: selection.encode() },
                 None => self.search(query, &offset_positions, &mut found, max_bytes)?,
             }
             states.push(found.encode_as_part_of(&list));
@@ -232,6 +232,18 @@ impl StoredItem<'_> {
             Query::Range { offset, limit } => (offset_positions[&offset], 0, limit),
             Query::After { position, low, limit } => (position, low, limit),
             Query::ByIds(ref ids) => return self.find_by_ids(ids, found, max_bytes),
+            Query::FromEnd { offset, limit } => {
+                return self.search_back(None, offset, limit, found, max_bytes);
+            }
+            Query::Before { position, limit } => {
+                return self.search_back(Some(position), 0, limit, found, max_bytes);
+            }
+            Query::Since { time, max } => {
+                return self.scan_links(LinkPosition::TOP, |link| {
+                    found.count += u64::from(link.position.time > time);
+                    link.position.time > time && found.count < max
+                });
+            }
             Query::Object | Query::Count => return Ok(()),
         };
         self.scan_links(position, |link| {
@@ -239,6 +251,27 @@ impl StoredItem<'_> {
                 return false;
             }
             found.push(link);
+            found.count < limit && found.bytes.len() <= max_bytes
+        })
+    }
+
+    /// Takes links from just before the position, or from the list's end, after skipping `offset` of them.
+    fn search_back(
+        &self,
+        before: Option<LinkPosition>,
+        mut offset: u64,
+        limit: u64,
+        found: &mut LinkBuffer,
+        max_bytes: usize,
+    ) -> Result<()> {
+        let range = self.prefix.link_rows_before(self.key, before);
+        fail::fail_point!("reverse-scan-ignores-offset", offset > 0, |_| self
+            .search_back(before, 0, limit, found, max_bytes));
+        self.reader.view.scan_back(Space::Graph, keys::borrow(&range), &mut |row, data| {
+            match offset.checked_sub(1) {
+                Some(left) => offset = left,
+                None => found.push(Link { position: keys::position_of_link_row(row), data }),
+            }
             found.count < limit && found.bytes.len() <= max_bytes
         })
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::links::default_limit;
-use super::output::{Count, List, MergedLink, Object};
+use super::output::{Count, List, MergedLink, Object, Recent};
 use super::values::{Decimal, Name, whole_number};
 use crate::error::{ApiError, Result};
 use crate::gateway::{Command, Reply};
@@ -42,6 +42,29 @@ pub enum Item<Id> {
         #[serde(default = "default_limit", deserialize_with = "whole_number")]
         limit: u64,
     },
+    RevRange {
+        id1: Id,
+        r#type: Name,
+        #[serde(default, deserialize_with = "whole_number")]
+        offset: u64,
+        #[serde(default = "default_limit", deserialize_with = "whole_number")]
+        limit: u64,
+    },
+    RevPage {
+        id1: Id,
+        r#type: Name,
+        time: Decimal,
+        id2: Decimal,
+        #[serde(default = "default_limit", deserialize_with = "whole_number")]
+        limit: u64,
+    },
+    Since {
+        id1: Id,
+        r#type: Name,
+        time: Decimal,
+        #[serde(default = "default_limit", deserialize_with = "whole_number")]
+        max: u64,
+    },
     Link {
         id1: Id,
         r#type: Name,
@@ -66,6 +89,7 @@ pub enum Shape {
     Object,
     Count,
     List,
+    Recent,
     Merge,
 }
 
@@ -75,6 +99,7 @@ pub enum Answer {
     Object(Option<Object>),
     Count(Count),
     List(List),
+    Recent(Recent),
     Merge { links: Vec<MergedLink> },
     Failed { error: ApiError },
 }
@@ -93,6 +118,15 @@ impl<Id: AsRef<[u8]>> Item<Id> {
             Item::Page { id1, r#type, time, id2, limit } => {
                 command.word("PAGE").word(id1).word(r#type).word(time).word(id2).number(*limit)
             }
+            Item::RevRange { id1, r#type, offset, limit } => {
+                command.word("REVRANGE").word(id1).word(r#type).number(*offset).number(*limit)
+            }
+            Item::RevPage { id1, r#type, time, id2, limit } => {
+                command.word("REVPAGE").word(id1).word(r#type).word(time).word(id2).number(*limit)
+            }
+            Item::Since { id1, r#type, time, max } => {
+                command.word("SINCE").word(id1).word(r#type).word(time).number(*max)
+            }
             Item::Link { id1, r#type, id2 } => command.word("LINK").word(id1).word(r#type).word(id2),
             Item::Merge { id1, r#type, time, id2, limit } => {
                 command.word("MERGE").word(id1).word(r#type).word(time).word(id2).number(*limit)
@@ -108,6 +142,9 @@ impl<Id: AsRef<[u8]>> Item<Id> {
             | Item::Range { id1: id, .. }
             | Item::TimeRange { id1: id, .. }
             | Item::Page { id1: id, .. }
+            | Item::RevRange { id1: id, .. }
+            | Item::RevPage { id1: id, .. }
+            | Item::Since { id1: id, .. }
             | Item::Link { id1: id, .. }
             | Item::Merge { id1: id, .. } => id,
         }
@@ -117,6 +154,7 @@ impl<Id: AsRef<[u8]>> Item<Id> {
         match self {
             Item::Object { .. } => Shape::Object,
             Item::Count { .. } => Shape::Count,
+            Item::Since { .. } => Shape::Recent,
             Item::Merge { .. } => Shape::Merge,
             _ => Shape::List,
         }
@@ -136,6 +174,7 @@ impl Shape {
             (Shape::Object, Ok(reply)) => Object::from_reply(id.clone(), reply).map(Answer::Object),
             (Shape::Count, Ok(reply)) => Count::from_reply(reply).map(Answer::Count),
             (Shape::List, Ok(reply)) => List::from_reply(reply).map(Answer::List),
+            (Shape::Recent, Ok(reply)) => Recent::from_reply(reply).map(Answer::Recent),
             (Shape::Merge, Ok(reply)) => Answer::merge(reply),
         }
     }

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::Follower;
 use super::input::{Body, NoParameters, Options, Path, Query, ReadOptions, WriteOptions};
-use super::output::{Count, List, Merged, WriteResult};
+use super::output::{Count, List, Merged, Recent, WriteResult};
 use super::values::{self, Decimal, Delta, Name, not_null, optional_number};
 use crate::error::{ApiError, Result};
 use crate::gateway::Command;
@@ -42,6 +42,14 @@ pub struct Page {
     id2: Decimal,
     #[serde(default = "default_limit")]
     limit: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Since {
+    time: Decimal,
+    #[serde(default = "default_limit")]
+    max: u64,
 }
 
 #[derive(Deserialize)]
@@ -106,6 +114,31 @@ pub async fn page(
     Query(Page { time, id2, limit }, options): Query<Page, ReadOptions>,
 ) -> Result<Response> {
     read(follower, on_list("LINK.PAGE", list).word(time).word(id2).number(limit), options).await
+}
+
+pub async fn reverse_range(
+    follower: Follower,
+    list: ListPath,
+    Query(Range { offset, limit }, options): Query<Range, ReadOptions>,
+) -> Result<Response> {
+    read(follower, on_list("LINK.REVRANGE", list).number(offset).number(limit), options).await
+}
+
+pub async fn reverse_page(
+    follower: Follower,
+    list: ListPath,
+    Query(Page { time, id2, limit }, options): Query<Page, ReadOptions>,
+) -> Result<Response> {
+    read(follower, on_list("LINK.REVPAGE", list).word(time).word(id2).number(limit), options).await
+}
+
+pub async fn since(
+    follower: Follower,
+    list: ListPath,
+    Query(Since { time, max }, options): Query<Since, ReadOptions>,
+) -> Result<Json<Recent>> {
+    let command = on_list("LINK.SINCE", list).word(time).number(max);
+    Recent::from_reply(follower.send(options.add_to(command)).await?).map(Json)
 }
 
 pub async fn get_by_ids(

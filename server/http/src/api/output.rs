@@ -26,6 +26,13 @@ pub struct Count {
 }
 
 #[derive(Serialize)]
+pub struct Recent {
+    version: Decimal,
+    count: u64,
+    newer: u64,
+}
+
+#[derive(Serialize)]
 pub struct List {
     version: Decimal,
     count: u64,
@@ -84,6 +91,13 @@ impl Count {
     pub fn from_reply(reply: Reply) -> Result<Count> {
         let [version, count] = reply.fields()?;
         Ok(Count { version: version.number()?.into(), count: count.number()? })
+    }
+}
+
+impl Recent {
+    pub fn from_reply(reply: Reply) -> Result<Recent> {
+        let [version, count, newer] = reply.fields()?;
+        Ok(Recent { version: version.number()?.into(), count: count.number()?, newer: newer.number()? })
     }
 }
 

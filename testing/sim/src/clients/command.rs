@@ -37,6 +37,12 @@ pub enum ReadQuery {
     TimeRange { high: u64, low: u64, limit: u64 },
     /// `LINK.PAGE`
     Page { time: u64, id2: Id, limit: u64 },
+    /// `LINK.REVRANGE`
+    RevRange { offset: u64, limit: u64 },
+    /// `LINK.REVPAGE`
+    RevPage { time: u64, id2: Id, limit: u64 },
+    /// `LINK.SINCE`
+    Since { time: u64, max: u64 },
     /// `LINK.GET`. Inside a `READ` of several items, it may name only one id.
     Links(Vec<Id>),
 }
@@ -110,7 +116,7 @@ impl Read {
 impl ReadQuery {
     /// Whether a plan's later step may refer to this.
     pub fn returns_links(&self) -> bool {
-        !matches!(self, ReadQuery::Object | ReadQuery::Count)
+        !matches!(self, ReadQuery::Object | ReadQuery::Count | ReadQuery::Since { .. })
     }
 
     /// The words of an item, or of a command if it is sent `alone`.
@@ -123,6 +129,9 @@ impl ReadQuery {
                 ("LINK.TIMERANGE", "TIMERANGE", vec![high, low, limit])
             }
             ReadQuery::Page { time, id2, limit } => ("LINK.PAGE", "PAGE", vec![time, id2, limit]),
+            ReadQuery::RevRange { offset, limit } => ("LINK.REVRANGE", "REVRANGE", vec![offset, limit]),
+            ReadQuery::RevPage { time, id2, limit } => ("LINK.REVPAGE", "REVPAGE", vec![time, id2, limit]),
+            ReadQuery::Since { time, max } => ("LINK.SINCE", "SINCE", vec![time, max]),
             ReadQuery::Links(ref ids) => ("LINK.GET", "LINK", ids.clone()),
         };
         let mut words = vec![if alone { command } else { item }.into(), key.id.to_string()];

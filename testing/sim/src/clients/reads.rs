@@ -291,8 +291,11 @@ fn answer(query: &ReadQuery, state: &State, model: &Model) -> Reply {
             let data = Reply::Bulk(model.registry.link_data(link.data).to_vec());
             Reply::Array(vec![Reply::Integer(link.id2), Reply::Integer(link.time), data])
         };
-        let links = links.iter().filter(|link| wanted(link)).skip(offset as usize).take(limit as usize);
-        Reply::Array(links.map(show).collect())
+        let mut links = Vec::from_iter(links.iter().filter(|link| wanted(link)));
+        if matches!(query, ReadQuery::RevRange { .. } | ReadQuery::RevPage { .. }) {
+            links.reverse();
+        }
+        Reply::Array(links.into_iter().skip(offset as usize).take(limit as usize).map(show).collect())
     };
     let links = match (query, &state.value) {
         (ReadQuery::Object, Value::Object { kind, data }) => {
@@ -300,12 +303,20 @@ fn answer(query: &ReadQuery, state: &State, model: &Model) -> Reply {
         }
         (ReadQuery::Object, _) => return Reply::Nil,
         (ReadQuery::Count, _) => return Reply::Array(vec![version, count]),
-        (&ReadQuery::Range { offset, limit }, _) => select(&|_| true, offset, limit),
+        (&(ReadQuery::Range { offset, limit } | ReadQuery::RevRange { offset, limit }), _) => {
+            select(&|_| true, offset, limit)
+        }
         (&ReadQuery::TimeRange { high, low, limit }, _) => {
             select(&|link| (low..=high).contains(&link.time), 0, limit)
         }
         (&ReadQuery::Page { time, id2, limit }, _) => {
             select(&|link| (link.time, link.id2) < (time, id2), 0, limit)
+        }
+        (&ReadQuery::RevPage { time, id2, limit }, _) => {
+            select(&|link| (link.time, link.id2) > (time, id2), 0, limit)
+        }
+        (&ReadQuery::Since { time, max }, _) => {
+            Reply::Integer(max.min(links.iter().filter(|link| link.time > time).count() as u64))
         }
         (ReadQuery::Links(ids), _) => select(&|link| ids.contains(&link.id2), 0, u64::MAX),
     };

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 
@@ -31,13 +32,15 @@ pub struct CommandGenerator {
     data_count: u64,
     /// An expiry clears its lists, so most runs have none, and keep their long list.
     has_ttls: bool,
+    /// A follower refuses them, and `SINCE`, until it has heard that the upgrade is finalised.
+    has_reverse_reads: bool,
 }
 
 impl CommandGenerator {
     /// The long list's length is drawn near the thresholds at which a list is handled differently. A list
     /// outgrows its head row at 64 links or 4 KiB, is no longer fetched whole at 128 links, and outgrows a
     /// cache entry at 1,280.
-    pub fn new(mut random: Random) -> CommandGenerator {
+    pub fn new(mut random: Random, first_format: Format) -> CommandGenerator {
         let length = if random.one_in(60) { 1300 } else { random.pick(&[0, 8, 8, 62, 66, 135]) };
         let padding = if length > 8 { 8 } else { random.pick(&[8, 100, 2000]) };
         let long_list = (1, if length > 70 { TAG } else { random.pick(&KINDS) });
@@ -48,6 +51,7 @@ impl CommandGenerator {
             padding,
             data_count: 0,
             has_ttls: random.one_in(4),
+            has_reverse_reads: first_format >= Format::EXACT,
             random,
         }
     }
@@ -175,12 +179,15 @@ impl CommandGenerator {
         let Link { time, id2, .. } = self.link_in(key, model);
         let length = model.items.latest(key).links().len() as u64;
         let limit = if self.random.one_in(16) { 10_000 } else { self.random.skewed(40) };
-        match self.random.in_range(..7) {
+        match self.random.in_range(..if self.has_reverse_reads { 10 } else { 7 }) {
             0 => ReadQuery::Count,
             1..=2 => ReadQuery::Range { offset: 0, limit },
             3 => ReadQuery::Range { offset: self.random.in_range(..length + 2), limit },
             4 => ReadQuery::TimeRange { high: time, low: self.random.in_range(..=time + 1), limit },
             5 => ReadQuery::Page { time, id2, limit },
+            7 => ReadQuery::RevRange { offset: self.random.skewed(length + 2), limit },
+            8 => ReadQuery::RevPage { time, id2, limit },
+            9 => ReadQuery::Since { time, max: self.random.pick(&[limit, 100, 10_000]) },
             _ if alone => ReadQuery::Links(vec![id2, self.link_in(key, model).id2, self.id()]),
             _ => ReadQuery::Links(vec![id2]),
         }

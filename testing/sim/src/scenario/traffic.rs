@@ -50,7 +50,7 @@ impl Traffic {
     pub fn new(mut random: Random, cluster: &Cluster) -> Traffic {
         let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
         let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
-        let commands = CommandGenerator::new(random.fork());
+        let commands = CommandGenerator::new(random.fork(), cluster.world.topology().format());
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
             has_purges: random.clone().fork().one_in(3),

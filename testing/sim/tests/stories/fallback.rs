@@ -770,12 +770,15 @@ fn random_read(random: &mut Random, owners: &[Id], ids: &[Id]) -> Read {
     let id = random.pick(owners);
     let key = Key::list(id, random.pick(&[LIKES.id, LIKES.id, LIKES.id + 1, FRIEND.id]));
     let (time, limit) = (random.in_range(0..22), random.in_range(1..8));
-    let item = match random.in_range(0..7) {
+    let item = match random.in_range(0..10) {
         0 => (Key::object(id), ReadQuery::Object),
         1 => (key, ReadQuery::Count),
         2 => (key, ReadQuery::TimeRange { high: time, low: time / 2, limit }),
         3 => (key, ReadQuery::Page { time, id2: random.pick(ids), limit }),
         4 => (key, ReadQuery::Links(vec![random.pick(ids)])),
+        5 => (key, ReadQuery::RevRange { offset: random.in_range(0..30), limit }),
+        6 => (key, ReadQuery::RevPage { time, id2: random.pick(ids), limit }),
+        7 => (key, ReadQuery::Since { time, max: 10 * limit }),
         _ => (key, ReadQuery::Range { offset: random.in_range(0..30), limit }),
     };
     Read { items: vec![item], options: Options::default() }

@@ -35,6 +35,7 @@ mod last_copies;
 mod loads;
 mod local_commits;
 mod logs;
+mod long_lists;
 mod lost_age;
 mod lost_blocks;
 mod lost_config;

@@ -105,6 +105,9 @@ impl PlanItems {
             }
             Query::After { position, limit, .. } => ("PAGE", &[position.time, position.id2, limit]),
             Query::ByIds(ref id) => ("LINK", id),
+            Query::FromEnd { offset, limit } => ("REVRANGE", &[offset, limit]),
+            Query::Before { position, limit } => ("REVPAGE", &[position.time, position.id2, limit]),
+            Query::Since { time, max } => ("SINCE", &[time, max]),
         };
         words.word(keyword).number(key.id).word(self.type_name(*key));
         numbers.iter().for_each(|&number| _ = words.number(number));

@@ -24,7 +24,7 @@ pub fn wrong_links(registers: &Registers, result: &ReadResult, window: &Window) 
         ));
     }
     let (skipped, first) = window.skipped()?;
-    let above = count_bounds(registers, result, window, |link| link.position() > first.position());
+    let above = count_bounds(registers, result, window, |link| window.precedes(link, first));
     if above.contains(&skipped) {
         return None;
     }
@@ -39,6 +39,14 @@ pub fn wrong_count(registers: &Registers, result: &ReadResult, window: &Window) 
             "the reply's count is {}, but that version has {expected:?} links",
             result.count
         ));
+    }
+    if let Some(((time, max), newer)) = window.since().zip(result.newer) {
+        let (fewest, most) = count_bounds(registers, result, window, |link| link.time > time).into_inner();
+        if !(fewest.min(max)..=most.min(max)).contains(&newer) {
+            return Some(format!(
+                "the reply counts {newer} new links, but that version has {fewest} to {most}"
+            ));
+        }
     }
     if !window.agrees_with_count() {
         return Some(format!(

@@ -29,6 +29,19 @@ impl<'h> Window<'h> {
         }
     }
 
+    /// Whether the first link comes before the second, in the order of the reply.
+    pub fn precedes(&self, first: Link, second: Link) -> bool {
+        match self.selection {
+            Selection::RevRange { .. } | Selection::RevPage { .. } => first.position() < second.position(),
+            _ => first.position() > second.position(),
+        }
+    }
+
+    /// The time after which the reply has counted links, and the most that it would count.
+    pub fn since(&self) -> Option<(u64, u64)> {
+        if let Selection::Since { time, max } = *self.selection { Some((time, max)) } else { None }
+    }
+
     /// The number of links that the reply skipped, and the first link that it returned.
     pub fn skipped(&self) -> Option<(u64, Link)> {
         Some((self.offset()?, *self.result.links.first()?))
@@ -37,7 +50,7 @@ impl<'h> Window<'h> {
     /// Describes a defect of the reply that is wrong whatever the list holds.
     pub fn structural_error(&self) -> Option<&'static str> {
         let links = &self.result.links;
-        if !links.is_sorted_by(|a, b| a.position() > b.position()) || self.shown.len() < links.len() {
+        if !links.is_sorted_by(|&a, &b| self.precedes(a, b)) || self.shown.len() < links.len() {
             Some("the reply's links are out of order or repeated")
         } else if links.len() as u64 > self.limit() {
             Some("the reply has more links than its limit")
@@ -57,16 +70,17 @@ impl<'h> Window<'h> {
     fn would_show(&self, link: Link) -> bool {
         let links = &self.result.links;
         let after_start = self.offset().is_none_or(|offset| offset == 0)
-            || links.first().is_some_and(|first| link.position() < first.position());
+            || links.first().is_some_and(|&first| self.precedes(first, link));
         let before_end = (links.len() as u64) < self.limit()
-            || links.last().is_some_and(|last| link.position() > last.position());
+            || links.last().is_some_and(|&last| self.precedes(link, last));
         self.was_asked_for(link) && after_start && before_end
     }
 
     fn was_asked_for(&self, link: Link) -> bool {
         match *self.selection {
-            Selection::Whole | Selection::Range { .. } => true,
-            Selection::Count => false,
+            Selection::Whole | Selection::Range { .. } | Selection::RevRange { .. } => true,
+            Selection::Count | Selection::Since { .. } => false,
+            Selection::RevPage { time, id2, .. } => link.position() > (time, id2),
             Selection::TimeRange { high, low, .. } => (low..=high).contains(&link.time),
             Selection::Page { time, id2, .. } => link.position() < (time, id2),
             Selection::Get(ref ids) => ids.contains(&link.id2),
@@ -76,7 +90,7 @@ impl<'h> Window<'h> {
     fn offset(&self) -> Option<u64> {
         match *self.selection {
             Selection::Whole => Some(0),
-            Selection::Range { offset, .. } => Some(offset),
+            Selection::Range { offset, .. } | Selection::RevRange { offset, .. } => Some(offset),
             _ => None,
         }
     }
@@ -85,8 +99,12 @@ impl<'h> Window<'h> {
         match *self.selection {
             Selection::Range { limit, .. }
             | Selection::TimeRange { limit, .. }
+            | Selection::RevRange { limit, .. }
+            | Selection::RevPage { limit, .. }
             | Selection::Page { limit, .. } => limit,
-            Selection::Whole | Selection::Count | Selection::Get(_) => Selection::HIGHEST_LIMIT,
+            Selection::Whole | Selection::Count | Selection::Since { .. } | Selection::Get(_) => {
+                Selection::HIGHEST_LIMIT
+            }
         }
     }
 }

@@ -167,6 +167,29 @@ pub enum Selection {
         /// The most links to return.
         limit: u64,
     },
+    /// `LINK.REVRANGE`: links by their index from the list's end.
+    RevRange {
+        /// How many of the oldest links to skip.
+        offset: u64,
+        /// The most links to return.
+        limit: u64,
+    },
+    /// `LINK.REVPAGE`: the links that precede a position, nearest first.
+    RevPage {
+        /// The time of the last link on the previous page.
+        time: u64,
+        /// The id2 of the last link on the previous page.
+        id2: u64,
+        /// The most links to return.
+        limit: u64,
+    },
+    /// `LINK.SINCE`: how many links are newer than a time.
+    Since {
+        /// The latest time that does not count.
+        time: u64,
+        /// The most links to count.
+        max: u64,
+    },
     /// `LINK.GET`: the links with these id2s.
     Get(Vec<u64>),
 }
@@ -201,4 +224,7 @@ pub struct ReadResult {
     pub count: u64,
     /// The selected links, in the order of the reply.
     pub links: Vec<Link>,
+    /// The answer to [`Selection::Since`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newer: Option<u64>,
 }

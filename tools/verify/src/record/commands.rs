@@ -47,6 +47,9 @@ pub fn item(query: &Query) -> Vec<String> {
         Selection::Range { offset, limit } => args!["RANGE", id1, kind, offset, limit],
         Selection::TimeRange { high, low, limit } => args!["TIMERANGE", id1, kind, high, low, limit],
         Selection::Page { time, id2, limit } => args!["PAGE", id1, kind, time, id2, limit],
+        Selection::RevRange { offset, limit } => args!["REVRANGE", id1, kind, offset, limit],
+        Selection::RevPage { time, id2, limit } => args!["REVPAGE", id1, kind, time, id2, limit],
+        Selection::Since { time, max } => args!["SINCE", id1, kind, time, max],
         Selection::Get(ids) => {
             args!["LINK", id1, kind].into_iter().chain(ids.iter().map(u64::to_string)).collect()
         }

@@ -16,7 +16,7 @@ use super::resp::Value::{self, Text};
 use super::socket::Socket;
 use crate::history::{Clock, LinkType, Node, Setup, Survive};
 
-pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Result<Setup> {
+pub async fn discover(options: &Options, clock: Clock, keys: &mut Keys) -> anyhow::Result<Setup> {
     let address = &options.connect;
     let mut socket =
         Socket::open(address).await.with_context(|| format!("no follower answers at {address}"))?;
@@ -45,6 +45,8 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
     for definition in super::purger::definitions() {
         request(&mut socket, definition).await?;
     }
+    let count = args!["LINK.SINCE", keys.probe(0), LinkType::Likes.name(), 0, 0];
+    keys.has_reverse_reads = request(&mut socket, count).await.is_ok();
     let mut setup = Setup {
         started_at: clock.unix,
         seed: options.seed,
@@ -55,7 +57,7 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
         probes: Vec::new(),
     };
     ensure!(setup.followers().next().is_some(), "TOPOLOGY names no follower");
-    setup.probes = choose_probes(&mut socket, &setup, keys, options).await?;
+    setup.probes = choose_probes(&mut socket, &setup, *keys, options).await?;
     Ok(setup)
 }
 

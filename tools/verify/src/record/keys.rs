@@ -26,6 +26,8 @@ const UNUSED_AT: u64 = 100_000;
 #[derive(Clone, Copy)]
 pub struct Keys {
     base: u64,
+    /// Whether the cluster's format has `REVRANGE`, `REVPAGE` and `SINCE`.
+    pub has_reverse_reads: bool,
 }
 
 impl Keys {
@@ -33,7 +35,7 @@ impl Keys {
     pub const PROBE_IDS: u64 = UNUSED_AT - PROBES_AT;
 
     pub fn new(unix_micros: u64) -> Self {
-        Self { base: unix_micros / 1_000_000 * 1_000_000_000 }
+        Self { base: unix_micros / 1_000_000 * 1_000_000_000, has_reverse_reads: false }
     }
 
     pub fn probe(self, index: u64) -> u64 {
@@ -100,13 +102,16 @@ impl Keys {
         let length = self.long_list_length(id1);
         let limit = *[0, 1, 3, 10, 10, 25, 120].choose(rng).unwrap_or(&1);
         let (time, id2) = (self.time(id1, rng), self.id2(item, rng));
-        let selection = match rng.random_range(0..12) {
+        let selection = match rng.random_range(0..if self.has_reverse_reads { 15 } else { 12 }) {
             0..4 if length.is_none() || rng.random_ratio(1, 40) => Selection::Whole,
             0..5 => Selection::Range { offset: 0, limit },
             5..7 => Selection::Range { offset: rng.random_range(0..length.unwrap_or(HOT_IDS) + 2), limit },
             7 => Selection::Count,
             8 => Selection::TimeRange { high: time, low: rng.random_range(0..=time), limit },
             9 => Selection::Page { time, id2, limit },
+            12 => Selection::RevRange { offset: rng.random_range(0..HOT_IDS), limit },
+            13 => Selection::RevPage { time, id2, limit },
+            14 => Selection::Since { time, max: limit * rng.random_range(1..80) },
             10 if alone => Selection::Get((0..8).map(|_| self.id2(item, rng)).collect()),
             _ => Selection::Get(vec![id2]),
         };

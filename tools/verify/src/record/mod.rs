@@ -124,8 +124,8 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let clock = Clock::start();
-    let keys = Keys::new(clock.unix);
-    let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
+    let mut keys = Keys::new(clock.unix);
+    let recorder = Arc::new(Recorder::new(discover::discover(options, clock, &mut keys).await?, clock));
     let mut rng = StdRng::seed_from_u64(options.seed);
     let consumers =
         if options.no_feed { None } else { Some(Consumers::start(&recorder, &options.connect).await?) };

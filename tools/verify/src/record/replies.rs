@@ -70,18 +70,27 @@ fn answer(query: &Query, value: Value) -> Answer {
 }
 
 fn result(query: &Query, fields: &[Value]) -> Option<ReadResult> {
+    let is_since = matches!(query.selection, Selection::Since { .. });
     match (query.item, fields) {
         (Item::Object(_), &[Number(version), Text(ref kind), Text(ref data)]) if kind == OBJECT_TYPE => {
             let links = payload::parse_object(data)?;
-            Some(ReadResult { version, count: links.len() as u64, links })
+            Some(ReadResult { version, count: links.len() as u64, links, newer: None })
         }
         (Item::List(..), &[Number(version), Number(count)]) if query.selection == Selection::Count => {
-            Some(ReadResult { version, count, links: Vec::new() })
+            Some(ReadResult { version, count, links: Vec::new(), newer: None })
+        }
+        (Item::List(..), &[Number(version), Number(count), Number(newer)]) if is_since => {
+            Some(ReadResult { version, count, links: Vec::new(), newer: Some(newer) })
         }
         (Item::List(..), &[Number(version), Number(count), Array(ref links)])
-            if query.selection != Selection::Count =>
+            if query.selection != Selection::Count && !is_since =>
         {
-            Some(ReadResult { version, count, links: links.iter().map(link).collect::<Option<_>>()? })
+            Some(ReadResult {
+                version,
+                count,
+                links: links.iter().map(link).collect::<Option<_>>()?,
+                newer: None,
+            })
         }
         _ => None,
     }

@@ -137,14 +137,21 @@ impl Model {
         let mut links: Vec<Link> = state.links.values().copied().collect();
         links.sort_by_key(|link| std::cmp::Reverse(link.position()));
         let (at, limit) = (self.rng.random_range(0..IDS), self.rng.random_range(0..=IDS));
-        let (selection, shown): (Selection, Filter) = match self.rng.random_range(0..3) {
+        let (selection, shown): (Selection, Filter) = match self.rng.random_range(0..6) {
             0 => (Selection::Range { offset: at, limit }, &|index, _| index as u64 >= at),
             1 => (Selection::Page { time: at, id2: 1, limit }, &|_, link| link.position() < (at, 1)),
+            2 => (Selection::RevRange { offset: at, limit }, &|index, _| index as u64 >= at),
+            3 => (Selection::RevPage { time: at, id2: 1, limit }, &|_, link| link.position() > (at, 1)),
+            4 => (Selection::Since { time: at, max: limit }, &|_, link| link.time > at),
             _ => (Selection::TimeRange { high: at, low: 1, limit }, &|_, link| (1..=at).contains(&link.time)),
         };
+        if matches!(selection, Selection::RevRange { .. } | Selection::RevPage { .. }) {
+            links.reverse();
+        }
         let links = links.into_iter().enumerate().filter(|(index, link)| shown(*index, link));
-        let links = links.map(|(_, link)| link).take(limit as usize).collect();
-        let result = ReadResult { version: state.version, count: state.links.len() as u64, links };
+        let mut links: Vec<Link> = links.map(|(_, link)| link).take(limit as usize).collect();
+        let newer = matches!(selection, Selection::Since { .. }).then(|| links.drain(..).count() as u64);
+        let result = ReadResult { version: state.version, count: state.links.len() as u64, links, newer };
         let freshness = if is_fresh { Freshness::Fresh } else { Freshness::Any };
         self.story.read_parts(item, vec![(selection, Ok(Some(result)))]).freshness(freshness);
     }

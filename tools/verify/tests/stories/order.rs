@@ -121,6 +121,8 @@ fn every_kind_of_window_may_show_its_part_and_no_other() {
         Selection::TimeRange { high: 2, low: 0, limit: 1 },
         Selection::Page { time: 3, id2: 3, limit: 1 },
         Selection::Get(vec![2, 9]),
+        Selection::RevRange { offset: 1, limit: 1 },
+        Selection::RevPage { time: 1, id2: 1, limit: 1 },
     ];
     for selection in windows {
         for wrong in [&[][..], &[[1, 1, 1]], &[[3, 3, 3]], &[[2, 2, 1]], &[[2, 2, 2], [1, 1, 1]]] {
@@ -130,6 +132,16 @@ fn every_kind_of_window_may_show_its_part_and_no_other() {
             story.read_parts(LIKES, vec![(selection.clone(), list(3, 3, wrong))]);
             assert!(!story.report().violated().is_empty(), "{selection:?} passed with {wrong:?}");
         }
+    }
+}
+
+#[test]
+fn a_count_of_new_links_must_be_exact_up_to_its_maximum() {
+    for (max, newer, is_right) in [(5, 2, true), (5, 1, false), (5, 3, false), (1, 1, true), (1, 2, false)] {
+        let (mut story, mut answer) = (three_likes(), list(3, 3, &[]));
+        answer.iter_mut().flatten().for_each(|result| result.newer = Some(newer));
+        story.read_parts(LIKES, vec![(Selection::Since { time: 1, max }, answer)]);
+        assert_eq!(story.report().violated().is_empty(), is_right, "{newer} of at most {max}");
     }
 }
 

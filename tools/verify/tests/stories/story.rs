@@ -35,7 +35,12 @@ pub fn object(version: u64, write_id: u64) -> Answer {
 
 /// Each link is `[id2, time, write_id]`.
 pub fn list(version: u64, count: u64, links: &[[u64; 3]]) -> Answer {
-    Ok(Some(ReadResult { version, count, links: links.iter().map(|&link| link.into()).collect() }))
+    Ok(Some(ReadResult {
+        version,
+        count,
+        links: links.iter().map(|&link| link.into()).collect(),
+        newer: None,
+    }))
 }
 
 /// A history under construction, and the time at which its next operation starts.

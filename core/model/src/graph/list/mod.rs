@@ -223,6 +223,15 @@ mod tests {
                 .take(limit as usize)
                 .collect(),
             Query::ByIds(ref ids) => links.filter(|link| ids.contains(&link.position.id2)).collect(),
+            Query::FromEnd { offset, limit } => {
+                links.rev().skip(offset as usize).take(limit as usize).collect()
+            }
+            Query::Before { position, limit } => {
+                links.rev().filter(|l| l.position < position).take(limit as usize).collect()
+            }
+            Query::Since { time, max } => {
+                links.filter(|l| l.position.time > time).take(max as usize).collect()
+            }
             Query::Object | Query::Count => vec![],
         }
     }
@@ -234,6 +243,10 @@ mod tests {
                 Query::After { position: LinkPosition { time, id2 }, low, limit }
             }),
             prop::collection::vec(0..20u64, 1..4).prop_map(Query::by_ids),
+            (0..12u64, 0..12u64).prop_map(|(offset, limit)| Query::FromEnd { offset, limit }),
+            (0..9u64, 0..20u64, 0..9u64)
+                .prop_map(|(time, id2, limit)| Query::Before { position: LinkPosition { time, id2 }, limit }),
+            (0..9u64, 0..12u64).prop_map(|(time, max)| Query::Since { time, max }),
         ]
     }
 
@@ -260,6 +273,7 @@ mod tests {
                     prop_assert_eq!(list.links.collect::<Vec<_>>(), &all[..list.held as usize]);
                     for query in &queries {
                         match query.select(&list) {
+                            Some(found) if matches!(query, Query::Since { .. }) => prop_assert_eq!(found.len as usize, expected(&all, query).len()),
                             Some(found) => prop_assert_eq!(found.links().collect::<Vec<_>>(), expected(&all, query)),
                             None => prop_assert!(!list.is_whole()),
                         }

@@ -76,4 +76,8 @@ impl Read for RocksSnapshot {
         }
         self.read(|view| view.scan(|| read_options(self.snapshot()), space, range, visit))
     }
+
+    fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        self.read(|view| view.scan_back(read_options(self.snapshot()), space, range, visit))
+    }
 }

@@ -54,6 +54,10 @@ impl Read for DeferredSnapshot {
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.wait()?.scan(space, range, visit)
     }
+
+    fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        self.wait()?.scan_back(space, range, visit)
+    }
 }
 
 impl OverlaySnapshot {
@@ -87,6 +91,10 @@ impl Read for OverlaySnapshot {
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.complete.scan(space, range, visit)
+    }
+
+    fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        self.complete.scan_back(space, range, visit)
     }
 }
 

@@ -169,6 +169,32 @@ impl StoreView {
         }
     }
 
+    /// Visits the rows of a range from its end. The scan fails if any part of the range is unreadable.
+    pub fn scan_back(
+        &self,
+        mut options: ReadOptions,
+        space: Space,
+        range: Range<&[u8]>,
+        visit: Visit,
+    ) -> ReadAttempt<()> {
+        if let Some(key) = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end) {
+            return Ok(Err(unreadable_error(space, key)));
+        }
+        options.set_iterate_range(range.clone());
+        let mut iterator = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
+        let (timer, mut rows) = (ScanTimer::start(), 0u32);
+        iterator.seek_to_last();
+        while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
+            rows = rows.saturating_add(1);
+            iterator.prev();
+        }
+        // A capped list loses its links at the end, which is where this begins.
+        if space == Space::Graph && timer.is_slow_for(rows) {
+            self.instance.slow_range.report(iterator.key().unwrap_or(range.start).into()..range.end.into());
+        }
+        iterator.status().map_err(classify).map(Ok)
+    }
+
     fn iterate(
         &self,
         mut options: ReadOptions,

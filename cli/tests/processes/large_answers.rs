@@ -15,16 +15,16 @@ fn a_follower_keeps_few_of_the_first_pages_of_thousands_of_large_answers() {
     db.write_all((0..200).map(|id2| format!("LINK.ADD 5 large {id2} DATA {}", "x".repeat(10_000))));
 
     let address = dev.node("a-follower-1").client.clone().unwrap();
-    let crawl = || {
+    let crawl = |first: u64| {
         let mut socket = TcpStream::connect(&address).unwrap();
-        // A connection whose misses have been small may have many at once.
-        let lookups: String = (1000..1040).map(|id2| format!("LINK.GET 5 large {id2}\r\n")).collect();
+        // A connection whose misses have been small may have many at once. A repeated lookup would be a hit.
+        let lookups: String = (first..first + 40).map(|id2| format!("LINK.GET 5 large {id2}\r\n")).collect();
         socket.write_all(lookups.as_bytes()).unwrap();
         std::thread::sleep(std::time::Duration::from_millis(500));
         socket.write_all(("LINK.RANGE 5 large 0 200\r\n".repeat(1000) + "QUIT\r\n").as_bytes()).unwrap();
         _ = std::io::copy(&mut socket, &mut std::io::sink());
     };
-    std::thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(crawl)));
+    std::thread::scope(|scope| (1..=8).for_each(|n| _ = scope.spawn(move || crawl(1000 * n))));
 
     eventually("a large answer is complete", || {
         db.try_call::<List>("LINK.RANGE 5 large 0 200").is_ok_and(|list| list.2.len() == 200)

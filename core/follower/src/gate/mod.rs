@@ -32,6 +32,7 @@ pub use self::facts::{Facts, ItemState, Origin, ShardFreshness};
 pub use self::lost_floors::Witnesses;
 pub use self::summary::{Mismatch, Summary};
 use crate::fallback::SeenVersion;
+use crate::shared::Lookups;
 
 /// Whether the shard may answer this reader now. `witnesses` is what the follower knows of its token's other entries.
 #[inline(always)]
@@ -107,6 +108,20 @@ impl<'s> Visible<'s> {
     #[inline(always)]
     pub fn answer(&self, query: &Query, mut reply: Reply) -> bool {
         reply.answer(query, self.state.bytes, self.absent_at())
+    }
+
+    /// The same, for a lookup that the state is too short for, from what is remembered of the state's version.
+    pub fn answer_lookup(
+        &self,
+        shard: ShardId,
+        key: Key,
+        query: &Query,
+        lookups: &Lookups,
+        mut reply: Reply,
+    ) -> bool {
+        lookups
+            .recall(shard, key, self.state.bytes, [query])
+            .is_some_and(|state| reply.answer(query, &state, None))
     }
 
     /// The version to report if the item is an absent object.

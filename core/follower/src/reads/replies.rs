@@ -12,7 +12,7 @@ use crate::context::PartitionContext;
 use crate::gate::{self, Denial, Facts, ItemState, Origin, Visible};
 use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, ReplyBytes, error_reply};
 use crate::monitoring::Trace;
-use crate::shared::PartitionView;
+use crate::shared::{Lookups, PartitionView};
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
 const BYTES_PER_LINK_WALKED: u64 = 160;
@@ -43,14 +43,19 @@ impl ReadJob {
 
     /// Answers every part (query) of the read from the state, or refuses the read. Returns false, and does neither, if the
     /// state holds too few of the list's links.
-    pub fn answer_from(&self, verdict: Verdict, context: &mut PartitionContext) -> bool {
+    pub fn answer_from(
+        &self,
+        verdict: Verdict,
+        lookups: Option<&Lookups>,
+        context: &mut PartitionContext,
+    ) -> bool {
         // A command of a few hundred bytes can ask for one large object 64 times. Equal parts share one reply.
         let mut large_replies: Vec<(Query, ReplyBytes)> = Vec::new();
         self.answer_with(verdict, 0, context, |query, visible| {
             if let Some((_, reply)) = large_replies.iter().find(|(earlier, _)| earlier == query) {
                 return Some(reply.clone());
             }
-            let bytes = self.encode(query, visible)?;
+            let bytes = self.encode(query, visible, lookups)?;
             if self.parts.len() == 1 || bytes.len().min(visible.state().bytes.len()) <= LARGE_ANSWER {
                 return Some(bytes.into());
             }
@@ -62,11 +67,15 @@ impl ReadJob {
 
     /// Returns `None` if the state does not hold enough of the list.
     #[inline]
-    fn encode(&self, query: &Query, visible: &Visible) -> Option<Vec<u8>> {
+    fn encode(&self, query: &Query, visible: &Visible, lookups: Option<&Lookups>) -> Option<Vec<u8>> {
         let size = visible.state().bytes.len();
         let expected = if self.key.is_object() { size } else { (2 * size).min(MAX_LIST_RESERVATION) };
         let mut bytes = Vec::with_capacity(expected + FRAMING);
-        visible.answer(query, Reply::new(&mut bytes, self.protocol)).then_some(bytes)
+        let is_answered = visible.answer(query, Reply::new(&mut bytes, self.protocol))
+            || lookups.is_some_and(|it| {
+                visible.answer_lookup(self.shard, self.key, query, it, Reply::new(&mut bytes, self.protocol))
+            });
+        is_answered.then_some(bytes)
     }
 
     /// The same for one page of a side read's answer, on whose first state the verdict is. Returns false if another page is
@@ -80,7 +89,7 @@ impl ReadJob {
         context: &mut PartitionContext,
     ) -> bool {
         if self.key.is_object() {
-            return self.answer_from(verdict, context);
+            return self.answer_from(verdict, None, context);
         }
         match pages.add(self, states, is_truncated) {
             Paging::Done(replies) => {

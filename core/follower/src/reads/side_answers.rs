@@ -26,7 +26,7 @@ impl Misses {
         request: u64,
         states: &[Bytes],
         is_truncated: bool,
-        view: &PartitionView,
+        view: &mut PartitionView,
         context: &mut PartitionContext,
     ) -> Option<Millis> {
         let SideRead::Query(query) = self.side_reads.remove_if(request, SideRead::awaits_stream)? else {
@@ -42,6 +42,7 @@ impl Misses {
             );
             return None;
         }
+        remember_lookups(&query, states, is_truncated, view);
         let asked_at = (query.read.links_walked() <= LONG_WALK && !is_truncated).then_some(query.asked_at);
         let watermark = view.watermark(query.read.shard);
         let origin = Origin::Stream { age: watermark.age };
@@ -166,6 +167,19 @@ impl Misses {
             self.hedges.leaders.note_lost_race(source);
         }
         read.answer_from_page(verdict, &mut Pages::default(), &answer.states, false, context);
+    }
+}
+
+fn remember_lookups(
+    Query { read, pages, .. }: &Query,
+    states: &[Bytes],
+    is_truncated: bool,
+    view: &mut PartitionView,
+) {
+    for (query, state) in pages.queries(read, 0).iter().zip(states) {
+        if let liana_model::query::Query::ByIds(ids) = query {
+            view.lookups.remember(read.shard, read.key, ids, &List::decode(state), is_truncated);
+        }
     }
 }
 

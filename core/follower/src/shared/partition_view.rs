@@ -14,6 +14,7 @@ use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::StreamEvent;
 use liana_source::Source;
 
+use super::Lookups;
 use crate::fallback::SeenVersion;
 use crate::gate::{ItemState, Origin, ShardFreshness};
 use crate::subscriptions::UnsubscribePolicy;
@@ -25,6 +26,7 @@ pub struct PartitionView {
     pub(crate) me: NodeId,
     pub(crate) topology: Arc<Topology>,
     pub(crate) cache: Cache,
+    pub(crate) lookups: Lookups,
     /// The link types, which must never be evicted and so are kept outside the cache. Only the catalog's
     /// partition has any.
     pub(crate) catalog: Catalog,
@@ -64,6 +66,7 @@ impl PartitionView {
             me,
             topology,
             cache,
+            lookups: Lookups::new(shards, seed),
             catalog,
             has_new_schema: false,
             shards: vec![ShardFreshness::default(); shards],
@@ -209,6 +212,7 @@ impl PartitionView {
         let versions = &mut self.before_fallback[usize::from(shard)];
         versions.through = versions.through.max(watermark);
         self.cache.invalidate_shard(shard);
+        self.lookups.invalidate_shard(shard);
         self.subscriptions[usize::from(shard)].clear();
     }
 

@@ -68,7 +68,9 @@ mod tests {
         let (mut catalog, keys) = (Catalog::default(), TokenKeys::default());
         catalog.define("a", None, None).unwrap();
         for format in [Format::STRICT, Format::EXACT] {
-            let topology = Topology::new(ClusterSpec { format, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) }).unwrap();
+            let topology =
+                Topology::new(ClusterSpec { format, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) })
+                    .unwrap();
             for item in ["REVRANGE 1 a 0 5", "REVPAGE 1 a 5 5 5", "SINCE 1 a 5 5"] {
                 let words = Vec::from_iter(item.split(' ').map(str::as_bytes));
                 let parsed = ReadParser::new(&catalog, &topology, &keys).item(&words);

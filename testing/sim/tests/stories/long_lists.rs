@@ -3,7 +3,7 @@
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, Key};
 use liana_protocol::peer::Message;
-use liana_sim::clients::{Read, ReadQuery, TAG};
+use liana_sim::clients::{Plan, Read, ReadQuery, Ref, Step, TAG};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, SECOND};
 
@@ -14,7 +14,8 @@ fn with_list(setup: Setup, length: u64, data_bytes: usize) -> Checked<(Cluster, 
     let (mut cluster, id) = start_cluster(setup)?;
     let writer = cluster.connect(HOME.follower);
     for id2 in 0..length {
-        let write = cluster.model.registry.register(add(id, id2, data_bytes), false).expect("each link is new");
+        let write =
+            cluster.model.registry.register(add(id, id2, data_bytes), false).expect("each link is new");
         cluster.send_write(writer, write, None);
         if id2 % 10 == 9 {
             cluster.run_for(SECOND / 10)?;
@@ -36,8 +37,12 @@ fn misses(cluster: &mut Cluster, list: Key, queries: &[ReadQuery]) -> Checked<bo
     let items = queries.iter().map(|query| (list, query.clone())).collect();
     let reply = cluster.read(HOME.follower, Read { items, ..get(list.id) })?;
     assert!(reply.code().is_none() && reply.parts().iter().all(|part| part.code().is_none()), "{reply:?}");
+    Ok(has_missed(cluster))
+}
+
+fn has_missed(cluster: &mut Cluster) -> bool {
     let is_miss = |message: &Message| matches!(message, Message::Fetch { .. } | Message::Query { .. });
-    Ok(cluster.world.take_captured().iter().any(|(_, _, message)| is_miss(message)))
+    cluster.world.take_captured().iter().any(|(_, _, message)| is_miss(message))
 }
 
 #[test]
@@ -77,5 +82,39 @@ fn the_end_of_a_long_list_comes_from_the_store_in_pages() -> Checked {
     ] {
         assert!(misses(&mut cluster, list, &[ReadQuery::Since { time: 20, max: 99 }, query])?);
     }
+    Ok(())
+}
+
+#[test]
+fn a_repeated_lookup_is_a_hit_until_its_list_changes() -> Checked {
+    let (mut cluster, list) = with_list(three_regions(), 200, 2000)?;
+    let lookups = [3, 199, 500].map(|id2| ReadQuery::Links(vec![id2]));
+    let beside_a_range = [&lookups[..], &[ReadQuery::Range { offset: 0, limit: 1 }]].concat();
+    let delete = Operation::Link { id1: list.id, kind: TAG, id2: 3, edit: LinkEdit::Delete };
+    for change in [add(list.id, 500, 0), delete] {
+        assert!(misses(&mut cluster, list, &lookups)?);
+        assert!(!misses(&mut cluster, list, &beside_a_range)?);
+        assert!(!misses(&mut cluster, list, &[ReadQuery::Links(vec![500, 3, 199])])?);
+        save(&mut cluster, HOME.follower, change)?;
+    }
+    assert!(misses(&mut cluster, list, &lookups)?);
+    Ok(())
+}
+
+#[test]
+fn a_plans_repeated_lookups_need_no_leader() -> Checked {
+    let (mut cluster, list) = with_list(three_regions(), 200, 0)?;
+    let oldest = Step::Plain(list, ReadQuery::RevRange { offset: 0, limit: 3 });
+    let long = Key::list(cluster.ids_on(SHARD).nth(1).expect("ids do not run out"), TAG.id);
+    (0..140).try_for_each(|id2| save(&mut cluster, HOME.follower, add(long.id, id2, 0)))?;
+    let (lookup, beside) =
+        (Step::LinksTo(long, Ref::to(0)), Step::ForEach(Ref::to(0), list, ReadQuery::Count));
+    let plan = Plan { steps: vec![oldest, lookup, beside], options: Default::default() };
+    let run =
+        |cluster: &mut Cluster| cluster.call(HOME.follower, |it, client| it.send_plan(client, plan.clone()));
+    let first = run(&mut cluster)?;
+    cluster.world.take_captured();
+    assert_eq!((run(&mut cluster)?, first.parts()[1].parts()[2].parts().len()), (first.clone(), 3));
+    assert!(!has_missed(&mut cluster));
     Ok(())
 }

@@ -16,7 +16,7 @@ use crate::session::input::COMMAND_BYTES;
 use crate::session::reads::{BATCH_ITEMS, LARGE_ITEM, charge_queries, too_busy};
 use crate::session::state::Session;
 use crate::session::thread_state::ThreadState;
-use crate::shared::NodeView;
+use crate::shared::{NodeView, PartitionView};
 use crate::timeouts::LATE_ROUNDS;
 
 /// Encoding this many bytes is as much work as finding an item.
@@ -93,10 +93,17 @@ impl Session {
                     return false;
                 }
                 let absent_at = visible.absent_at().filter(|_| *dates_absences);
-                if self.bulk_loads.fold(summary, visible.summary(), *place).is_err()
-                    || !run.answer_from_state(plan, reads, state, *protocol, absent_at)
-                {
+                if self.bulk_loads.fold(summary, visible.summary(), *place).is_err() {
                     return false;
+                }
+                if !run.answer_from_state(plan, reads, state, *protocol, absent_at) {
+                    let queries = reads.iter().map(|&index| &run.reads()[usize::from(index)].1);
+                    let recall = |view: &PartitionView| view.lookups.recall(item.shard, key, state, queries);
+                    let Some(recalled) = view.of(item.shard).and_then(recall) else { return false };
+                    taken += recalled.len() * reads.len();
+                    if taken > room || !run.answer_from_state(plan, reads, &recalled, *protocol, None) {
+                        return false;
+                    }
                 }
                 taken += size;
                 if let Some(seen) = item.unstable(key, &visible) {

@@ -24,7 +24,9 @@ def test_a_list_is_read_from_its_end_and_its_new_links_are_counted(db, length, s
         for offset in 0, 1, length // 2, max(length - 1, 0), length, MAX:
             expected["REVRANGE", offset, limit] = oldest_first[offset : offset + limit]
         for time, id2 in positions:
-            expected["REVPAGE", time, id2, limit] = [it for it in oldest_first if (it[1], it[0]) > (time, id2)][:limit]
+            expected["REVPAGE", time, id2, limit] = [
+                it for it in oldest_first if (it[1], it[0]) > (time, id2)
+            ][:limit]
             expected["SINCE", time, limit] = min(limit, sum(it[1] > time for it in links))
     for (item, *rest), answer in expected.items():
         assert db(f"LINK.{item}", id1, LIKES, *rest) == [*head, answer], (item, rest)
@@ -55,7 +57,16 @@ def test_a_plan_follows_the_oldest_links_first_but_not_a_count(db):
 
 
 @pytest.mark.parametrize(
-    "command", ["REVRANGE 0", "REVRANGE 0 10001", "REVRANGE -1 1", "REVPAGE 1 1", "REVPAGE 1 1 10001", "SINCE 1", "SINCE 1 10001"]
+    "command",
+    [
+        "REVRANGE 0",
+        "REVRANGE 0 10001",
+        "REVRANGE -1 1",
+        "REVPAGE 1 1",
+        "REVPAGE 1 1 10001",
+        "SINCE 1",
+        "SINCE 1 10001",
+    ],
 )
 def test_bad_arguments_are_refused(db, command):
     item, *rest = command.split()

@@ -11,7 +11,7 @@ SHORTER = [item for item, length in LONG.items() if length < 1000]
 
 class Planners(Workload):
     def query(self, item, single=False):
-        """Also reads lists from their ends, and counts their new links, unless the format is too old for that."""
+        """Also reads lists from their ends, and counts their new links, if the format allows."""
         query = super().query(item, single)
         if self.plan.get("begins_in_old_format") or self.rng.random() < 0.5:
             return query

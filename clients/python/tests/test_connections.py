@@ -85,7 +85,7 @@ def test_no_read_goes_to_an_address_that_has_moved_to_another_region(connect, no
 def test_a_fresh_read_and_a_plain_read_have_different_origins(graph, id, monkeypatch):
     """Otherwise the plain read would be allowed an older answer, as reads of one connection are."""
     origins, admit = set(), Reads._admit
-    monkeypatch.setattr(Reads, "_admit", lambda *args: origins.add((args[4], bool(args[5]))) or admit(*args))
+    monkeypatch.setattr(Reads, "_admit", lambda *args: origins.add((args[3], bool(args[4]))) or admit(*args))
     for fresh in (False, True) * 3:
         graph.session().get(query.obj(id), fresh=fresh)
     assert len({origin for origin, _ in origins}) == len(origins)

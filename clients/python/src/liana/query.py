@@ -74,14 +74,21 @@ def link(id1: int, type: str, id2: int) -> Query[Link | None]:
 
 # This is `Link._make` without its frame of Python, which is most of the cost. It runs for every link.
 _link: Callable[[Any], Link] = partial(tuple.__new__, Link)
+# A frozen dataclass sets each field through `object.__setattr__`, which takes twice as long as its slot.
+_new = object.__new__
+_set_version, _set_count, _set_links = (vars(Links)[name].__set__ for name in ("version", "count", "links"))
+# Most lists of a page, such as the reposts of most posts, were never written.
+_NEVER_WRITTEN = Count(0, 0)
 
 
 def _object(id: int, reply: Any) -> Object | None:
-    return Object(id, reply[0], reply[1].decode(), reply[2]) if reply and reply[1] else None
+    if not (reply and reply[1]):
+        return None
+    return tuple.__new__(Object, (id, reply[0], reply[1].decode(), reply[2]))
 
 
 def _count(reply: Any) -> Count:
-    return Count(*reply)
+    return Count(*reply) if reply != [0, 0] else _NEVER_WRITTEN
 
 
 def _recent(reply: Any) -> Recent:
@@ -94,4 +101,8 @@ def _first_link(reply: Any) -> Link | None:
 
 def _links(reply: Any) -> Links:
     version, length, links = reply
-    return Links(version, length, list(map(_link, links)))
+    answer = _new(Links)
+    _set_version(answer, version)
+    _set_count(answer, length)
+    _set_links(answer, list(map(_link, links)) if links else links)
+    return answer

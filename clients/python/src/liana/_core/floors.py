@@ -16,9 +16,6 @@ class Floors:
         self._highest = 0
         self._only: Origin | None = None
 
-    def __bool__(self) -> bool:
-        return bool(self._slots)
-
     def note(self, slot: int, version: int, origin: Origin) -> None:
         self._only = origin if not self._slots or self._only == origin else None
         self._highest = max(self._highest, version)

@@ -1,6 +1,7 @@
 """The words of a PLAN command, and what its reply shows."""
 
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Sequence
+from itertools import repeat
 from typing import Any
 
 from ..errors import InvalidCommand, LianaError
@@ -9,8 +10,6 @@ from ..query import Query
 from .steps import Outcome, Words, error_in
 
 AnyStep = Query[Any] | Step[Any]
-# An item that was read, the version of its answer, and whether it is an absent object.
-Shown = tuple[Hashable, int | None, bool]
 
 MAX_STEPS = 32
 _ALL = 2**63 - 1
@@ -43,18 +42,26 @@ class PlanCommand:
                         return answer
         return None
 
-    def shown(self, reply: Sequence[Any]) -> Iterator[Shown]:
-        """All that the plan has read, since a list that went back would show in the steps after it."""
+    def shown(self, reply: Sequence[Any]) -> tuple[list[Hashable], list[Any]]:
+        """Each item that the plan has read, and a reply that begins with its version.
+
+        The hidden lists are among them, since one that went back would show in the steps after it.
+        """
+        items: list[Hashable] = []
+        replies: list[Any] = []
         for words, at in self._steps.items():
             if self._is_hidden[at]:
-                numbers, type = iter(reply[-1][at]), words[2]
-                yield from [((id, type), it, False) for id, it in zip(numbers, numbers, strict=True)]
-                continue
-            answers = reply[at] if _is_ref(words[1]) else [(words[1], reply[at])]
-            if words[0] == "OBJ":
-                yield from [((id,), it and it[0], not it or it[1] is None) for id, it in answers]
+                numbers = reply[-1][at]
+                ids = numbers[::2]
+                replies += zip(numbers[1::2], repeat(0))
+            elif _is_ref(words[1]):
+                ids = [id for id, _ in reply[at]]
+                replies += [answer for _, answer in reply[at]]
             else:
-                yield from [((id, words[2]), it[0], False) for id, it in answers]
+                ids = [words[1]]
+                replies.append(reply[at])
+            items += zip(ids, *map(repeat, words[2:3]), strict=False)
+        return items, replies
 
     def decode(self, reply: Sequence[Any]) -> Answers:
         answers = [step.decode(reply[at]) for step, at in zip(self._wanted, self._places, strict=True)]

@@ -2,16 +2,14 @@
 
 from collections.abc import Hashable
 from functools import partial
-from typing import Any
 
 from ..errors import Unavailable
 from ..plans import Answers
 from .attempts import Attempts
-from .plan_command import AnyStep, PlanCommand, Shown
+from .plan_command import AnyStep, PlanCommand
 from .reads import FRESH, Reads, load_named_by, pause_after
-from .routing import slot_of
-from .steps import ConnectionKind, Origin, Plan, Request, Words
-from .versions import RETRIES_BEFORE_FRESH, UNKNOWN, Known
+from .steps import ConnectionKind, Plan, Request, Words
+from .versions import RETRIES_BEFORE_FRESH
 
 
 class PlanReads(Reads):
@@ -26,7 +24,7 @@ class PlanReads(Reads):
         if not steps:
             return Answers((), [])
         command, region = PlanCommand(steps), self._region
-        shown: list[Shown] = []
+        items: list[Hashable] = []
         discards, ahead = 0, None
         self._budget.note_reads(len(command))
         while True:
@@ -45,14 +43,14 @@ class PlanReads(Reads):
                 partial(self._choose_second, command.first_id, len(command)) if kind == "read" else None,
                 takes_timeout=True,
             )
-            before = {it: self._versions.known(it) for it, _, _ in shown} if FRESH in options else None
+            before = self._known_of(items) if FRESH in options else None
             [outcome] = yield from region.send([request])
 
             origin, ahead = request.origin, None
             if not (error := command.error_in(outcome)):
-                shown = list(command.shown(outcome))
-                ahead = self._admit_all(shown, origin, before)
-                if not ahead and (before is not None or self._meets_all_floors(shown, origin, up_to)):
+                items, replies = command.shown(outcome)
+                ahead = self._admit(items, replies, origin, before)
+                if not ahead and (before is not None or self._meets_floors(items, replies, origin, up_to)):
                     region.succeeded(attempts)
                     return command.decode(outcome)
                 discards += 1
@@ -66,25 +64,3 @@ class PlanReads(Reads):
                     # No follower has been found that has our load, so later reads make do with this one.
                     region.load = region.load if named is None else named
                     raise
-
-    def _admit_all(
-        self, shown: list[Shown], origin: Origin, before_fresh: dict[Hashable, Known] | None
-    ) -> Origin | None:
-        """If an answer is older than one that was already returned, returns that one's origin."""
-        versions = self._versions
-        for item, version, is_absent in shown:
-            if before_fresh is None:
-                newer = versions.admit(item, version, origin, is_absent)
-            else:
-                before = before_fresh.get(item, UNKNOWN)
-                newer = versions.admit_fresh(item, version, origin, before, is_absent)
-            if newer:
-                return newer
-        return None
-
-    def _meets_all_floors(self, shown: list[tuple[Any, Any, bool]], origin: Origin, up_to: int) -> bool:
-        floors = self._floors
-        if floors.are_all_met(up_to, origin):
-            return True
-        met = [floors.admit(slot_of(item[0]), max(version or 0, up_to), origin) for item, version, _ in shown]
-        return all(met)

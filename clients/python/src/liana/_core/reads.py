@@ -1,7 +1,8 @@
 """The plan of a batch of reads: each follower is sent its share, retried until every answer is valid."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from functools import partial
+from operator import attrgetter
 from typing import Any
 
 from ..errors import LianaError, Overloaded, Unavailable
@@ -13,10 +14,11 @@ from .region import Region
 from .routing import slot_of
 from .splitting import MAX_ITEMS, split, torn_positions
 from .steps import ConnectionKind, Origin, Pause, Plan, Request, Words, error_in
-from .versions import RETRIES_BEFORE_FRESH, Known, Versions
+from .versions import RETRIES_BEFORE_FRESH, UNKNOWN, Known, Versions
 
 # This is bytes and not str, so that no token can be mistaken for it.
 FRESH = b"FRESH"
+_id_of = attrgetter("id")
 
 
 class Reads:
@@ -53,23 +55,25 @@ class Reads:
             if load != self._region.load:
                 load, waiting, positions = self._region.load, queries, range(len(queries))
             words = options if load is None else (*options, b"LOAD", load)
-            by_follower = self._region.divide([query.id for query in waiting], attempts, ahead)
+            by_follower = self._region.divide([*map(_id_of, waiting)], attempts, ahead)
             whole = by_follower.items() if len(waiting) <= MAX_ITEMS else split(waiting, by_follower)
             shares, requests = [], []
+            has_demands = self._floors.demand_of_all()
             for to, positions_there in whole:
                 for up_to, share in (
-                    self._by_demand(waiting, positions_there) if self._floors else [(0, positions_there)]
+                    self._by_demand(waiting, positions_there) if has_demands else [(0, positions_there)]
                 ):
                     shares.append((up_to, share))
                     requests.append(self._request(to, waiting, share, kind, words, up_to))
-            before = [self._versions.known(query.item) for query in waiting] if FRESH in options else None
+            before = self._known_of(query.item for query in waiting) if FRESH in options else None
             outcomes = yield from self._region.send(requests)
 
             again: list[int] = []
             failure = ahead = None
             has_discarded = False
-            for (up_to, share), request, outcome in zip(shares, requests, outcomes, strict=True):
-                origin = request.origin
+            # Here and below, a strict `zip` would cost a small read a hundredth of its time.
+            for number, outcome in enumerate(outcomes):
+                (up_to, share), origin = shares[number], requests[number].origin
                 if error := error_in(outcome):
                     again += share
                     if (named := load_named_by(error)) and named > (load or 0):
@@ -77,16 +81,16 @@ class Reads:
                     else:
                         attempts.failed_at(origin.address, error)
                         failure = error
-                elif newer := self._admit(waiting, share, outcome, origin, before):
+                    continue
+                items = [waiting[at].words[1:3] for at in share]
+                if newer := self._admit(items, outcome, origin, before):
                     ahead, again, has_discarded = newer, again + share, True
                 # This comes second, since the table may just have forgotten one of these very items.
-                elif self._floors and not (
-                    before or self._meets_floors(waiting, share, outcome, origin, up_to)
-                ):
+                elif not (before or self._meets_floors(items, outcome, origin, up_to)):
                     again, has_discarded = again + share, True
                 else:
-                    for number, at in enumerate(share):
-                        answers[positions[at]] = waiting[at].decode(outcome[number])
+                    for place, at in enumerate(share):
+                        answers[positions[at]] = waiting[at].decode(outcome[place])
             if not again:
                 break
             waiting, positions = [waiting[at] for at in again], [positions[at] for at in again]
@@ -137,13 +141,13 @@ class Reads:
             parts.setdefault(self._floors.demand(slot_of(queries[at].id)), []).append(at)
         return parts.items()
 
-    def _meets_floors(
-        self, queries: Sequence[Query[Any]], share: list[int], replies: list[Any], origin: Origin, up_to: int
-    ) -> bool:
+    def _meets_floors(self, items: list[Any], replies: list[Any], origin: Origin, up_to: int) -> bool:
+        if self._floors.are_all_met(up_to, origin):
+            return True
         is_met = True
-        for number, at in enumerate(share):
-            version = replies[number][0] if replies[number] else 0
-            is_met &= self._floors.admit(slot_of(queries[at].id), max(version, up_to), origin)
+        for at, item in enumerate(items):
+            reply = replies[at]
+            is_met &= self._floors.admit(slot_of(item[0]), max(reply[0] if reply else 0, up_to), origin)
         return is_met
 
     def _request(
@@ -169,25 +173,19 @@ class Reads:
         return second if second and self._budget.try_hedge(items) else None
 
     def _admit(
-        self,
-        queries: Sequence[Query[Any]],
-        share: list[int],
-        replies: list[Any],
-        origin: Origin,
-        before_fresh: list[Known] | None,
+        self, items: list[Any], replies: list[Any], origin: Origin, before_fresh: dict[Hashable, Known] | None
     ) -> Origin | None:
         """If a reply is older than an answer that was already returned, returns that answer's origin."""
-        for number, at in enumerate(share):
-            reply = replies[number]
-            item, version = queries[at].item, reply and reply[0]
-            is_absent = reply is None or reply[1] is None
-            if before_fresh:
-                newer = self._versions.admit_fresh(item, version, origin, before_fresh[at], is_absent)
-            else:
-                newer = self._versions.admit(item, version, origin, is_absent)
-            if newer:
+        if before_fresh is None:
+            return self._versions.admit_all(items, replies, origin)
+        for item, reply in zip(items, replies, strict=True):
+            before, is_absent = before_fresh.get(item, UNKNOWN), reply is None or reply[1] is None
+            if newer := self._versions.admit_fresh(item, reply and reply[0], origin, before, is_absent):
                 return newer
         return None
+
+    def _known_of(self, items: Iterable[Hashable]) -> dict[Hashable, Known]:
+        return {item: self._versions.known(item) for item in items}
 
 
 def load_named_by(error: LianaError) -> int | None:

@@ -84,6 +84,18 @@ class Versions:
         self._record(item, now, state, origin)
         return None
 
+    def admit_all(self, items: list[Any], replies: list[Any], origin: Origin) -> Origin | None:
+        """Admits the reply for each item, until one may be older than an earlier answer."""
+        known, absent = self._known.get, self._absent
+        for at, item in enumerate(items):
+            reply = replies[at]
+            is_absent = reply is None or reply[1] is None
+            # Most answers show the version that is known already, and a call would double their cost.
+            if is_absent or known(item, UNKNOWN)[0] != 4 * reply[0] or (absent and item in absent):
+                if newer := self.admit(item, reply and reply[0], origin, is_absent):
+                    return newer
+        return None
+
     def admit_fresh(
         self, item: Hashable, version: int | None, origin: Origin, before: Known, is_absent: bool = False
     ) -> Origin | None:

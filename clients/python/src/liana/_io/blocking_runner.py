@@ -1,6 +1,9 @@
 """Carries out plans for blocking callers, in the way that suits the program at the time of each call."""
 
+import importlib
 import sys
+from functools import cache
+from types import ModuleType
 
 from .._core.monitor import Roster
 from .._core.steps import Plan, T
@@ -20,9 +23,8 @@ class Runner:
     def run(self, plan: Plan[T], terms: Terms) -> T:
         job = Job(plan, terms)
         if "gevent.monkey" in sys.modules and sys.modules["gevent.monkey"].is_anything_patched():
-            from . import gevent_runner
-
-            return gevent_runner.run(self._pools.get(), job)
+            result: T = _gevent_runner().run(self._pools.get(), job)
+            return result
         try:
             return shielded(lambda: self._threads.get().run(job))
         finally:
@@ -32,3 +34,8 @@ class Runner:
         self._pools.get().close()
         if threads := self._threads.made():
             threads.close()
+
+
+@cache
+def _gevent_runner() -> ModuleType:
+    return importlib.import_module(".gevent_runner", __package__)

@@ -4,7 +4,6 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from itertools import count, repeat
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple
 
 from .._core.steps import Background, CutShort, HungUp, Origin, Outcome, Pause, Plan, Request, T
@@ -179,7 +178,10 @@ class Job(Generic[T]):
 
     def _send(self, requests: list[Request]) -> None:
         self._outcomes, self._missing = [None] * len(requests), len(requests)
-        self._calls = calls = list(map(Call, requests, repeat(self), count()))
+        calls = []
+        for place, request in enumerate(requests):
+            calls.append(Call(request, self, place))
+        self._calls = calls
         if self.deadline is not None and self._is_out_of_time():
             self._cut_short()
         if not self.is_ready:

@@ -63,7 +63,8 @@ def test_the_examples_run_one_after_another_on_one_server():
     assert person[1:] == ["person", '{"name":"Ada"}']
     assert [id2 for id2, _time, _data in followers[2]] == [7]
 
-    *_, read_response, block_response = run_shell("docs/reference/http.md").splitlines()
+    *_, read_response, plan_response, block_response = run_shell("docs/reference/http.md").splitlines()
+    assert '"each":[{"id":"2"' in plan_response and '"data":"Hello"' in plan_response
     assert '"data":"Hello"' in read_response and '"count":1' in read_response
     assert block_response.count('"result":"1"') == 2
 

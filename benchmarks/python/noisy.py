@@ -47,7 +47,7 @@ from noisy_hosts import ORDINARY, STARVED, noise
 
 ROWS = ("none", "followers", "copies", "both", "hot", "lost")
 # An application host is one proxy, or one thread with a Rust client.
-RENDERS_PER_HOST = 3000
+RENDERS_PER_HOST = 1500
 # The load begins this long after the load generator has begun to connect.
 CONNECTING_SECONDS = 3
 WARM_UP_SECONDS = 6

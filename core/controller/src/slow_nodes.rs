@@ -15,8 +15,7 @@ use liana_model::{Millis, NodeId, Now};
 use crate::controller::Change;
 use crate::observations::Observations;
 
-/// A node stands out with this many times the median's delay, and this much more.
-const FACTOR: u32 = 2;
+/// A node stands out with half as much delay again as the median has, and this much more.
 const MARGIN_US: u32 = 3000;
 /// The delay is a mean over a few seconds already.
 const SLOW_AFTER: Millis = 2000;
@@ -66,7 +65,7 @@ fn outliers(group: &[NodeId], vitals: &BTreeMap<NodeId, Vitals>) -> Vec<NodeId> 
 
 fn limit(median_us: u32) -> u32 {
     fail::fail_point!("slow-majority-is-relieved", |_| 2 * MARGIN_US);
-    median_us.saturating_mul(FACTOR).saturating_add(MARGIN_US)
+    median_us.saturating_add(median_us / 2).saturating_add(MARGIN_US)
 }
 
 impl SlowNodes {

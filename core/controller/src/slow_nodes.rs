@@ -3,20 +3,24 @@
 //! A node *stands out* if its [scheduling delay](Vitals::delay_us) is far above the median of its region's nodes of the same role.
 //! So nothing stands out when most of them are slow, and there would be nowhere to put the work.
 //!
+//! A leader also stands out if it is busy with the writes of a *hot* shard. That shard stays, and the others leave it.
+//!
 //! Work cannot swing back and forth. The delay is the machine's, and hardly follows the node's load. A node recovers only after it
 //! has not stood out for a long time, and that time doubles with each relapse. No copy moves back because of a recovery.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use liana_model::cluster::{Edit, Role, SlowStage, Slowness, Topology, Vitals};
 use liana_model::format::Format;
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{Millis, NodeId, Now, ShardId};
 
 use crate::controller::Change;
 use crate::observations::Observations;
 
 /// A node stands out with half as much delay again as the median has, and this much more.
 const MARGIN_US: u32 = 3000;
+/// A leader with many threads is not this busy because of one shard, and keeps its other shards.
+const BUSY_WITH_WRITES_PERCENT: u8 = 80;
 /// The delay is a mean over a few seconds already.
 const SLOW_AFTER: Millis = 2000;
 /// Nothing is copied before a leader has been slow for about as long as a copy would take, so the copies cost at most as much
@@ -40,6 +44,7 @@ struct Watch {
     slow_for: Millis,
     /// For how long it has not stood out, without a break.
     prompt_for: Millis,
+    hot_shard: Option<ShardId>,
 }
 
 /// The nodes among which work can move.
@@ -63,6 +68,22 @@ fn outliers(group: &[NodeId], vitals: &BTreeMap<NodeId, Vitals>) -> Vec<NodeId> 
     delays.into_iter().filter(|&(delay, _)| delay > limit(median)).map(|(_, node)| node).collect()
 }
 
+/// The leaders that a hot shard keeps busy, each with that shard, unless they are most of the group.
+fn busy_with_writes(group: &[NodeId], config: &Topology, seen: &Observations) -> Vec<(NodeId, ShardId)> {
+    let hot_shard = |&leader: &NodeId| {
+        let details = seen.answer(leader)?.details.as_ref()?;
+        // Relief makes the leader less busy, which must not end it.
+        let known =
+            config.upkeep().slow.iter().find(|it| it.node == leader && it.stage > SlowStage::Recovered);
+        let known = known.and_then(|it| it.hot_shard).filter(|shard| details.hot.contains(shard));
+        let is_busy =
+            details.vitals.iter().any(|it| it.0 == leader && it.1.busy_percent >= BUSY_WITH_WRITES_PERCENT);
+        Some((leader, known.or(details.hot.first().copied().filter(|_| is_busy))?))
+    };
+    let busy = Vec::from_iter(group.iter().filter_map(hot_shard));
+    if 2 * busy.len() > group.len() { Vec::new() } else { busy }
+}
+
 fn limit(median_us: u32) -> u32 {
     fail::fail_point!("slow-majority-is-relieved", |_| 2 * MARGIN_US);
     median_us.saturating_add(median_us / 2).saturating_add(MARGIN_US)
@@ -72,17 +93,25 @@ impl SlowNodes {
     /// Must be called in each round.
     pub fn observe(&mut self, config: &Topology, seen: &Observations) {
         let vitals = seen.vitals();
-        let standing_out =
-            BTreeSet::from_iter(peer_groups(config).flat_map(|group| outliers(&group, &vitals)));
-        for node in standing_out.iter().copied().chain(config.upkeep().slow.iter().map(|it| it.node)) {
+        let mut standing_out = BTreeMap::new();
+        for group in peer_groups(config) {
+            standing_out.extend(outliers(&group, &vitals).into_iter().map(|node| (node, None)));
+            standing_out.extend(
+                busy_with_writes(&group, config, seen).into_iter().map(|(node, shard)| (node, Some(shard))),
+            );
+        }
+        for node in standing_out.keys().copied().chain(config.upkeep().slow.iter().map(|it| it.node)) {
             self.watches.entry(node).or_default();
         }
         self.watches.retain(|&node, watch| {
-            *watch = match standing_out.contains(&node) {
-                true => {
-                    Watch { slow_for: (watch.slow_for + seen.step).min(*LASTING_AFTER.end()), prompt_for: 0 }
-                }
-                false => Watch {
+            *watch = match standing_out.get(&node) {
+                Some(&hot_shard) => Watch {
+                    slow_for: (watch.slow_for + seen.step).min(*LASTING_AFTER.end()),
+                    prompt_for: 0,
+                    hot_shard,
+                },
+                None => Watch {
+                    hot_shard: None,
                     slow_for: watch.slow_for.saturating_sub(seen.step),
                     prompt_for: watch.prompt_for + seen.step,
                 },
@@ -90,7 +119,7 @@ impl SlowNodes {
             if watch.prompt_for >= RECOVERED_AFTER.min(config.spec().controller.repair_after()) {
                 watch.slow_for = 0;
             }
-            standing_out.contains(&node) || watch.slow_for > 0 || config.upkeep().is_slow(node)
+            standing_out.contains_key(&node) || watch.slow_for > 0 || config.upkeep().is_slow(node)
         });
     }
 
@@ -117,7 +146,13 @@ impl SlowNodes {
                         let relapse = earlier.filter(|it| since.saturating_sub(it.since) < RELAPSE_WITHIN);
                         let relapses =
                             relapse.map_or(0, |it| it.relapses.saturating_add(1).min(MAX_RELAPSES));
-                        changed.push(Slowness { node, stage: SlowStage::Slow, since, relapses });
+                        changed.push(Slowness {
+                            node,
+                            stage: SlowStage::Slow,
+                            since,
+                            relapses,
+                            hot_shard: watch.hot_shard,
+                        });
                     }
                     Some(it) if it.stage == SlowStage::Slow && watch.slow_for >= lasting_after => {
                         let is_leader = config.node(node).role == Role::Leader;
@@ -134,7 +169,7 @@ impl SlowNodes {
         let stage = changed.iter().map(|it| it.stage).min()?;
         let what = match stage {
             SlowStage::Recovered => "no longer slow",
-            SlowStage::Slow => "on a slow machine, so other nodes take the work",
+            SlowStage::Slow => "on a slow machine, or busy with a hot shard, so other nodes take the work",
             SlowStage::Lasting => "still slow, so a shard with no prompt copy in the region is given one",
         };
         let edits = changed.into_iter().filter(|it| it.stage == stage).map(|it| (it.node, Edit::Slow(it)));

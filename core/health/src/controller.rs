@@ -13,7 +13,7 @@ pub struct ControllerReport {
     pub away: Vec<AwayLeader>,
     /// The leaders that would have been given a replica, and had no room.
     pub full: Vec<String>,
-    /// The nodes that are relieved of work, because their machines are slow.
+    /// The nodes that are relieved of work, because their machines are slow or have a hot shard.
     #[serde(default)]
     pub slow: Vec<String>,
     /// The followers that have lent some of their slots.
@@ -142,7 +142,11 @@ impl ControllerReport {
     /// What the controller is doing by itself, and what an operator has told it not to do.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = self.absences(false);
-        notes.extend(line("on a slow machine, so other nodes take the work", "node", &self.slow));
+        notes.extend(line(
+            "on a slow machine, or busy with a hot shard, so other nodes take the work",
+            "node",
+            &self.slow,
+        ));
         notes.extend(line("some slots are lent to other followers", "node", &self.lending));
         notes.extend((self.moving > 0).then(|| format!("the controller is moving {} shard(s)", self.moving)));
         notes.extend(

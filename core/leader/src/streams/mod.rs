@@ -136,6 +136,11 @@ impl Streams {
         self.with_stream(replica.shard(), |stream| stream.advance(replica, changes, context, now));
     }
 
+    /// The shards in which one item has just had very many writes.
+    pub fn hot_shards(&self) -> Vec<ShardId> {
+        self.streams.iter().filter(|(_, stream)| stream.is_hot_with_writes).map(|(&shard, _)| shard).collect()
+    }
+
     /// Records that an idle shard is still current. Its followers get the later wall time with their next update.
     pub fn confirm_idle(&mut self, shard: ShardId, watermark: Watermark, health: Health) {
         self.with_stream(shard, |stream| stream.confirm_idle(watermark, health));

@@ -22,6 +22,8 @@ const REPLAY_BUFFER_SLACK: usize = 1 << 20;
 /// A follower with this many queued answers, or this many bytes of them, is updated even while the stream is throttled.
 const MAX_QUEUED_ANSWERS: usize = 1024;
 const MAX_QUEUED_ANSWER_BYTES: usize = 256 << 10;
+/// So many changes of one item in a tick take about a tenth of a core, and the controller is told of its shard.
+const HOT_SHARD_CHANGES: u64 = 500;
 /// After a burst of writes, the table of change counts shrinks back to this capacity.
 const CHANGE_COUNTS_CAPACITY: usize = 256;
 
@@ -58,6 +60,8 @@ pub struct Stream {
     change_counts: Map<Key, u64>,
     /// An item is hot if it changes more often than this in one tick.
     hot_threshold: u64,
+    /// One item had [`HOT_SHARD_CHANGES`] in the last tick.
+    pub is_hot_with_writes: bool,
     /// The items that were hot in the last tick.
     hot_items: Vec<Key>,
     /// Some item is hot in this tick or was hot in the last, so updates are kept [`HOT_UPDATE_INTERVAL`] apart.
@@ -79,6 +83,7 @@ impl Stream {
             announced_load: replica.opened_load().number,
             change_counts: Map::default(),
             hot_threshold,
+            is_hot_with_writes: false,
             hot_items: Vec::new(),
             is_throttled: false,
             updated_at: 0,
@@ -322,6 +327,7 @@ impl Stream {
         if is_heartbeat_tick {
             self.update_all_and_trim(context);
         }
+        self.is_hot_with_writes = self.change_counts.values().any(|&count| count >= HOT_SHARD_CHANGES);
         let hot = self.change_counts.drain().filter(|&(_, count)| count > self.hot_threshold);
         self.hot_items = hot.map(|(key, _)| key).collect();
         self.change_counts.shrink_to(CHANGE_COUNTS_CAPACITY);

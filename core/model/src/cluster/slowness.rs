@@ -9,7 +9,7 @@ use super::spec::{ClusterSpec, Role};
 use super::upkeep::Upkeep;
 use crate::format::Format;
 use crate::slot::Slot;
-use crate::{Millis, NodeId};
+use crate::{Millis, NodeId, ShardId};
 
 /// A follower lends its slots, and takes them back, in this many parts.
 pub const LENT_PARTS: u8 = 4;
@@ -38,6 +38,9 @@ pub struct Slowness {
     pub since: Millis,
     /// How often in a row it has become slow again soon after it had recovered.
     pub relapses: u8,
+    /// The shard whose writes keep the leader busy, if that is the cause. It stays, since it would slow any other leader too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hot_shard: Option<ShardId>,
 }
 
 /// How far a node is relieved of its work.

@@ -56,6 +56,8 @@ pub struct SurveyDetails {
     pub positions: Vec<(ShardId, ShardPosition)>,
     /// Its own, and those of the followers that attend it.
     pub vitals: Vec<(NodeId, Vitals)>,
+    /// Its replicas in which one item has just had very many writes.
+    pub hot: Vec<ShardId>,
 }
 
 impl SurveyDetails {
@@ -63,6 +65,7 @@ impl SurveyDetails {
     pub fn join(mut self, part: SurveyDetails) -> SurveyDetails {
         self.epoch = self.epoch.min(part.epoch);
         self.positions.extend(part.positions);
+        self.hot.extend(part.hot);
         self
     }
 }

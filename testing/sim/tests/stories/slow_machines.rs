@@ -4,8 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_leader::DiskUsage;
+use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LENT_PARTS, Role, Survive, Topology};
+use liana_model::command::{LinkEdit, Operation};
 use liana_model::{NodeId, ShardId};
+use liana_sim::clients::TAG;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -135,6 +138,42 @@ fn a_large_shard_is_not_copied_for_slowness_that_ends_sooner_than_the_copy_would
     cluster.run_for(50 * SECOND)?;
     assert_ne!(copies(cluster.world.topology()), before);
     Ok(())
+}
+
+#[test]
+fn the_other_shards_leave_the_leaders_that_a_hot_shard_keeps_busy() -> Checked {
+    let mut cluster = start()?;
+    let (before, post) = (cluster.world.topology().clone(), cluster.ids_on(0).nth(2).unwrap());
+    let (hot, mut likes) = (&copies(&before)[0], 0);
+    let client = cluster.connect(FOLLOWERS[0]);
+    let mut like_for = |cluster: &mut Cluster, seconds, busy_percent| {
+        let latencies = Latencies { busy_percent, ..cluster.world.setup().latencies };
+        hot.iter().for_each(|&leader| cluster.world.set_latencies(leader, latencies));
+        for _ in 0..10 * seconds {
+            let like = |id2| {
+                likes += 1;
+                let edit = LinkEdit::Add { time: Some(id2), data: likes.to_string().into() };
+                BlockWrite::Link { id1: post, kind: TAG, id2, edit }
+            };
+            let block = Operation::Block(Block((1..=500).map(like).collect()));
+            let write = cluster.model.registry.register(block, false).expect("the write is new");
+            cluster.send_write(client, write, None);
+            cluster.run_for(100 * MS)?;
+        }
+        Ok(())
+    };
+    like_for(&mut cluster, 4, 30)?;
+    assert_eq!(cluster.world.topology().epoch(), before.epoch(), "the leaders have room for it");
+    like_for(&mut cluster, 4, 95)?;
+    like_for(&mut cluster, 8, 60)?;
+    let after = cluster.world.topology().clone();
+    assert_eq!(after.group(0), before.group(0));
+    assert!(
+        after.shards().skip(1).all(|shard| !hot.contains(&after.group(shard).voters[0])),
+        "{:?}",
+        after.changes()
+    );
+    check_data(&mut cluster)
 }
 
 #[test]

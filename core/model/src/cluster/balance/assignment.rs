@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::by_leader::ByLeader;
 use super::shares::{Measure, Shares, Work};
 use crate::cluster::failure_domains::FailureDomains;
-use crate::cluster::{SlowStage, Survive, Topology, placement};
+use crate::cluster::{SlowStage, Slowness, Survive, Topology, placement};
 use crate::{NodeId, RegionId, ShardId};
 
 pub(super) struct RegionAssignment<'a> {
@@ -89,7 +89,7 @@ impl<'a> RegionAssignment<'a> {
         let has_sole_voter =
             self.topology.spec().survive == Survive::Nothing && self.is_home[usize::from(shard)];
         if !has_sole_voter || replicas.first().is_some_and(|&voter| !upkeep.is_away(voter)) {
-            let heeds_slowness = !self.is_pinned(shard);
+            let heeds_slowness = !self.ignores_slowness(shard);
             replicas.sort_by_key(|&node| (upkeep.is_away(node), heeds_slowness && upkeep.is_slow(node)));
         }
         for (rank, node) in std::mem::take(&mut self.replicas[usize::from(shard)]).into_iter().enumerate() {
@@ -103,12 +103,15 @@ impl<'a> RegionAssignment<'a> {
         self.replicas[usize::from(shard)] = replicas;
     }
 
-    fn is_pinned(&self, shard: ShardId) -> bool {
-        self.topology
-            .upkeep()
-            .pinned
-            .range((shard, 0)..=(shard, NodeId::MAX))
-            .any(|&(_, node)| self.held.contains_key(&node))
+    /// Whether an operator has placed the shard, or it is itself what makes its leaders slow.
+    fn ignores_slowness(&self, shard: ShardId) -> bool {
+        let upkeep = self.topology.upkeep();
+        let is_cause = |it: &Slowness| {
+            fail::fail_point!("hot-shard-moves-with-the-others", |_| false);
+            it.hot_shard == Some(shard) && upkeep.is_slow(it.node) && self.held.contains_key(&it.node)
+        };
+        upkeep.pinned.range((shard, 0)..=(shard, NodeId::MAX)).any(|(_, node)| self.held.contains_key(node))
+            || upkeep.slow.iter().any(is_cause)
     }
 
     fn is_unfit(&self, node: NodeId) -> bool {
@@ -160,7 +163,7 @@ impl<'a> RegionAssignment<'a> {
                 .iter()
                 .all(|&node| upkeep.slow_stage(node) == SlowStage::Lasting && !upkeep.is_away(node))
             && !self.has_mass_absence
-            && !self.is_pinned(shard)
+            && !self.ignores_slowness(shard)
             && self.receivers.iter().any(can_take)
     }
 

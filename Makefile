@@ -184,7 +184,7 @@ bench-stalls: build ## Render feeds while machines stall, starve, die or are ove
 	@scripts/install.sh stalls
 	@benchmarks/stalls.sh
 
-bench-noisy: build ## Render feeds through real clients while busy hosts starve several nodes
+bench-noisy: build ## Render feeds through real clients while busy hosts starve several nodes, or one shard is hot
 	@python3 -B benchmarks/python/noisy.py
 
 measure-%: build ## Run one measurement of benchmarks/measure:

@@ -10,15 +10,16 @@ cluster, and its number seeds the victims and their stops. Every answer is check
                 followers  five followers
                 copies     two leaders that share shards
                 both       all of those
-              Two more rows have no noise, and one leader on one core, which serves all misses:
-                hot        one post is offered LIKES a second, 200,000 by default
-                lost       one of four followers dies for 15 s, and returns
+              Three more rows have no noise, and give each leader one core:
+                hot        one leader; one post is offered LIKES a second, 200,000 by default
+                apart      the same, with four leaders and two copies
+                lost       one leader; one of four followers dies for 15 s, and returns
     SHAPES    `proxy` for plain Redis clients of `liana proxy`,                   proxy rust
               and `rust` for the Rust client
     EARLIER   another `liana`, whose runs alternate with this build's. It brings its own proxy and Rust client
     BUILDS    any of `earlier`, `present`, and `paused`, which is this build with its balancing paused
     RUNS      how many, or a range such as 2-3                                    3
-    RATE      renders/s                                                           6000
+    RATE      renders/s; for `lost`, give 70% of the highest                      6000
     LENGTH    seconds, counted from the moment at which the starving begins       45
     USERS     the graph's size                                                    40000
     KEEP      a folder, to keep each run's logs and report in
@@ -45,7 +46,8 @@ from fleet_cost import quantile_ms, stolen_seconds
 from noisy_cluster import Cluster, Layout, pinned
 from noisy_hosts import ORDINARY, STARVED, noise
 
-ROWS = ("none", "followers", "copies", "both", "hot", "lost")
+QUIET_ROWS = ("hot", "apart", "lost")
+ROWS = ("none", "followers", "copies", "both", *QUIET_ROWS)
 # An application host is one proxy, or one thread with a Rust client.
 RENDERS_PER_HOST = 1500
 # The load begins this long after the load generator has begun to connect.
@@ -85,9 +87,11 @@ def new_cluster(trial: Trial, layout: Layout) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(PROGRAMS[trial.build], Path(folder), int(os.environ.get("PORT", "16000")), layout)
         cluster.cpus = dict.fromkeys(cluster.http, SERVER_CPUS)
-        if layout.leaders == 1:
-            cluster.cpus = {name: SERVER_CPUS[1:] for name in cluster.followers}
-            cluster.cpus[cluster.leaders[0]] = SERVER_CPUS[:1]
+        if trial.row in QUIET_ROWS:
+            if len(SERVER_CPUS) <= layout.leaders:
+                sys.exit(f"error: the row {trial.row} needs more cores")
+            cluster.cpus = dict.fromkeys(cluster.followers, SERVER_CPUS[layout.leaders :])
+            cluster.cpus |= {leader: [SERVER_CPUS[at]] for at, leader in enumerate(cluster.leaders)}
         try:
             cluster.start_all()
             if trial.build == "paused":
@@ -150,7 +154,9 @@ def starve(trial: Trial) -> tuple[Any, str]:
 
 
 def like_one_post(trial: Trial) -> tuple[Any, str]:
-    with new_cluster(trial, Layout(leaders=1, followers=2, copies=1, shards=4)) as cluster:
+    alone = Layout(leaders=1, followers=2, copies=1, shards=4)
+    apart = Layout(leaders=4, followers=2, copies=2, shards=16)
+    with new_cluster(trial, alone if trial.row == "hot" else apart) as cluster:
         post = [LIANA, "bench", "celebrity", "--address", cluster.address, "--liked=100"]
         subprocess.run([*post, "--load"], check=True, stdout=subprocess.DEVNULL)
         post += ["--renders=100", f"--likes={os.environ.get('LIKES', '200000')}", f"--seconds={SECONDS}"]
@@ -174,7 +180,8 @@ def lose_follower(trial: Trial) -> tuple[Any, str]:
 def measure(trial: Trial) -> list[float]:
     """Prints one line, and returns the shares that were late: in all, during the onset, and after it."""
     began, stolen = time.monotonic(), stolen_seconds()
-    report, remark = {"hot": like_one_post, "lost": lose_follower}.get(trial.row, starve)(trial)
+    faults = {"hot": like_one_post, "apart": like_one_post, "lost": lose_follower}
+    report, remark = faults.get(trial.row, starve)(trial)
     stats, servers = report["regions"]["r"], [it for it in report["servers"].values() if it]
     seconds = stats["seconds"]
     shares = [late(part) for part in (seconds, seconds[:ONSET_SECONDS], seconds[ONSET_SECONDS:])]

@@ -26,3 +26,19 @@ Our first sketch hid a muted node's connection from the workers. That deadlocks:
 **Cost.** A seat is served a second or two after its start, and not at all while the catalog is out of reach. Each seat that stops rewrites one position for each shard in the config.
 
 A muted node is still sent the config, so it can be the only witness of a config, though of no write to the graph.
+
+## Any node, by the operator's choice
+
+Six of eight ordinary double faults needed an operator: one dead node, and later a reboot or a pause of others. `--forget-after` takes any node through the same steps. A follower needs nothing more. A leader also has votes, and restarted voters must be unanimous.
+
+| Option for a leader's vote | Result |
+|---|---|
+| Unanimity leaves it out after a deadline | [The model](../testing/model-check/src/lapse.rs) loses a write with one old disk of three, or two of five. The write is on the old disk and on the voter that is left out. |
+| It is excused automatically | An excuse cannot be undone, so every partition would use up a leader. |
+| It becomes a learner, by an ordinary change of members | Chosen. The model keeps every write with one old disk of three, or two of five, at every step out and back. A commit needs as many disks as before. |
+
+So the lapse is a rule of placement, and consensus has only one new rule: a muted leader is told nothing of a shard in which it has no vote. It is told of the others until its vote is gone, so a second fault during the lapse finds it usable.
+The floors are taken after that. If the remaining voters would have a majority in one region, that region gives up votes too, so that a commit still needs two regions.
+
+The default stays off, because two voters stop when either does, and because a disk from the time of the absence does not know of the return.
+A seat is forgotten only while every leader answers. With the setting we do not wait for that, since in a large fleet some leader is always down; that leader could pass a later write on, which the manual lists.

@@ -113,6 +113,29 @@ fn the_status_warns_of_each_node_that_a_reboot_would_wait_for_and_one_command_ex
 }
 
 #[test]
+fn a_power_cut_needs_no_operator_once_the_dead_nodes_are_forgotten() {
+    let env = TestEnv::new();
+    let flags = format!("{SMALL} --shards 3 --forget-after 1h");
+    let dev = DevCluster::start_with(&env, &THREE, 10, &flags, WITHOUT_PROOFS);
+    assert_admin(&env, "reconfigure file", true, "forget_after_seconds = 3600");
+    assert_admin(&env, "reconfigure --forget-after 1s", false, "at least 5 seconds");
+    assert_admin(&env, "reconfigure --forget-after 5s", true, "acknowledged writes will be lost");
+
+    let warns = || admin(&env, "status").1.contains("reboot now");
+    dev.fault("kill c");
+    eventually("the region is forgotten", || !warns());
+    restart(&dev, &["a", "b"]);
+    await_writes_on_every_shard(&dev);
+    dev.client("a").write("OBJ.PUT 1 note later");
+
+    dev.fault("start c");
+    eventually("the cluster is healthy", || admin(&env, "status").0);
+    dev.client("c").await_data(1, "later");
+    assert_admin(&env, "reconfigure forget-after off", true, "Done");
+    assert!(!admin(&env, "reconfigure file").1.contains("forget_after"));
+}
+
+#[test]
 fn a_leader_that_has_made_a_long_stop_starts_again_and_catches_up() {
     let env = TestEnv::new();
     let dev = DevCluster::start_with(&env, &THREE, 10, &format!("{SMALL} --shards 3"), WITH_PROOFS);

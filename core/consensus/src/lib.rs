@@ -261,6 +261,6 @@ impl Consensus {
 
     /// Returns false if the message was dropped, for example because the connection is down.
     pub fn send(&self, to: NodeId, message: GroupMessage, connections: &mut Connections) -> bool {
-        connections.send(to, &Message::Group { shard: self.shard, message })
+        self.may_tell(to) && connections.send(to, &Message::Group { shard: self.shard, message })
     }
 }

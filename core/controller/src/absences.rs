@@ -109,17 +109,20 @@ impl Absences {
 
     pub fn next(&mut self, config: &Topology, now: Now) -> Option<Change> {
         let repair_after = config.spec().controller.repair_after();
+        let away_after = config.spec().controller.forget_after().unwrap_or(AWAY_AFTER).min(AWAY_AFTER);
         let (mut away, mut overdue, mut back) = (Vec::new(), Vec::new(), Vec::new());
         for (&leader, watch) in &self.watches {
             match config.upkeep().absence(leader) {
-                None if watch.is_missed && watch.missed_for >= AWAY_AFTER.min(repair_after) => {
+                None if watch.is_missed && watch.missed_for >= away_after.min(repair_after) => {
                     away.push((
                         leader,
                         Edit::Away(leader, (now.wall_us / 1000).saturating_sub(watch.missed_for)),
                     ));
                 }
                 None => {}
-                Some(absence) if watch.heard_for > time_to_return(absence, config) => {
+                Some(absence)
+                    if !config.is_muted(leader) && watch.heard_for > time_to_return(absence, config) =>
+                {
                     back.push((leader, Edit::Back(leader)));
                 }
                 Some(absence) => {

@@ -130,6 +130,16 @@ impl Controller {
         self.absences.timers()
     }
 
+    /// Goes on from an earlier controller's [`Controller::unheard_timers`].
+    pub fn inherit_unheard(&mut self, timers: Vec<(NodeId, Millis)>) {
+        self.forgetting.inherit(timers);
+    }
+
+    /// For how long each node that may yet be forgotten has gone unheard.
+    pub fn unheard_timers(&self) -> Vec<(NodeId, Millis)> {
+        self.forgetting.timers(self.reconciler.config())
+    }
+
     /// This may plan every shard's placement, so an event loop must not call it.
     pub fn round(
         &mut self,

@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::cluster::{AbsenteeStep, Edit, Topology};
+use liana_model::cluster::{AbsenteeStep, Edit, Role, Topology};
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId};
+use liana_protocol::peer::SurveyDetails;
 
 use crate::controller::Change;
 use crate::observations::{Observations, leaders};
@@ -34,11 +35,21 @@ struct Transit {
     /// The first config that this controller has seen so, and when.
     epoch: u64,
     began_at: Millis,
-    /// Since when every leader that answers has had that config, and whether that has been all of them.
-    spread: Option<(Millis, bool)>,
+    /// Every leader that answers has that config.
+    has_spread: bool,
+    /// Since when they have told it nothing, and whether every leader has been answering.
+    silenced: Option<(Millis, bool)>,
 }
 
 impl Forgetting {
+    pub fn inherit(&mut self, timers: Vec<(NodeId, Millis)>) {
+        self.unheard_for = timers.into_iter().collect();
+    }
+
+    pub fn timers(&self, config: &Topology) -> Vec<(NodeId, Millis)> {
+        self.unheard_for.clone().into_iter().filter(|&(node, _)| !config.is_forgotten(node)).collect()
+    }
+
     /// Must be called in each round.
     pub fn observe(&mut self, config: &Topology, seen: &Observations, excused: &BTreeSet<NodeId>) {
         let connected = seen.answers().flat_map(|it| &it.details).flat_map(|it| &it.connected).copied();
@@ -59,12 +70,18 @@ impl Forgetting {
             earlier.clear();
         }
         for node in config.absentees_in_transit() {
-            let new = Transit { epoch: config.epoch(), began_at: seen.clock, spread: None };
+            let new =
+                Transit { epoch: config.epoch(), began_at: seen.clock, has_spread: false, silenced: None };
             let mut transit = earlier.remove(&node).unwrap_or(new);
-            let has_spread =
-                seen.answers().all(|it| it.details.as_ref().is_some_and(|it| it.epoch >= transit.epoch));
-            let unchanged = transit.spread.filter(|&(_, was_complete)| was_complete == is_complete);
-            transit.spread = has_spread.then(|| unchanged.unwrap_or((seen.clock, is_complete)));
+            let has_config = |it: &SurveyDetails| it.epoch >= transit.epoch;
+            let has_spread = seen.answers().all(|it| it.details.as_ref().is_some_and(has_config));
+            let is_voting =
+                seen.answers().flat_map(|it| &it.details).any(|it| it.muted_voters.contains(&node))
+                    || config.shards().any(|shard| config.group(shard).rank(node).is_some());
+            transit.has_spread = has_spread;
+            let unchanged = transit.silenced.filter(|&(_, was_complete)| was_complete == is_complete);
+            transit.silenced =
+                (has_spread && !is_voting).then(|| unchanged.unwrap_or((seen.clock, is_complete)));
             self.in_transit.insert(node, transit);
         }
     }
@@ -82,8 +99,11 @@ impl Forgetting {
             let config = config.edited(&[Edit::Absentees(step, nodes)]).ok()??;
             Some(Change { config, reason: Some(reason) })
         };
-        let has_spread = |node: &NodeId| self.in_transit[node].spread.is_some();
-        let back = config.absentees_in_transit().filter(is_heard).filter(has_spread).collect();
+        let back = config
+            .absentees_in_transit()
+            .filter(is_heard)
+            .filter(|&it| self.may_unmute(it, config))
+            .collect();
         let connected = config.absentees().forgotten.iter().copied().filter(is_heard).collect();
         change(AbsenteeStep::Unmute, back, "being served")
             .or_else(|| change(AbsenteeStep::Recall, connected, "connected, and awaited after a restart"))
@@ -92,7 +112,7 @@ impl Forgetting {
                 // An earlier answer may lack what another leader has passed on since.
                 let asked_at = seen.answers().map(|it| it.stamp).min()?;
                 let is_covered = |node: &NodeId| {
-                    self.in_transit.get(node).and_then(|it| it.spread).is_some_and(|(at, _)| at <= asked_at)
+                    self.in_transit.get(node).and_then(|it| it.silenced).is_some_and(|(at, _)| at <= asked_at)
                 };
                 let covered = BTreeSet::from_iter(due.iter().copied().filter(is_covered));
                 let floors = (!covered.is_empty()).then(|| floors(config, seen)).flatten();
@@ -104,17 +124,29 @@ impl Forgetting {
             })
     }
 
-    /// The nodes that should be forgotten, and can be. A silent leader might still serve a seat.
+    /// Every voter must have saved the node's return. Seats must be able to start while a leader is down, so for them the
+    /// leaders that answer are enough.
+    fn may_unmute(&self, node: NodeId, config: &Topology) -> bool {
+        let votes = |leader: &NodeId| {
+            fail::fail_point!("return-unknown-to-a-voter", |_| false);
+            config.shards().any(|shard| config.group(shard).rank(*leader).is_some())
+        };
+        self.in_transit[&node].has_spread
+            && (config.node(node).seat || !self.silent_leaders.iter().any(votes))
+    }
+
+    /// The nodes that should be forgotten, and can be. A silent leader might still serve a seat, which is a risk that only an
+    /// operator may accept.
     fn due(&self, config: &Topology, seen: &Observations) -> BTreeSet<NodeId> {
         let is_due = |&(&node, &unheard_for): &(&NodeId, &Millis)| {
             let is_watched = || {
                 fail::fail_point!("seat-forgotten-beside-silent-leader", |_| true);
                 self.silent_leaders.is_empty()
             };
-            !config.is_forgotten(node)
-                && config.node(node).seat
-                && unheard_for >= SEAT_MUTED_AFTER
-                && is_watched()
+            let is_vacated = config.node(node).seat && unheard_for >= SEAT_MUTED_AFTER && is_watched();
+            let is_overdue = config.spec().controller.forget_after().is_some_and(|time| unheard_for >= time)
+                && (config.node(node).role == Role::Follower || config.upkeep().is_away(node));
+            !config.is_forgotten(node) && (is_vacated || is_overdue)
         };
         let due = BTreeSet::from_iter(self.unheard_for.iter().filter(is_due).map(|(&node, _)| node));
         if due.is_empty() || seen.stalled(config).is_empty() { due } else { BTreeSet::new() }

@@ -125,6 +125,9 @@ pub struct ElectionReport {
     /// The vacant seats that may only be cut off, and so would be awaited after a reboot.
     #[serde(default)]
     pub silent_seats: BTreeSet<String>,
+    /// The nodes that are told nothing of the graph, apart from seats, each with whether it is forgotten.
+    #[serde(default)]
+    pub muted: BTreeMap<String, bool>,
 }
 
 /// Whether a leader would still know where the shards have moved if it came back on an old or an empty disk.

@@ -26,6 +26,7 @@ pub fn problems(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Vec<S
         "down, and awaited by voters that have restarted; start it, or if it is gone for good, run `liana reconfigure excuse {}`",
         absent.join(" ")
     );
+    let latest = all().map(|report| report.epoch).max();
     let lines = [
         (&*excuse, absent.clone()),
         (
@@ -42,6 +43,15 @@ pub fn problems(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Vec<S
             sorted(waiting().flat_map(|it| &it.elections.awaited).filter(is_running_follower)),
         ),
         (
+            "was forgotten, and is not served yet; the catalog must record its return, and every voter must answer",
+            sorted(
+                all()
+                    .filter(|it| Some(it.epoch) == latest)
+                    .flat_map(|it| it.elections.muted.keys())
+                    .filter(|name| answers(name)),
+            ),
+        ),
+        (
             "excused for good; replace it, or run `liana reconfigure remove`",
             sorted(all().flat_map(|it| &it.elections.excused)),
         ),
@@ -56,7 +66,10 @@ pub fn warning(answers: &[(Member, Result<Report, String>)]) -> Option<String> {
     let seats = reports().filter(|it| it.epoch == latest).flat_map(|it| &it.elections.silent_seats);
     let down = answers.iter().filter(|(_, report)| report.is_err()).map(|(member, _)| &member.name);
     let is_excused = |name: &&String| reports().any(|it| it.elections.excused.contains(*name));
-    let absent = sorted(down.chain(seats).filter(|name| !is_excused(name)));
+    let is_forgotten = |name: &&String| {
+        reports().any(|it| it.epoch == latest && it.elections.muted.get(*name) == Some(&true))
+    };
+    let absent = sorted(down.chain(seats).filter(|name| !is_excused(name) && !is_forgotten(name)));
     (!absent.is_empty()).then(|| {
         format!(
             "if most of a shard's voters reboot now, it takes no writes until these return: {}. If all are gone for good, run \

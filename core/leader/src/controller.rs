@@ -37,6 +37,7 @@ pub struct ControllerHost {
     report: Option<ControllerReport>,
     /// The timers that another leader's controller has last sent, and when.
     inherited: Option<(Vec<AbsenceTimers>, Millis)>,
+    inherited_unheard: Option<(Vec<(NodeId, Millis)>, Millis)>,
     /// The round that the next flush must hand out.
     pub due: Option<Box<Round>>,
 }
@@ -74,6 +75,7 @@ impl ControllerHost {
             answers: BTreeMap::new(),
             report: None,
             inherited: None,
+            inherited_unheard: None,
             due: None,
         }
     }
@@ -96,6 +98,11 @@ impl ControllerHost {
             self.controller.take().unwrap_or_else(|| Controller::new(router.me, config.clone(), now));
         if let Some((timers, _)) = self.inherited.take().filter(|&(_, at)| now.since(at) < TIMERS_LAST) {
             controller.inherit(&timers);
+        }
+        if let Some((timers, _)) =
+            self.inherited_unheard.take().filter(|&(_, at)| now.since(at) < TIMERS_LAST)
+        {
+            controller.inherit_unheard(timers);
         }
         let is_uncommitted = catalog.is_some_and(|it| it.config_epoch() < config.epoch());
         let since = self.uncommitted_since.filter(|_| config.epoch() == self.epoch).unwrap_or(now.steady);
@@ -126,12 +133,16 @@ impl ControllerHost {
         self.inherited = Some((timers, now.steady));
     }
 
+    pub fn receive_unheard_timers(&mut self, timers: Vec<(NodeId, Millis)>, now: Now) {
+        self.inherited_unheard = Some((timers, now.steady));
+    }
+
     pub fn finish(&mut self, FinishedRound { controller, orders }: FinishedRound, router: &mut Router) {
         self.is_in_round = false;
         if self.led_at.is_none() {
             return;
         }
-        send_to_possible_successors(controller.timers(), router);
+        send_to_possible_successors(&controller, router);
         (self.controller, self.report, self.next_round_at) =
             (Some(controller), Some(orders.report), orders.next_round_at);
         for (leader, survey) in orders.surveys {
@@ -153,11 +164,14 @@ impl ControllerHost {
     }
 }
 
-fn send_to_possible_successors(timers: Vec<AbsenceTimers>, router: &mut Router) {
+fn send_to_possible_successors(controller: &Controller, router: &mut Router) {
     let Router { me, topology, connections, .. } = router;
-    if !timers.is_empty() {
-        let holders = topology.placement(topology.catalog_shard()).holders();
-        let others = Vec::from_iter(holders.filter(|&it| it != *me && connections.is_up(it)));
-        connections.broadcast(others.into_iter(), &Message::AbsenceTimers(timers));
+    let absences = Some(controller.timers()).filter(|it| !it.is_empty()).map(Message::AbsenceTimers);
+    // An empty list is sent too, since it ends the timers of the nodes that have returned.
+    let unheard = topology.spec().controller.forget_after().map(|_| controller.unheard_timers());
+    let holders = topology.placement(topology.catalog_shard()).holders();
+    let others = Vec::from_iter(holders.filter(|&it| it != *me && connections.is_up(it)));
+    for message in absences.into_iter().chain(unheard.map(Message::UnheardTimers)) {
+        connections.broadcast(others.iter().copied(), &message);
     }
 }

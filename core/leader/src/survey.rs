@@ -45,6 +45,8 @@ fn details(store: &Store, now: Now) -> SurveyDetails {
     if config.absentees_in_transit().next().is_some() {
         let sound = store.replicas().filter(|it| it.applied().index > 0 && it.loss(now).is_none());
         details.positions.extend(sound.map(|replica| (replica.shard(), replica.position())));
+        let voters = store.replicas().filter(|it| it.is_primary()).flat_map(|it| it.members().all_voters());
+        details.muted_voters.extend(voters.filter(|&voter| config.is_muted(voter)));
     }
     details
 }

@@ -24,6 +24,7 @@
 //!   samples larger scenarios.
 //! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters. [`moves`] follows such
 //!   a change through its logs and terms, and then restores whole machines.
+//! - [`lapse`] is a model of an absent voter whose vote lapses and is given back, followed by old disks.
 //! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
 //! - [`announcements`] follows the commits of secondaries through many terms, and through a change of voters.
 //! - [`siblings`] is a model of recoveries that know nothing of each other.
@@ -36,6 +37,7 @@ pub mod announcements;
 pub mod bounds;
 pub mod check;
 pub mod cluster;
+pub mod lapse;
 pub mod marks;
 pub mod moves;
 pub mod node_set;

@@ -22,6 +22,7 @@
 //!    has synced the result.
 
 pub mod bootstrap;
+mod forget_after;
 pub mod reconfigure;
 pub mod recover;
 pub mod status;
@@ -33,4 +34,5 @@ mod poller;
 mod table;
 
 pub use connect::ConnectArgs;
+pub use forget_after::ForgetAfter;
 pub use nodes::Nodes;

@@ -154,8 +154,9 @@ impl Consensus {
             self.continuity.roll_call.unheard = None;
         }
         if let Some(unheard) = self.continuity.inquiry.as_mut().filter(|_| next.epoch() != known.epoch()) {
-            unheard.retain(|&leader, _| !next.is_removed(leader));
-            let added = witnesses(next).filter(|&leader| usize::from(leader) >= known.nodes().len());
+            unheard.retain(|&leader, _| !next.is_removed(leader) && !next.is_forgotten(leader));
+            let added = witnesses(next)
+                .filter(|&leader| usize::from(leader) >= known.nodes().len() || known.is_forgotten(leader));
             unheard.extend(added.map(|leader| (leader, UnheardLeader::default())));
         }
     }
@@ -173,6 +174,5 @@ impl Consensus {
 
 /// The leaders that are asked. One that is leaving may still have copies.
 pub fn witnesses(topology: &Topology) -> impl Iterator<Item = NodeId> {
-    let nodes = 0..topology.nodes().len() as NodeId;
-    nodes.filter(|&node| topology.node(node).role == Tier::Leader && !topology.is_removed(node))
+    topology.possible_witnesses().filter(|&node| topology.node(node).role == Tier::Leader)
 }

@@ -8,6 +8,7 @@
 //! - [`restart`]: when a member stops recovering. [`continuity`] notices that others have restarted.
 //! - [`resume`]: when a restarted member need not recover.
 //! - [`excused`]: how the group goes on without a leader that an operator has given up.
+//! - [`muted`]: why a leader that is being forgotten hears no more of the shard.
 //! - [`intact`]: when too few voters are intact for the group to go on.
 
 pub mod acknowledgments;
@@ -17,6 +18,7 @@ pub mod doubt;
 pub mod excused;
 pub mod inquiry;
 pub mod intact;
+pub mod muted;
 pub mod outsiders;
 pub mod own_proposals;
 pub mod own_start;

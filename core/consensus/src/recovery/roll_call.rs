@@ -25,7 +25,9 @@ impl LocalNode {
     pub fn awaited_followers(&self, in_reach: &[NodeId]) -> BTreeSet<NodeId> {
         let topology = &self.topology;
         let is_awaited = |node: &NodeId| !self.excused.contains(node);
-        let leaders = witnesses(topology).filter(is_awaited);
+        let forgotten = topology.absentees().forgotten.iter().copied();
+        let forgotten_leaders = forgotten.filter(|&node| topology.node(node).role == Tier::Leader);
+        let leaders = witnesses(topology).chain(forgotten_leaders).filter(is_awaited);
         let regions = BTreeSet::from_iter(leaders.map(|leader| topology.region_of(leader)));
         let followers = topology
             .possible_witnesses()

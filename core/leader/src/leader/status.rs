@@ -85,6 +85,8 @@ impl Leader {
         report.excused.extend(self.store().excused().filter_map(name));
         let silent_seats = self.topology.possible_witnesses().filter(|&seat| self.topology.is_vacant(seat));
         report.silent_seats.extend(silent_seats.filter_map(name));
+        let muted = self.topology.absentees().muted.iter().filter(|&&node| !self.topology.node(node).seat);
+        report.muted.extend(muted.filter_map(|&node| Some((name(node)?, self.topology.is_forgotten(node)))));
     }
 
     /// The condition of each of the worker's replicas, for `liana status` and the console.

@@ -6,21 +6,30 @@
 use std::collections::BTreeSet;
 
 use liana_model::NodeId;
-use liana_model::cluster::{ConfigVersion, Role};
+use liana_model::cluster::{ConfigVersion, Role, Topology};
 use liana_protocol::peer::{Message, Multiplexer};
 
 use super::queues::Input;
 
-#[derive(Default)]
 pub struct MutedFollowers {
+    me: NodeId,
     /// Those that were muted when their present connections came up.
     connected: BTreeSet<NodeId>,
     config: Option<ConfigVersion>,
 }
 
 impl MutedFollowers {
+    pub fn new(me: NodeId) -> MutedFollowers {
+        MutedFollowers { me, connected: BTreeSet::new(), config: None }
+    }
+
+    /// A muted leader knows no more than the floors. So a region that was forgotten as a whole keeps serving its own copies.
+    fn withholds_from(&self, follower: NodeId, config: &Topology) -> bool {
+        config.is_muted(follower) && !config.is_muted(self.me)
+    }
+
     pub fn connection_changed(&mut self, follower: NodeId, mux: &mut Multiplexer<Input>) {
-        match mux.connections().is_up(follower) && mux.topology().is_muted(follower) {
+        match mux.connections().is_up(follower) && self.withholds_from(follower, mux.topology()) {
             true => self.connected.insert(follower),
             false => self.connected.remove(&follower),
         };
@@ -35,7 +44,7 @@ impl MutedFollowers {
         for peer in mux.connections().connected() {
             let config = mux.topology();
             if config.node(peer).role == Role::Follower
-                && config.is_muted(peer) != self.connected.contains(&peer)
+                && self.withholds_from(peer, config) != self.connected.contains(&peer)
             {
                 mux.connections().hang_up(peer);
             }

@@ -9,7 +9,8 @@
 //! 3. When it connects again it is *recalled*, and so awaited again.
 //! 4. It is unmuted only when the leaders have saved that. So it learns nothing while a restart could overlook it.
 //!
-//! A seat begins as forgotten, since it has seen nothing.
+//! A seat begins as forgotten, since it has seen nothing. Any other node is forgotten only by
+//! [an operator's choice](super::Policy::forget_after). A muted leader first loses its votes, and is told of a shard until then.
 
 use std::collections::BTreeSet;
 

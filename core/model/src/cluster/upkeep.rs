@@ -12,6 +12,7 @@ use super::slowness::Slowness;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
+use crate::format::Format;
 use crate::{Millis, NodeId, RegionId, ShardId};
 
 const DEFAULT_REPAIR_AFTER_SECONDS: u32 = 300;
@@ -29,6 +30,9 @@ pub struct Policy {
     /// See [`Policy::balance_after`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub balance_after_seconds: Option<u32>,
+    /// See [`Policy::forget_after`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forget_after_seconds: Option<u32>,
     /// No shard begins to move for the sake of balance. Repairs go on.
     #[serde(skip_serializing_if = "is_default")]
     pub balancing_paused: bool,
@@ -117,6 +121,15 @@ impl Policy {
         Millis::from(self.repair_after_seconds.unwrap_or(DEFAULT_REPAIR_AFTER_SECONDS)) * 1000
     }
 
+    /// How long a node must be out of every leader's reach before it is [forgotten](super::Absentees), and its votes lapse.
+    ///
+    /// With it, a dead node needs no operator after a later power cut. It is off by default, because a shard with fewer voters
+    /// survives fewer faults, and old disks can then overlook a witness. Turn it on in a fleet that never puts old disks
+    /// back. See `journal/forgetting.md`.
+    pub fn forget_after(&self) -> Option<Millis> {
+        self.forget_after_seconds.map(|seconds| Millis::from(seconds) * 1000)
+    }
+
     /// How long a leader's measured load must be far from its share before any shard moves for that.
     pub fn balance_after(&self) -> Millis {
         Millis::from(self.balance_after_seconds.unwrap_or(DEFAULT_BALANCE_AFTER_SECONDS)) * 1000
@@ -170,7 +183,14 @@ impl ClusterSpec {
     pub(super) fn validate_upkeep(&self) -> Result<(), InvalidCluster> {
         let none = Upkeep::default();
         let upkeep = self.changes.as_ref().map_or(&none, |changes| &changes.upkeep);
-        let delays = [self.controller.repair_after_seconds, self.controller.balance_after_seconds];
+        let Policy { repair_after_seconds, balance_after_seconds, forget_after_seconds, .. } =
+            self.controller;
+        require!(
+            forget_after_seconds.is_none() || self.format >= Format::EXACT,
+            "forget-after needs format {}; finalise the upgrade first",
+            Format::EXACT
+        );
+        let delays = [repair_after_seconds, balance_after_seconds, forget_after_seconds];
         require!(
             delays.into_iter().flatten().all(|seconds| seconds >= MIN_DELAY_SECONDS),
             "the controller's delays must be at least {MIN_DELAY_SECONDS} seconds"

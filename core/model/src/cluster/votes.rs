@@ -1,5 +1,5 @@
 //! Passes the votes of the leaders that are away to learners, so that a shard can survive another failure without
-//! waiting for a copy.
+//! waiting for a copy. The vote of a [muted](super::Absentees) leader lapses if no learner can take it.
 
 use super::group::Group;
 use super::spec::Survive;
@@ -40,7 +40,34 @@ pub(super) fn pass_on(topology: &Topology, shard: ShardId, mut group: Group) -> 
         }
     }
     group.voters.sort_by_key(|&voter| (!may_lead(topology, home, voter), fitness(voter) > Fitness::Present));
-    group
+    without_lapsed_votes(topology, home, &group).unwrap_or(group)
+}
+
+/// Makes the muted voters learners, so that restarted voters can be unanimous without them. That is an ordinary change of
+/// members: were they only left out of unanimity, one old disk could undo a write. Returns `None` if a commit would then be on
+/// one disk alone, or no voter could lead.
+fn without_lapsed_votes(topology: &Topology, home: NodeId, group: &Group) -> Option<Group> {
+    fail::fail_point!("vote-never-lapses", |_| None);
+    let mut voters = group.voters.clone();
+    voters.retain(|&voter| !topology.is_muted(voter));
+    if voters.len() == group.voters.len() {
+        return None;
+    }
+    // A commit must still need a second region.
+    while topology.spec().survive == Survive::Region
+        && let Some(rank) =
+            voters.iter().rposition(|&voter| 2 * beside(topology, voter, &voters) > voters.len())
+    {
+        voters.remove(rank);
+    }
+    let mut learners = Vec::from_iter(group.replicas().filter(|node| !voters.contains(node)));
+    learners.sort_by_key(|&node| topology.upkeep().is_away(node));
+    (voters.len() >= 2 && may_lead(topology, home, voters[0])).then_some(Group { voters, learners })
+}
+
+/// How many of the voters are in the node's region.
+fn beside(topology: &Topology, node: NodeId, voters: &[NodeId]) -> usize {
+    voters.iter().filter(|&&voter| topology.distance(node, voter) == 0).count()
 }
 
 /// Returns a group of the same replicas, in which the leaders that have returned during a held change have the votes and the
@@ -75,7 +102,7 @@ fn may_lead(topology: &Topology, home: NodeId, node: NodeId) -> bool {
 /// `home` is a leader of the region in which the shard's primary belongs.
 fn keeps_survive(topology: &Topology, home: NodeId, voters: &[NodeId]) -> bool {
     fail::fail_point!("vote-ignores-survive", |_| true);
-    let beside = |node| voters.iter().filter(|&&voter| topology.distance(node, voter) == 0).count();
+    let beside = |node| beside(topology, node, voters);
     match topology.spec().survive {
         Survive::Region => voters.iter().all(|&voter| 2 * beside(voter) < voters.len()),
         Survive::Node => 2 * beside(home) > voters.len(),

@@ -73,7 +73,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Relay(_) | KeepOpen | FullDisks(_) | ConfigDelta(_) | CatalogWord { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        DetailedSurveyAnswer(..) => Err(Forbidden::LeadersOnly),
+        DetailedSurveyAnswer(..) | UnheardTimers(_) => Err(Forbidden::LeadersOnly),
         DeliveryWatch(_) | AbsenceTimers(_) | Contacts { .. } => Err(Forbidden::LeadersOnly),
         FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }

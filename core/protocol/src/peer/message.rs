@@ -400,6 +400,8 @@ pub enum Message {
     },
     /// What a follower has measured of its machine. It goes with each `Attendance`, from [`Format::EXACT`] on.
     Vitals(liana_model::cluster::Vitals),
+    /// For how many milliseconds the controller has heard nothing of each node that it may forget. It goes with `AbsenceTimers`.
+    UnheardTimers(Vec<(NodeId, Millis)>),
 }
 
 impl From<SurveyAnswer> for Message {
@@ -446,9 +448,10 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::DetailedSurveyAnswer(..) | Message::ConfigVersion(_) | Message::Vitals(_) => {
-                Format::EXACT
-            }
+            Message::DetailedSurveyAnswer(..)
+            | Message::ConfigVersion(_)
+            | Message::Vitals(_)
+            | Message::UnheardTimers(_) => Format::EXACT,
             Message::Group {
                 message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
             } => Format::EXACT,

@@ -1,5 +1,7 @@
 //! What the controller asks every leader, and what each answers.
 
+use std::collections::BTreeSet;
+
 use liana_model::cluster::{Arrival, Vitals};
 use liana_model::history::ShardPosition;
 use liana_model::owners::Attendees;
@@ -58,6 +60,8 @@ pub struct SurveyDetails {
     pub vitals: Vec<(NodeId, Vitals)>,
     /// Its replicas in which one item has just had very many writes.
     pub hot: Vec<ShardId>,
+    /// The muted leaders that still vote in a shard of which it has the primary.
+    pub muted_voters: BTreeSet<NodeId>,
 }
 
 impl SurveyDetails {
@@ -66,6 +70,7 @@ impl SurveyDetails {
         self.epoch = self.epoch.min(part.epoch);
         self.positions.extend(part.positions);
         self.hot.extend(part.hot);
+        self.muted_voters.extend(part.muted_voters);
         self
     }
 }

@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 
+use liana_consensus::recovery::inquiry::witnesses;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::{Connections, FollowerAnswer, FollowerQuestion, Message};
 use xxhash_rust::xxh3::xxh3_64;
@@ -35,13 +36,16 @@ impl Store {
     }
 
     /// A leader dials no follower, but every follower dials the leaders of its cell. Any one of those may fail to reach it, so
-    /// each repetition draws another.
+    /// each repetition draws another. If they are all down, the follower streams from other leaders.
     fn way_to(&self, follower: NodeId, connections: &Connections) -> Option<NodeId> {
         if connections.is_up(follower) {
             return Some(follower);
         }
         let cell = self.topology().leaders_of_follower(follower).iter().copied();
-        let connected = Vec::from_iter(cell.filter(|&leader| connections.is_up(leader)));
+        let mut connected = Vec::from_iter(cell.filter(|&leader| connections.is_up(leader)));
+        if connected.is_empty() {
+            connected.extend(witnesses(self.topology()).filter(|&leader| connections.is_up(leader)));
+        }
         Some(connected[(xxh3_64(&self.ticks.to_le_bytes()) as usize).checked_rem(connected.len())?])
     }
 

@@ -58,6 +58,7 @@ pub fn setup_among(
             .iter_mut()
             .for_each(|node| node.seat = node.name.ends_with(&format!("follower-{}", followers + 1)));
         spec.controller.repair_after_seconds = Some(5);
+        spec.controller.forget_after_seconds = random.clone().fork().fork().one_in(3).then_some(5);
         spec.controller.balance_after_seconds = random.one_in(2).then_some(5);
         spec
     });
@@ -230,7 +231,14 @@ fn check_survive(config: &Topology) -> Checked {
         let voters = &config.group(shard).voters;
         let count =
             |region: RegionId| voters.iter().filter(|&&voter| config.region_of(voter) == region).count();
+        let has_lapsed_votes =
+            config.spec().controller.forget_after().is_some() && ![3, 5].contains(&voters.len());
         let holds = match config.spec().survive {
+            // Such a shard has had its fault, and must still commit on two disks, or in two regions.
+            Survive::Region if has_lapsed_votes => {
+                config.present_regions().all(|(region, _)| 2 * count(region) <= voters.len())
+            }
+            Survive::Node if has_lapsed_votes => voters.len() == 2 && count(config.home(shard)) > 0,
             Survive::Region => config.present_regions().all(|(region, _)| 2 * count(region) < voters.len()),
             _ => 2 * count(config.home(shard)) > voters.len(),
         };
@@ -243,6 +251,17 @@ fn check_survive(config: &Topology) -> Checked {
     Ok(())
 }
 
+/// Promise 10: the checks that follow must hold with no operator.
+fn cut_power_beside(forgotten: NodeId, scenario: &mut Scenario) -> Checked {
+    let world = &mut scenario.cluster.world;
+    let mut others = world.others(&[forgotten]);
+    others.retain(|&node| !world.topology().is_removed(node));
+    others.iter().for_each(|&node| world.cut_power(node));
+    others.iter().try_for_each(|&node| world.start(node))?;
+    scenario.totals.count_outcome("power cuts beside a forgotten leader");
+    scenario.run_for(15 * SECOND)
+}
+
 fn lose_a_leader(usage: &Arc<DiskUsage>, scenario: &mut Scenario) -> Checked {
     let before = scenario.cluster.world.topology().clone();
     let lost = scenario.random.pick(&scenario.cluster.world.tier(Role::Leader));
@@ -253,8 +272,13 @@ fn lose_a_leader(usage: &Arc<DiskUsage>, scenario: &mut Scenario) -> Checked {
     scenario.cluster.world.destroy(lost);
     settle(usage, scenario, |config| {
         let is_rebuilt = |shard| !has_spare(shard) || !config.group(shard).has(lost);
-        config.upkeep().absence(lost).is_some_and(|it| it.is_overdue) && config.shards().all(is_rebuilt)
+        config.upkeep().absence(lost).is_some_and(|it| it.is_overdue)
+            && config.shards().all(is_rebuilt)
+            && config.is_forgotten(lost) == config.spec().controller.forget_after().is_some()
     })?;
+    if scenario.cluster.world.topology().is_forgotten(lost) {
+        cut_power_beside(lost, scenario)?;
+    }
     let config = scenario.cluster.world.topology().clone();
     for shard in config.shards() {
         let (group, count) = (config.group(shard), before.group(shard).replicas().count());

@@ -25,6 +25,7 @@ mod fallback;
 mod feed;
 mod fencing;
 mod fixtures;
+mod forgetting;
 mod growth;
 mod handovers;
 mod hedging;

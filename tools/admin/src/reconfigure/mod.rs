@@ -32,6 +32,7 @@ use liana_model::cluster::{Edit, Role, Topology};
 
 use self::own_region::OwnRegion;
 use self::request::Request;
+pub(crate) use self::request::parse_seconds;
 use self::session::Session;
 use crate::ConnectArgs;
 
@@ -78,6 +79,9 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     let region = OwnRegion::survey(client, args, &current).await?;
     let change = |config: &Topology| changed(args, config, &region);
     let edited = change(&current)?;
+    if let Request::ForgetAfter { time } = args.request {
+        time.warn();
+    }
     if !args.request.moves_shards() {
         if args.dry_run {
             println!("The change is valid, and moves no shard by itself.");

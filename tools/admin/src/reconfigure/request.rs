@@ -89,6 +89,12 @@ pub enum Request {
         #[arg(value_name = "DURATION", value_parser = parse_seconds)]
         seconds: u32,
     },
+    /// Set how long a node must be away before restarted voters stop waiting for it, and its votes lapse. The default is off
+    #[command(long_flag = "forget-after")]
+    ForgetAfter {
+        #[arg(value_name = "DURATION|off")]
+        time: crate::ForgetAfter,
+    },
     /// Give a standalone server the address at which other machines reach it, so that they can join it
     Advertise { host: String },
     /// Finish a change that was interrupted, or recorded with --no-wait
@@ -139,7 +145,7 @@ pub struct NewNode {
     write: Option<PathBuf>,
 }
 
-fn parse_seconds(text: &str) -> Result<u32> {
+pub(crate) fn parse_seconds(text: &str) -> Result<u32> {
     u32::try_from(humantime::parse_duration(text)?.as_secs()).context("that is too long")
 }
 
@@ -153,7 +159,10 @@ impl Request {
     /// A mere setting neither waits for any move, nor releases a change that was recorded with `--no-wait`.
     pub fn moves_shards(&self) -> bool {
         use Request::*;
-        !matches!(self, Unpin { .. } | Balancing { .. } | RepairAfter { .. } | BalanceAfter { .. })
+        !matches!(
+            self,
+            Unpin { .. } | Balancing { .. } | RepairAfter { .. } | BalanceAfter { .. } | ForgetAfter { .. }
+        )
     }
 
     /// Whether the change is unfinished until the leaders that were added have been started.
@@ -219,6 +228,9 @@ impl Request {
             }
             &Request::BalanceAfter { seconds } => {
                 Ok(vec![Edit::Policy(Policy { balance_after_seconds: Some(seconds), ..policy })])
+            }
+            Request::ForgetAfter { time } => {
+                Ok(vec![Edit::Policy(Policy { forget_after_seconds: time.seconds, ..policy })])
             }
             Request::Advertise { host } => standalone::advertise(host, config),
             Request::Resume | Request::File | Request::Excuse { .. } => Ok(Vec::new()),

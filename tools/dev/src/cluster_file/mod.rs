@@ -32,6 +32,9 @@ pub struct ReplicationArgs {
     /// figures]
     #[arg(long, value_name = "FILE")]
     rtt: Option<PathBuf>,
+    /// How long a node must be away before restarted voters stop waiting for it, and its votes lapse
+    #[arg(long, value_name = "DURATION|off", default_value = "off")]
+    forget_after: liana_admin::ForgetAfter,
     /// The format of a new cluster. An older one lets an older release run it too [default: the newest]
     #[arg(long, value_name = "N", value_parser = parse_format)]
     format: Option<Format>,
@@ -78,7 +81,10 @@ impl ReplicationArgs {
             },
             regions,
             planned_regions: self.planned_regions,
-            controller: Default::default(),
+            controller: liana_model::cluster::Policy {
+                forget_after_seconds: self.forget_after.seconds,
+                ..Default::default()
+            },
             nodes,
             changes: None,
         };
@@ -87,6 +93,7 @@ impl ReplicationArgs {
         for NodeSpec { name, .. } in &cluster.nodes {
             ensure!(!cluster.regions.contains(name), "'{name}' would name both a region and a node");
         }
+        self.forget_after.warn();
         Ok(cluster)
     }
 }

@@ -141,6 +141,7 @@ fn cells_slots_seats_and_the_controllers_records_are_frozen() {
         Edit::Add(NodeSpec { seat: true, ..seat }),
         Edit::Policy(Policy {
             repair_after_seconds: Some(60),
+            forget_after_seconds: None,
             balance_after_seconds: Some(90),
             balancing_paused: true,
         }),

@@ -59,7 +59,8 @@ impl Reporter {
             |shard: &ShardId| !reconciler.stalled().contains(shard) && !config.lacks_voters(*shard);
         let is_under_way = |shard: &ShardId| !config.group(*shard).has(leader) || self.queued.contains(shard);
         let is_leaving = !config.changes().is_staying(leader);
-        let outlook = if !is_leaving && evidence.absences.has_mass_absence(leader, config) {
+        let is_rebuilt = held.is_empty() && absence.is_overdue;
+        let outlook = if !is_leaving && !is_rebuilt && evidence.absences.has_mass_absence(leader, config) {
             Outlook::MassAbsence
         } else if held.is_empty() {
             Outlook::Rebuilt

@@ -279,6 +279,17 @@ fn nothing_is_copied_in_a_region_of_which_over_a_tenth_is_away_until_an_operator
 }
 
 #[test]
+fn leaders_that_die_one_after_another_are_all_rebuilt() {
+    let mut fleet = Fleet::new(spec(1, 12, 1, 48));
+    for leader in 3..10 {
+        fleet.dead.insert(leader);
+        fleet.run(400);
+        assert!(fleet.held_by(leader).is_empty());
+    }
+    assert_eq!(fleet.outlooks(), [Outlook::Rebuilt; 7]);
+}
+
+#[test]
 fn no_copy_is_sent_to_a_leader_that_has_just_died() {
     let mut fleet = Fleet::new(spec(1, 8, 1, 256));
     fleet.dead.extend([2, 5]);

@@ -8,12 +8,15 @@ use std::sync::Arc;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, ShardId};
 
+use crate::snapshot_allowance::SnapshotAllowance;
+
 /// Names a worker for each shard. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub struct WorkerAssignment {
     workers: usize,
     /// This covers every shard of the cluster, since a later cluster config may bring any of them to this node.
     worker_of: Arc<[u16]>,
+    snapshot_allowance: Arc<SnapshotAllowance>,
 }
 
 /// One worker's part of a [`WorkerAssignment`].
@@ -43,13 +46,13 @@ impl WorkerAssignment {
         for (order, shard) in shards.into_iter().enumerate() {
             worker_of[usize::from(shard)] = (order % workers) as u16;
         }
-        WorkerAssignment { workers, worker_of: worker_of.into() }
+        WorkerAssignment { workers, worker_of: worker_of.into(), snapshot_allowance: Arc::default() }
     }
 
     /// An assignment that a test spells out: the worker of each shard, in order.
     pub fn from_table(worker_of: &[u16]) -> WorkerAssignment {
         let workers = worker_of.iter().max().map_or(1, |&last| usize::from(last) + 1);
-        WorkerAssignment { workers, worker_of: worker_of.into() }
+        WorkerAssignment { workers, worker_of: worker_of.into(), snapshot_allowance: Arc::default() }
     }
 
     /// How many workers there are, which may be fewer than were asked for.
@@ -89,6 +92,10 @@ impl ShardSet {
     /// How many workers share the node's limits.
     pub fn workers(&self) -> usize {
         self.assignment.workers
+    }
+
+    pub(crate) fn snapshot_allowance(&self) -> &SnapshotAllowance {
+        &self.assignment.snapshot_allowance
     }
 
     pub(crate) fn is_last(&self) -> bool {

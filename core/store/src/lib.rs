@@ -48,6 +48,7 @@ mod copies;
 mod event;
 mod replica;
 mod settings;
+mod snapshot_allowance;
 mod store;
 
 pub use liana_consensus::recovery::resume::SyncedState;

@@ -4,10 +4,12 @@
 //! Where the replicas then belong is a pure function of the config. So two controllers, or a controller and an operator's
 //! tool, can never work towards different placements.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::changes::Placement;
 use super::slowness::Slowness;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
@@ -170,12 +172,19 @@ impl Topology {
     }
 
     /// Whether more than one of the region's leaders, and over a tenth of them, are absent. That is more likely a fault of
-    /// the network than of the machines, and copying their replicas could overwhelm the rest.
+    /// the network than of the machines, and copying their replicas could overwhelm the rest. A leader whose replicas have been
+    /// rebuilt no longer counts.
     pub fn has_mass_absence(&self, region: RegionId, is_absent: impl Fn(NodeId) -> bool) -> bool {
         fail::fail_point!("mass-absence-is-repaired", |_| false);
-        let leaders = || self.staying_leaders().iter().filter(|&&leader| self.region_of(leader) == region);
-        let absent = leaders().filter(|&&leader| is_absent(leader)).count();
-        absent > 1 && 10 * absent > leaders().count()
+        let holders =
+            LazyCell::new(|| BTreeSet::from_iter(self.changes().shards.iter().flat_map(Placement::holders)));
+        let is_rebuilt = |leader: &NodeId| {
+            self.upkeep().absence(*leader).is_some_and(|it| it.is_overdue) && !holders.contains(leader)
+        };
+        let staying = self.staying_leaders().iter().copied();
+        let leaders = Vec::from_iter(staying.filter(|it| self.region_of(*it) == region && !is_rebuilt(it)));
+        let absent = leaders.iter().filter(|&&leader| is_absent(leader)).count();
+        absent > 1 && 10 * absent > leaders.len()
     }
 }
 

@@ -140,8 +140,8 @@ pub struct Store {
     /// The next flush asks the engine what it has found to be unreadable.
     checks_for_damage: bool,
     engine_is_behind: bool,
-    /// How many bytes of snapshots may still be sent in this tick.
-    snapshot_allowance: isize,
+    /// The node's other workers have been told that this one is sending snapshots.
+    has_chunks_in_flight: bool,
     is_reading_chunks: bool,
 }
 
@@ -205,7 +205,7 @@ impl Store {
             ticks: 0,
             checks_for_damage: true,
             engine_is_behind: false,
-            snapshot_allowance: 0,
+            has_chunks_in_flight: false,
             is_reading_chunks: false,
         };
         store.restore()?;

@@ -13,8 +13,8 @@ use crate::replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 use crate::replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 use crate::replica::snapshot::incoming::CHUNK_WINDOW;
 
-/// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. So a receiver sets its
-/// senders' pace, and its memory is bounded.
+/// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. Each worker's
+/// last read may add to that. So a receiver sets its senders' pace, and its memory is bounded.
 const NODE_WINDOW: u64 = 128;
 /// A store has one read of chunks under way at a time, which reads at most this many.
 const CHUNKS_PER_READ: usize = 8;
@@ -56,7 +56,7 @@ impl Store {
     /// of them.
     pub fn start_chunk_read(&mut self, connections: &Connections) -> Option<ChunkRead> {
         self.sending_snapshots.retain(|shard| self.replicas[shard].is_transferring());
-        if self.is_reading_chunks || self.snapshot_allowance <= 0 {
+        if self.is_reading_chunks || (self.sending_snapshots.is_empty() && !self.has_chunks_in_flight) {
             return None;
         }
         let mut in_flight = BTreeMap::<NodeId, u64>::new();
@@ -65,15 +65,21 @@ impl Store {
         {
             *in_flight.entry(peer).or_default() += chunks;
         }
-        let max_chunks = (self.snapshot_allowance as usize)
-            .div_ceil(self.settings.snapshot_chunk_bytes)
-            .min(CHUNKS_PER_READ);
-        let window = NODE_WINDOW.div_ceil(self.shards.workers() as u64).min(CHUNK_WINDOW);
+        self.has_chunks_in_flight = !in_flight.is_empty();
+        let allowance = self.shards.snapshot_allowance();
+        let on_node = allowance.note_in_flight(self.shards.worker(), in_flight.clone());
+        let max_chunks =
+            allowance.bytes_left().div_ceil(self.settings.snapshot_chunk_bytes).min(CHUNKS_PER_READ);
+        if max_chunks == 0 {
+            return None;
+        }
         let room_for = |peer| {
             if !connections.is_up(peer) || connections.is_congested(peer) {
                 return 0;
             }
-            max_chunks.min(window.saturating_sub(in_flight[&peer]) as usize)
+            let room =
+                CHUNK_WINDOW.saturating_sub(in_flight[&peer]).min(NODE_WINDOW.saturating_sub(on_node[&peer]));
+            max_chunks.min(room as usize)
         };
         let engine = &**self.batch.engine();
         let read = self
@@ -90,7 +96,7 @@ impl Store {
         if let Some(replica) = self.replicas.get_mut(&read.shard) {
             self.needs_flush.insert(read.shard);
             let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
-            self.snapshot_allowance -= replica.finish_chunk_read(read, context) as isize;
+            self.shards.snapshot_allowance().spend(replica.finish_chunk_read(read, context) as isize);
         }
     }
 }

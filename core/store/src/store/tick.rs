@@ -29,7 +29,8 @@ impl Store {
             }
             return false;
         }
-        self.renew_snapshot_allowance();
+        let per_tick = self.settings.snapshot_bytes_per_second / TICKS_PER_SECOND;
+        self.shards.snapshot_allowance().renew(per_tick, self.shards.workers());
         self.dial_other_voters(connections);
         for &peer in &self.peers {
             _ = if is_heartbeat { connections.keep(peer) } else { connections.want(peer) };
@@ -64,13 +65,6 @@ impl Store {
             self.probe_disk();
         }
         is_heartbeat
-    }
-
-    /// The allowance is a token bucket that holds one tick's worth. A read that overdraws it delays the next read.
-    fn renew_snapshot_allowance(&mut self) {
-        let per_second = self.settings.snapshot_bytes_per_second / self.shards.workers();
-        let per_tick = (per_second / TICKS_PER_SECOND) as isize;
-        self.snapshot_allowance = (self.snapshot_allowance + per_tick).min(per_tick);
     }
 
     fn limit_logs(&mut self, connections: &mut Connections, now: Now) {

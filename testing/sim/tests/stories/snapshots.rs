@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use liana_model::NodeId;
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Health, Message};
-use liana_sim::world::Latencies;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
@@ -18,7 +18,10 @@ fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
 
 /// A feed that keeps every change doubles the snapshot, and so the time that it takes.
 fn far_leader_needs_a_snapshot_with_a_feed_of(feed_bytes: u64) -> Checked<Cluster> {
-    let mut setup = three_regions();
+    far_leader_needs_a_snapshot_in(three_regions(), feed_bytes)
+}
+
+fn far_leader_needs_a_snapshot_in(mut setup: Setup, feed_bytes: u64) -> Checked<Cluster> {
     setup.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
     let store = &mut setup.leader.store;
     store.log_entries = 20;
@@ -65,6 +68,19 @@ fn the_nearest_replica_sends_the_snapshot_and_resumes_it_after_a_network_partiti
     assert_eq!([senders(&before), senders(&after)], [[NEAR.leader].into(), [NEAR.leader].into()]);
     cluster.await_healthy()?;
     cluster.audit()
+}
+
+#[test]
+fn one_snapshot_gets_its_sender_s_whole_allowance_however_many_workers_that_has() -> Checked {
+    let sent_with = |workers| {
+        let mut cluster = far_leader_needs_a_snapshot_in(Setup { workers, ..three_regions() }, 0)?;
+        assert!(workers == 1 || cluster.world.store(NEAR.leader).unwrap().iter().count() > 2);
+        cluster.run_for(7 * SECOND)?;
+        Checked::Ok(chunks(&mut cluster).len())
+    };
+    let (alone, among_many) = (sent_with(1)?, sent_with(16)?);
+    assert!(4 * alone.abs_diff(among_many) < alone, "{alone} and {among_many}");
+    Ok(())
 }
 
 /// The partitions fall in each half of the snapshot, so one of them interrupts the feed. The audit compares the feeds.

@@ -161,9 +161,18 @@ fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now
         return source.preference_key(other, now) < source.preference_key(present, now) && heartbeat.keeps_up;
     }
     let local_has_timed_out = heartbeat.current_streak >= CONSECUTIVE_HEARTBEATS
-        && source.timers.since(Timer::Behind, now) >= MOVE_REMOTE_AFTER;
-    !source.progress.reaches(&other.reported)
-        && (other.is_local() || !present.is_local() || local_has_timed_out)
+        && (source.timers.since(Timer::Behind, now) >= MOVE_REMOTE_AFTER
+            || has_lost_primary_while_behind(source));
+    // An idle shard's replicas are level, and writes still need one that reaches the primary.
+    (!source.progress.reaches(&other.reported)
+        && (other.is_local() || !present.is_local() || local_has_timed_out))
+        || (local_has_timed_out && source.primary().is_none())
+}
+
+/// That is how a link fails in one direction: the replica hears its primary, and cannot answer, until the connection times out.
+/// It has then had its time to catch up. After an election or a heal, the primary was lost first.
+fn has_lost_primary_while_behind(source: &Source) -> bool {
+    source.primary().is_none() && source.timers.at(Timer::Routed) > source.timers.at(Timer::Behind)
 }
 
 #[cfg(test)]

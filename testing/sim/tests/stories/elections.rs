@@ -182,3 +182,26 @@ fn a_stopping_primary_passes_over_a_successor_that_is_stopping_too() -> Checked 
     assert!(cluster.run_until(2 * SECOND, |cluster| cluster.world.primary_of(SHARD) == Some(FAR.leader))?);
     Ok(())
 }
+
+#[test]
+fn a_region_that_the_primary_cannot_hear_soon_writes_through_another_with_no_election() -> Checked {
+    for delay in (0..500).step_by(100) {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        cluster.run_for(3 * SECOND + delay * MS)?;
+        cluster.clients.allow_failures();
+        let term = |cluster: &Cluster| {
+            let stores = cluster.world.store(HOME.leader).unwrap();
+            stores.iter().find_map(|store| store.replica(SHARD)).unwrap().applied().term
+        };
+        let (began, first_term) = (cluster.world.now(), term(&cluster));
+        cluster.world.block_packets(&[NEAR.leader, NEAR.follower], &[HOME.leader]);
+        while cluster.write(NEAR.follower, put(id, cluster.world.now()))?.code().is_some() {
+            assert!(cluster.world.now() - began < 5 * SECOND);
+            cluster.run_for(30 * MS)?;
+        }
+        let pause = cluster.world.now() - began;
+        assert!(pause < 3500 * MS, "{pause}");
+        assert_eq!(term(&cluster), first_term);
+    }
+    Ok(())
+}

@@ -114,6 +114,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, what they cost in five regions and in memory, and how a backup keeps them whole.
 - [Listing the blocks that a recovery leaves in part](partial-blocks.md): why the feed's origins find only half of them.
 - [Telling a lost result from a slow one](lost-results.md): why a block waited out its deadline at a failover, and why no timeout could end that.
+- [Writes after a link fails in one direction](one-way-cuts.md): why they paused for over four seconds, and on an idle shard for good.
 - [Each write is described once](describing-writes.md): what routing, ordering, prefetch and limits know of a write, and a trial command that followed the compiler.
 - [Likes, blocking, counters, caps and expiry](everyday-writes.md): how `KEEP` finds the end of a list, and why no clock can hasten a `TTL`.
 - [Deleting a person with a million links](purges.md): why each link has a version, what a purge costs renders, and how deleted bytes leave the disks.

@@ -144,6 +144,7 @@ impl Applier<'_> {
         }
         match operation {
             Operation::Block(block) => self.decide_block(block, once),
+            Operation::Isolated(_) => Ok(Outcome::Refused(Refusal::Locked).into()),
             Operation::Place(placement) => Ok(self.place(placement, once)?.into()),
             single => self.write_single(single, inverse_shard, once),
         }
@@ -173,6 +174,7 @@ impl Applier<'_> {
             }
             Operation::NewId => self.new_id()?.into(),
             Operation::Block(_)
+            | Operation::Isolated(_)
             | Operation::Place(_)
             | Operation::Fenced { .. }
             | Operation::Watched { .. } => {

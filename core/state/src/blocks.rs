@@ -126,7 +126,7 @@ impl Applier<'_> {
     fn is_well_formed(&self, block: &Block) -> bool {
         (1..=block::MAX_WRITES).contains(&block.0.len())
             && block.0.iter().all(|write| self.holds_ids(write.shards(self.topology).0))
-            && block.has_conditions_on_one_shard(self.topology)
+            && !block.needs_isolation(self.topology)
     }
 
     pub fn holds_ids(&self, shard: ShardId) -> bool {
@@ -140,6 +140,7 @@ impl Applier<'_> {
         once: Option<Digest>,
         avoid: &[Id],
     ) -> Result<CommandResult> {
+        let write = write.map(BlockWrite::without_limit);
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
         write.iter().for_each(|write| self.begin_block_write(write));
         let result = match write {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use liana_engine::Result;
 use liana_model::access::Target;
 use liana_model::block::{BlockWrite, MAX_MERGED_BYTES, WriteIndex};
-use liana_model::command::{LinkEdit, ObjectEdit, Outcome, Refusal};
+use liana_model::command::{Expected, LinkEdit, ObjectEdit, Outcome, Refusal};
 use liana_model::format::Format;
 use liana_model::{Id, Map, Version};
 
@@ -54,7 +54,10 @@ impl Applier<'_> {
         for (index, write) in writes {
             let write = match write {
                 BlockWrite::Object { id, if_version, edit } if conditional_ids.contains(&id) => {
-                    let mut object = objects.remove(&id).map_or_else(|| self.scratch_copy(id, &edit), Ok)?;
+                    let mut object = self.scratch_copy(id, &edit, objects.remove(&id))?;
+                    if matches!(edit, ObjectEdit::Check(expected) if !object.is_as(expected)) {
+                        return Ok(Verdict::Refused(Outcome::CheckFailed(index)));
+                    }
                     let edit = match self.check_edit(&mut object, if_version, edit, &mut merged_bytes) {
                         Ok(edit) => edit,
                         Err(outcome) => return Ok(Verdict::Refused(outcome)),
@@ -73,6 +76,7 @@ impl Applier<'_> {
                     LinkEdit::Add { .. }
                     | LinkEdit::Delete
                     | LinkEdit::AddWith { .. }
+                    | LinkEdit::AddLimited { .. }
                     | LinkEdit::Increment(_)
                     | LinkEdit::Check { .. }
                     | LinkEdit::Retype(_)
@@ -113,11 +117,18 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Any first edit but a merge replaces the data without looking at it.
-    fn scratch_copy(&self, id: Id, first_edit: &ObjectEdit) -> Result<ScratchObject> {
+    /// The object as the edit finds it. Only a merge looks at the stored data.
+    fn scratch_copy(
+        &self,
+        id: Id,
+        edit: &ObjectEdit,
+        earlier: Option<ScratchObject>,
+    ) -> Result<ScratchObject> {
+        if let Some(object) = earlier.filter(|object| object.is_written) {
+            return Ok(object);
+        }
         let head = self.object_head(id)?;
-        let data =
-            if matches!(first_edit, ObjectEdit::Merge(_)) { self.object_data(id)? } else { Bytes::new() };
+        let data = if matches!(edit, ObjectEdit::Merge(_)) { self.object_data(id)? } else { Bytes::new() };
         Ok(ScratchObject {
             stored_version: head.as_ref().map_or(0, |head| head.version),
             value: head.map(|head| (head.kind, data)),
@@ -154,6 +165,7 @@ impl ScratchObject {
             ) if old != kind.as_bytes() => {
                 return Err(Outcome::OtherType(String::from_utf8_lossy(old).into()));
             }
+            (check @ ObjectEdit::Check(_), _) => return Ok(Some(check)),
             (ObjectEdit::Merge(_), None) => return Ok(None),
             (ObjectEdit::Merge(patch), Some((_, data))) => ObjectEdit::Update(merged(data, &patch)?),
             (
@@ -170,10 +182,17 @@ impl ScratchObject {
             }
             (ObjectEdit::Update(data), Some((kind, _))) => Some((kind, data.clone())),
             (ObjectEdit::Update(_), None) | (ObjectEdit::Delete, _) => None,
-            (ObjectEdit::Merge(_), _) => unreachable!("a merge has just become an update"),
+            (ObjectEdit::Merge(_) | ObjectEdit::Check(_), _) => unreachable!("these have just been handled"),
         };
         self.is_written = true;
         Ok(Some(edit))
+    }
+
+    fn is_as(&self, expected: Expected) -> bool {
+        match expected {
+            Expected::Exists => self.value.is_some(),
+            Expected::Version(version) => self.has_version(version),
+        }
     }
 
     /// An earlier write of the block gives the object a new version, which no client can know yet.

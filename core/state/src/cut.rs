@@ -174,7 +174,12 @@ impl Applier<'_> {
                     edit: LinkEdit::AddWith { time, data, if_absent, keep },
                 })
             }
-            BlockWrite::NewId { .. } | BlockWrite::Link { edit: LinkEdit::Check { .. }, .. } => None,
+            BlockWrite::Link { edit: LinkEdit::AddLimited { .. }, .. } => {
+                self.as_made(write.without_limit(), result)
+            }
+            BlockWrite::NewId { .. }
+            | BlockWrite::Object { edit: ObjectEdit::Check(_), .. }
+            | BlockWrite::Link { edit: LinkEdit::Check { .. }, .. } => None,
             BlockWrite::Object { edit: ObjectEdit::Update(_), .. }
             | BlockWrite::Link { edit: LinkEdit::Retype(_), .. } => (result == 1).then_some(write),
             BlockWrite::Object {

@@ -170,11 +170,12 @@ fn depends_on_what_it_finds(write: &BlockWrite) -> bool {
     match write {
         BlockWrite::Add { .. } | BlockWrite::AddWithTtl { .. } | BlockWrite::NewId { .. } => false,
         BlockWrite::Object { edit, .. } => match edit {
-            ObjectEdit::Put { .. } | ObjectEdit::PutWithTtl { .. } => false,
+            ObjectEdit::Put { .. } | ObjectEdit::PutWithTtl { .. } | ObjectEdit::Check(_) => false,
             ObjectEdit::Update(_) | ObjectEdit::Merge(_) | ObjectEdit::Delete => true,
         },
         BlockWrite::Link { edit, .. } => match edit {
             LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Check { .. } => false,
+            LinkEdit::AddLimited { if_absent, .. } => *if_absent,
             LinkEdit::AddWith { .. } | LinkEdit::Increment(_) | LinkEdit::Delete | LinkEdit::Retype(_) => {
                 true
             }

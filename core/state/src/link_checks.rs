@@ -1,4 +1,4 @@
-//! Decides a block's `LINK.CHECK`s before any of its writes is made.
+//! Decides a block's `LINK.CHECK`s, and its `LIMIT`s on lists without an inverse, before any of its writes is made.
 //!
 //! A check sees the block's earlier writes, so those are tried on scratch copies of their lists. A copy has only the links
 //! that the writes name or that a cap may delete, and of those only the times.
@@ -39,7 +39,7 @@ impl Applier<'_> {
     /// `writes` are those of the block that this shard orders.
     pub fn first_failed_check(&self, writes: &[(WriteIndex, BlockWrite)]) -> Result<Option<WriteIndex>> {
         let is_check =
-            |write: &BlockWrite| matches!(write, BlockWrite::Link { edit: LinkEdit::Check { .. }, .. });
+            |write: &BlockWrite| matches!(write, BlockWrite::Link { .. }) && write.is_conditional();
         let Some(last_check) = writes.iter().rposition(|(_, write)| is_check(write)) else { return Ok(None) };
         let mut lists = ScratchLists { stored: self, lists: Map::default() };
         for (index, write) in &writes[..=last_check] {
@@ -54,7 +54,7 @@ impl Applier<'_> {
 }
 
 impl ScratchLists<'_> {
-    /// Returns false if the edit is a check that fails.
+    /// Returns false if the edit is a check that fails, or would pass its limit.
     fn try_edit(&mut self, link @ (id1, kind, id2): LinkId, edit: &LinkEdit) -> Result<bool> {
         let sides =
             self.local_sides(link).map(|(list, id2)| self.time_of(list, id2)).collect::<Result<Vec<_>>>()?;
@@ -63,14 +63,24 @@ impl ScratchLists<'_> {
         let now = self.stored.default_link_time();
         match *edit {
             LinkEdit::Check { exists } => return Ok(exists == is_found),
-            LinkEdit::AddWith { if_absent: true, .. } if is_found => {}
+            LinkEdit::AddWith { if_absent: true, .. } | LinkEdit::AddLimited { if_absent: true, .. }
+                if is_found => {}
+            // Other shards add to a list with an inverse, so its limit is [judged last](crate::isolation).
+            LinkEdit::AddLimited { limit, .. }
+                if kind.inverse.is_none()
+                    && !is_found
+                    && self.length_of(Key::list(id1, kind.id))? >= limit =>
+            {
+                return Ok(false);
+            }
             LinkEdit::AddWith { time, keep: Some(keep), .. } => {
                 self.set(link, time.or(Some(now)))?;
                 self.cap(Key::list(id1, kind.id), keep)?;
             }
-            LinkEdit::Add { time, .. } | LinkEdit::AddIf { time, .. } | LinkEdit::AddWith { time, .. } => {
-                self.set(link, time.or(Some(now)))?
-            }
+            LinkEdit::Add { time, .. }
+            | LinkEdit::AddIf { time, .. }
+            | LinkEdit::AddWith { time, .. }
+            | LinkEdit::AddLimited { time, .. } => self.set(link, time.or(Some(now)))?,
             LinkEdit::Increment(delta) => {
                 let count = if self.is_reset(Key::list(id1, kind.id), id2)? { None } else { old_time };
                 self.set(link, Some(incremented(count.unwrap_or(0), delta)))?
@@ -96,6 +106,11 @@ impl ScratchLists<'_> {
     fn is_reset(&self, list: Key, id2: Id) -> Result<bool> {
         let is_written = self.lists.get(&list).is_some_and(|list| list.written.contains_key(&id2));
         Ok(!is_written && self.stored.is_reset(list, id2)?)
+    }
+
+    fn length_of(&self, list: Key) -> Result<u64> {
+        let growth = self.lists.get(&list).map_or(0, |list| list.growth);
+        Ok(self.stored.list_length(list)?.saturating_add_signed(growth))
     }
 
     fn time_of(&self, list: Key, id2: Id) -> Result<Option<u64>> {

@@ -52,6 +52,8 @@ impl Applier<'_> {
             LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::AddWith { keep: None, .. } => {
                 (true, None)
             }
+            // Only a faulty peer sends one outside a block, which takes the limit off.
+            LinkEdit::AddLimited { .. } => return Ok(Outcome::Invalid("LIMIT needs a block".into()).into()),
             LinkEdit::Retype(new_kind) => (false, Some(new_kind)),
             LinkEdit::Delete => (false, None),
         };
@@ -201,6 +203,7 @@ impl Applier<'_> {
             }
             LinkEdit::Add { .. }
             | LinkEdit::AddWith { .. }
+            | LinkEdit::AddLimited { .. }
             | LinkEdit::Increment(_)
             | LinkEdit::Delete
             | LinkEdit::Retype(_) => return Ok(None),
@@ -261,7 +264,9 @@ impl Applier<'_> {
             | LinkEdit::AddWith { time, data, .. } => {
                 Ok(both_directions(link, Some((time.unwrap_or(self.default_link_time()), data))))
             }
-            LinkEdit::Increment(_) | LinkEdit::Check { .. } => unreachable!("the caller handles these"),
+            LinkEdit::Increment(_) | LinkEdit::Check { .. } | LinkEdit::AddLimited { .. } => {
+                unreachable!("the caller handles these")
+            }
             LinkEdit::Delete => Ok(both_directions(link, None)),
             LinkEdit::Retype(new_kind) => {
                 let (id1, _, id2) = link;

@@ -76,6 +76,7 @@ impl Applier<'_> {
                 edit @ (ObjectEdit::Put { .. }
                 | ObjectEdit::PutWithTtl { .. }
                 | ObjectEdit::Update(_)
+                | ObjectEdit::Check(_)
                 | ObjectEdit::Delete),
                 _,
             )
@@ -103,6 +104,10 @@ impl Applier<'_> {
     }
 
     fn replace_object(&mut self, key: Key, old: Option<ObjectHead>, edit: ObjectEdit) -> Receipt {
+        // The block would have been refused if the object were not as expected.
+        if matches!(edit, ObjectEdit::Check(_)) {
+            return self.receipt(old.is_some().into(), 0);
+        }
         self.end_object_watch(key);
         let deadline = old.as_ref().and_then(|old| old.deadline);
         if let Some(deadline) = deadline {
@@ -122,6 +127,7 @@ impl Applier<'_> {
             (ObjectEdit::Delete, Some(old)) => (true, self.delete_object(key, &old.kind)),
             (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, &old.kind, &data, deadline)),
             (ObjectEdit::Merge(_), Some(_)) => unreachable!("the caller turns a merge into an update"),
+            (ObjectEdit::Check(_), Some(_)) => unreachable!("a check has just been answered"),
         };
         self.receipt(result.into(), version)
     }

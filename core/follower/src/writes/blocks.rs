@@ -7,7 +7,6 @@
 
 use liana_model::block::BlockReceipt;
 use liana_model::cluster::Topology;
-use liana_model::command::Operation;
 use liana_model::{Key, ShardId, Version};
 use liana_protocol::resp::{Protocol, Reply};
 
@@ -96,7 +95,7 @@ impl CommittedBlock {
         let token = context.shared.sign(token, topology);
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
-        if matches!(self.write.write.request.operation, Operation::Block(_)) {
+        if self.write.write.request.is_exec {
             reply.array(self.receipt.replies.len());
         }
         for &(result, version) in self.receipt.replies.values() {

@@ -44,7 +44,7 @@ fn fields<'a>(write: &'a LateWrite, catalog: &'a Catalog) -> Option<Fields<'a>> 
             }
             ObjectEdit::Update(data) => ("update", *id, "", 0, 0, data),
             ObjectEdit::Delete => ("del", *id, "", 0, 0, b""),
-            ObjectEdit::Merge(_) => return None,
+            ObjectEdit::Merge(_) | ObjectEdit::Check(_) => return None,
         },
         LateWrite::OfBlock(BlockWrite::Link { id1, kind, id2, edit }) => {
             let (operation, time, data): (_, _, &[u8]) = match edit {
@@ -58,7 +58,7 @@ fn fields<'a>(write: &'a LateWrite, catalog: &'a Catalog) -> Option<Fields<'a>> 
                 LinkEdit::Increment(delta) => {
                     (if *delta < 0 { "decr" } else { "incr" }, delta.unsigned_abs().min(MAX_NUMBER), b"")
                 }
-                LinkEdit::AddIf { .. } | LinkEdit::Check { .. } => return None,
+                LinkEdit::AddIf { .. } | LinkEdit::AddLimited { .. } | LinkEdit::Check { .. } => return None,
             };
             (operation, *id1, catalog.name(kind.id)?, *id2, time, data)
         }

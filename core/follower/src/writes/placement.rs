@@ -72,14 +72,14 @@ impl WriteJob {
             return false;
         }
         self.request.once = self.request.once.map(Once::after_placement);
-        if let Operation::Block(block) = &mut self.request.operation {
+        if let Operation::Block(block) | Operation::Isolated(block) = &mut self.request.operation {
             for (shard, &chosen) in block.0.iter_mut().filter_map(BlockWrite::shard_of_new_id).zip(shards) {
                 *shard = chosen;
             }
             self.block_shards = block.shards(topology).into();
             // A delegate goes on deciding the block, which so keeps its place in its chain.
             if self.path == Path::Direct {
-                self.shard = block.coordinator(topology).expect("a block is not empty");
+                (self.shard, _) = topology.shards_for(&self.request.operation).expect("a block is not empty");
             }
         } else {
             self.shard = shards[0];

@@ -70,7 +70,7 @@ impl Topology {
         };
         match operation {
             Operation::Link { id1, kind, id2, edit } => of_link(id1, kind, id2, edit),
-            Operation::Block(block) => block.0.iter().find_map(of_write),
+            Operation::Block(block) | Operation::Isolated(block) => block.0.iter().find_map(of_write),
             Operation::Fenced { write, .. } | Operation::Watched { write, .. } => of_write(write),
             _ => None,
         }
@@ -80,7 +80,7 @@ impl Topology {
 /// A delete and a repair look at both sides, and an increment's type has only one.
 fn goes_by_one_side(edit: &LinkEdit) -> bool {
     match *edit {
-        LinkEdit::AddWith { if_absent, .. } => if_absent,
+        LinkEdit::AddWith { if_absent, .. } | LinkEdit::AddLimited { if_absent, .. } => if_absent,
         LinkEdit::Retype(_) | LinkEdit::Check { .. } => true,
         LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Delete | LinkEdit::Increment(_) => false,
     }

@@ -48,7 +48,7 @@ pub struct SingleAccess {
     /// What it may do to that.
     pub action: Action,
     /// The write can be refused because of what it finds in the graph.
-    /// In a block, its shard must therefore be the coordinator.
+    /// In a plain block, its shard must therefore be the coordinator.
     pub is_conditional: bool,
     /// The log may turn the write away for the moment and yet make the next, as when an entry has cost too much. Such a
     /// write keeps its order only as part of a [run](crate::pipeline).
@@ -129,7 +129,7 @@ impl Operation {
     pub fn access(&self) -> Access<'_> {
         let outside_graph = SingleAccess::outside_graph;
         Access::Single(match self {
-            Operation::Block(block) => return Access::Block(block),
+            Operation::Block(block) | Operation::Isolated(block) => return Access::Block(block),
             Operation::Add { kind: _, data } => SingleAccess::of_new_object(None, data),
             Operation::AddWithTtl { kind: _, data, ttl: _ } => {
                 SingleAccess { format: Format::FLEET, ..SingleAccess::of_new_object(None, data) }
@@ -174,6 +174,13 @@ impl Operation {
                 outside_graph(Target::Shard(*shard, *admin_command), 0, admin_command.format())
             }
         })
+    }
+
+    /// The first format that has the operation, and all of its writes.
+    #[inline]
+    pub fn format(&self) -> Format {
+        let own = if matches!(self, Operation::Isolated(_)) { Format::EXACT } else { Format::FIRST };
+        self.access().writes().map(|write| write.format).fold(own, Format::max)
     }
 
     /// See [`Cost::bytes`].
@@ -231,7 +238,7 @@ impl BlockWrite {
 impl ObjectEdit {
     #[inline(always)]
     fn access(&self, id: Id, has_if_version: bool) -> SingleAccess {
-        use Action::{Delete, Store};
+        use Action::{Delete, Nothing, Store};
         let (action, is_conditional, cost, format) = match self {
             ObjectEdit::Put { kind: _, data, keep_type } => {
                 (Store, *keep_type, Cost::of_write(data.len()), Format::FIRST)
@@ -244,6 +251,7 @@ impl ObjectEdit {
                 (Store, true, Cost { merges: 1, ..Cost::of_write(patch.len()) }, Format::FIRST)
             }
             ObjectEdit::Delete => (Delete, false, Cost::of_write(0), Format::FIRST),
+            ObjectEdit::Check(_) => (Nothing, true, Cost::of_write(0), Format::EXACT),
         };
         let is_conditional = is_conditional || has_if_version;
         // Every edit reads the stored object, which counts towards its entry's limit.
@@ -271,6 +279,9 @@ impl LinkEdit {
             }
             LinkEdit::AddWith { time: _, data, if_absent: _, keep: _ } => {
                 (None, Store, false, Cost::of_write(data.len()), Format::FLEET)
+            }
+            LinkEdit::AddLimited { time: _, data, if_absent: _, limit: _ } => {
+                (None, Store, true, Cost::of_write(data.len()), Format::EXACT)
             }
             LinkEdit::Increment(_) => {
                 (None, Store, false, Cost { retypes: is_in_block.into(), ..Cost::of_write(0) }, Format::FLEET)
@@ -386,12 +397,6 @@ impl<'a> Access<'a> {
     #[inline]
     pub fn defines_type(self) -> bool {
         self.single().is_some_and(|write| matches!(write.target, Target::LinkTypes))
-    }
-
-    /// The first format that has all of the writes.
-    #[inline]
-    pub fn format(self) -> Format {
-        self.writes().map(|write| write.format).fold(Format::FIRST, Format::max)
     }
 }
 

@@ -38,8 +38,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::access::Target;
-use super::operation::Digest;
 pub use super::operation::{Block, BlockWrite, WriteIndex};
+use super::operation::{Digest, ObjectEdit};
 pub use super::outcome::BlockReceipt;
 use crate::ShardId;
 use crate::cluster::Topology;
@@ -75,9 +75,17 @@ pub fn digest_at_delegate(block: Digest) -> Digest {
 }
 
 impl Block {
+    /// Whether the block's writes make it [isolated](crate::isolation), even if none has the option `ISOLATED`.
+    pub fn needs_isolation(&self, topology: &Topology) -> bool {
+        let isolates = |write: &BlockWrite| {
+            write.limit().is_some() || matches!(write, BlockWrite::Object { edit: ObjectEdit::Check(_), .. })
+        };
+        self.0.iter().any(isolates) || !self.has_conditions_on_one_shard(topology)
+    }
+
     /// Whether the coordinator can check every condition by itself. A client cannot tell which shard orders a link with an
     /// inverse. So a check of one goes only with others between the same ids, and never passes by luck.
-    pub fn has_conditions_on_one_shard(&self, topology: &Topology) -> bool {
+    fn has_conditions_on_one_shard(&self, topology: &Topology) -> bool {
         let place = |write: &BlockWrite| {
             let pair = if let Target::Link { id1, kind, id2, .. } = write.access().target {
                 kind.inverse.map(|_| Topology::ordering_id_first(id1, id2))

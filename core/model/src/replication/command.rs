@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::access::Cost;
 pub use super::once::Write;
-pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Operation, link_digest};
+pub use super::operation::{
+    AdminCommand, Digest, Expected, Fence, LinkEdit, ObjectEdit, Operation, link_digest,
+};
 pub use super::outbox::{
     InverseWrite, Lineage, LinkAssignment, OutboxNote, OutboxPayload, OutboxWrite, VersionRequest,
 };

@@ -57,6 +57,9 @@ pub enum Mark {
     /// Follows a block's changes on its coordinator, from [`Format::EXACT`] on. It has each other shard to which the block writes,
     /// with the part's number in the outbox. That shows which blocks a recovery of such a shard has left in part.
     Parts(Vec<(ShardId, u64)>),
+    /// Comes before a shard's changes of a block that has [held locks](crate::isolation), from [`Format::EXACT`] on. They include its
+    /// inverse sides, which have the block's origin too. No purge of their lists can have begun between that time and this entry.
+    Isolated,
 }
 
 /// Why changes were made.

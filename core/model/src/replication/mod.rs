@@ -13,6 +13,7 @@ pub mod feed_row;
 pub mod gaps;
 pub mod history;
 pub mod incarnation;
+pub mod isolation;
 pub mod lanes;
 pub mod load;
 pub mod once;

@@ -89,6 +89,8 @@ pub enum Operation {
     /// [watch](AdminCommand::WatchLink). It is new in format 11.
     #[expect(missing_docs, reason = "the variant's comment says it")]
     Watched { watch: u64, write: Box<BlockWrite> },
+    /// A block that is [isolated](crate::isolation). It is new in format 13.
+    Isolated(Block),
 }
 
 /// The writes of a block, in the order in which the client sent them.
@@ -212,6 +214,17 @@ pub enum ObjectEdit {
     /// `Put` for an object that [expires](crate::expiry).
     #[expect(missing_docs, reason = "the other fields are those of `Put`")]
     PutWithTtl { kind: String, data: Bytes, keep_type: bool, ttl: Millis },
+    /// Changes nothing, and refuses its block unless the object is as expected. It cannot be outside an isolated block.
+    Check(Expected),
+}
+
+/// What `OBJ.CHECK` expects of its object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expected {
+    /// It exists, at any version.
+    Exists,
+    /// It has this version. `ABSENT` is version 0.
+    Version(Version),
 }
 
 /// What a write does to a link.
@@ -258,6 +271,17 @@ pub enum LinkEdit {
         /// Whether the link must exist, or must be absent.
         exists: bool,
     },
+    /// `Add` with the option `LIMIT`, and perhaps `NX`. It cannot be outside an isolated block.
+    AddLimited {
+        /// As for `Add`.
+        time: Option<u64>,
+        /// As for `Add`.
+        data: Bytes,
+        /// As for `AddWith`.
+        if_absent: bool,
+        /// The block is refused if the link is new, and the list that the client named has this many links or more.
+        limit: u64,
+    },
 }
 
 impl LinkEdit {
@@ -274,6 +298,11 @@ pub fn link_digest(side: Option<(u64, &[u8])>) -> u64 {
 }
 
 impl Operation {
+    /// The block, whether it is plain or isolated.
+    pub fn block(&self) -> Option<&Block> {
+        if let Operation::Block(block) | Operation::Isolated(block) = self { Some(block) } else { None }
+    }
+
     /// Whether a write of this kind can be [fenced](Operation::Fenced).
     pub fn takes_fence(&self) -> bool {
         matches!(
@@ -318,6 +347,7 @@ impl BlockWrite {
             Operation::Link { id1, kind, id2, edit } => match edit {
                 LinkEdit::Add { .. }
                 | LinkEdit::AddWith { .. }
+                | LinkEdit::AddLimited { .. }
                 | LinkEdit::Increment(_)
                 | LinkEdit::Check { .. }
                 | LinkEdit::Delete
@@ -325,6 +355,7 @@ impl BlockWrite {
                 LinkEdit::AddIf { .. } => None,
             },
             Operation::Block(_)
+            | Operation::Isolated(_)
             | Operation::Purge(_)
             | Operation::Place(_)
             | Operation::Fenced { .. }
@@ -345,6 +376,30 @@ impl BlockWrite {
             | BlockWrite::NewId { shard } => Some(shard),
             BlockWrite::Object { .. } | BlockWrite::Link { .. } => None,
         }
+    }
+
+    /// The argument of the write's `LIMIT`, if it has one.
+    pub fn limit(&self) -> Option<u64> {
+        if let BlockWrite::Link { edit: LinkEdit::AddLimited { limit, .. }, .. } = *self {
+            Some(limit)
+        } else {
+            None
+        }
+    }
+
+    /// What the write does once its `LIMIT`, if it has one, has been found to hold.
+    pub fn without_limit(self) -> BlockWrite {
+        let BlockWrite::Link { id1, kind, id2, edit: LinkEdit::AddLimited { time, data, if_absent, .. } } =
+            self
+        else {
+            return self;
+        };
+        let edit = if if_absent {
+            LinkEdit::AddWith { time, data, if_absent, keep: None }
+        } else {
+            LinkEdit::Add { time, data }
+        };
+        BlockWrite::Link { id1, kind, id2, edit }
     }
 
     /// The same write as it would be outside a block.

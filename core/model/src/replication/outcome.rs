@@ -76,7 +76,7 @@ pub enum Outcome {
     },
     /// Replaces `OutboxApplied` and `OutboxNeedsData` from [`Format::FLEET`](crate::format::Format::FLEET) on.
     Delivered(Delivered),
-    /// The block was not made, because this `LINK.CHECK` did not find what it expects.
+    /// The block was not made, because this check, or this write's `LIMIT`, did not find what it expects.
     CheckFailed(WriteIndex),
     /// What has come of a delivery that the receiver did not make. It answers no proposal, and is new in format 11.
     Reported(Box<Report>),
@@ -188,6 +188,9 @@ pub enum Refusal {
     TypesUnknown,
     /// A [bulk load](crate::load) has closed the shard. It is new in format 11.
     Loading,
+    /// The command has waited too long for the [locks](crate::isolation) of isolated blocks, or too many others are waiting. It is
+    /// new in format 13.
+    Locked,
 }
 
 /// The outcomes which say that a relayed write has changed nothing.

@@ -75,6 +75,7 @@ impl Operation {
     /// Whether the operation may go through another shard's log.
     pub fn can_be_relayed(&self) -> bool {
         let write = match self.access() {
+            Access::Block(_) if matches!(self, Operation::Isolated(_)) => return false,
             Access::Block(block) => return block.can_be_delegated(),
             Access::Single(_) if matches!(self, Operation::Fenced { .. } | Operation::Watched { .. }) => {
                 return false;

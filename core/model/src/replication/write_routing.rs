@@ -55,6 +55,18 @@ impl Block {
         Some(deciding.shards(topology).0)
     }
 
+    /// The shard that [opens](crate::isolation) the block if it is isolated. It depends on the writes alone, as the coordinator does.
+    ///
+    /// A link's inverse is prepared after the link, so the shard that orders one saves a commit by going first. Otherwise the
+    /// lowest id goes first, so that blocks of the same items queue on one shard, in whatever order they name them.
+    pub fn opener(&self, topology: &Topology) -> Option<ShardId> {
+        let rank = |write: &BlockWrite| {
+            let (shard, inverse_shard) = write.shards(topology);
+            (write.is_new_id(), inverse_shard.is_none(), write.access().target.subjects().next(), shard)
+        };
+        self.0.iter().map(rank).min().map(|(.., shard)| shard)
+    }
+
     /// See [`Access::shards`].
     pub fn shards(&self, topology: &Topology) -> Vec<ShardId> {
         Access::Block(self).shards(topology).to_vec()
@@ -64,10 +76,13 @@ impl Block {
 impl Topology {
     /// Returns the shard that orders a write, and the other shard that gets its inverse write, if there is one.
     /// Returns `None` for [`Operation::Add`] and [`Operation::NewId`], which any shard can take. A block is ordered by
-    /// its coordinator.
+    /// its coordinator, and an isolated one by its opener.
     pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
         match operation.access() {
             Access::Single(write) => write.target.shards(self),
+            Access::Block(block) if matches!(operation, Operation::Isolated(_)) => {
+                Some((block.opener(self)?, None))
+            }
             Access::Block(block) => Some((block.coordinator(self)?, None)),
         }
     }

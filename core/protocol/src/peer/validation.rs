@@ -43,7 +43,7 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
 /// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
 /// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
 pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
-    proposal.command.as_write().is_some_and(|write| write.operation.access().format() > topology.format())
+    proposal.command.as_write().is_some_and(|write| write.operation.format() > topology.format())
 }
 
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {
@@ -73,14 +73,16 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     match operation {
         Operation::Add { kind, data } => is_valid_object(kind, data),
         Operation::AddWithTtl { kind, data, ttl } => is_valid_object(kind, data) && is_ttl(*ttl),
+        Operation::Object { edit: ObjectEdit::Check(_), .. } => false,
         Operation::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
         Operation::Place(Placement { shards, delegate, .. }) => {
             shards.len() <= block::MAX_WRITES
                 && shards.iter().chain(delegate).all(|&shard| shard < topology.catalog_shard())
         }
-        Operation::Link { edit: LinkEdit::Check { .. }, .. } => false,
+        Operation::Link { edit: LinkEdit::Check { .. } | LinkEdit::AddLimited { .. }, .. } => false,
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
-        Operation::Block(block) => is_valid_block(block, topology),
+        Operation::Block(block) => is_valid_block(block, topology) && !block.needs_isolation(topology),
+        Operation::Isolated(block) => is_valid_block(block, topology),
         Operation::Fenced { fence, write } => {
             let write = write.to_operation();
             fence.number <= MAX_NUMBER && write.takes_fence() && is_valid_operation(&write, topology)
@@ -119,7 +121,6 @@ fn is_valid_block(block: &Block, topology: &Topology) -> bool {
     block.0.len() <= block::MAX_WRITES
         && block.0.iter().map(BlockWrite::data_len).sum::<usize>() <= block::MAX_BYTES
         && block.0.iter().all(is_valid_write)
-        && block.has_conditions_on_one_shard(topology)
 }
 
 #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
@@ -130,7 +131,7 @@ fn is_valid_object_edit(id: Id, edit: &ObjectEdit) -> bool {
             ObjectEdit::PutWithTtl { kind, data, ttl, .. } => is_valid_object(kind, data) && is_ttl(*ttl),
             ObjectEdit::Update(data) => data.len() <= object::MAX_DATA,
             ObjectEdit::Merge(patch) => patch.len() <= MAX_PATCH,
-            ObjectEdit::Delete => true,
+            ObjectEdit::Delete | ObjectEdit::Check(_) => true,
         }
 }
 
@@ -146,7 +147,9 @@ fn is_valid_link_edit(id1: Id, kind: LinkType, id2: Id, edit: &LinkEdit) -> bool
     id1.max(id2) <= MAX_NUMBER
         && is_type(kind)
         && match edit {
-            LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
+            LinkEdit::Add { time, data }
+            | LinkEdit::AddIf { time, data, .. }
+            | LinkEdit::AddLimited { time, data, .. } => {
                 time.unwrap_or(0) <= MAX_NUMBER && data.len() <= Link::MAX_DATA
             }
             LinkEdit::AddWith { time, data, if_absent: _, keep } => {

@@ -3,6 +3,7 @@
 use liana_model::block::{self, Block, BlockWrite};
 use liana_model::cluster::Topology;
 use liana_model::command::{Digest, Operation};
+use liana_model::format::Format;
 use liana_model::once::{KeyHash, Once, secure_hash};
 use liana_model::token::Token;
 use liana_model::{Millis, ShardId};
@@ -30,12 +31,12 @@ pub enum InvalidBlock {
     /// The block has more reads than a connection with tickets may put in one.
     #[error("on a connection with tickets, a block reads at most 1,000 items")]
     TooManyItems,
-    /// No single shard could decide the block.
+    /// The block is isolated, and some node may still be of a release that has no such blocks.
     #[error(
-        "its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE, LINK.CHECK) must all name ids of one shard; see NEAR. \
-         A check of a link with an inverse goes only with such checks between the same two ids"
+        "it has ISOLATED, or conditions (IFVERSION, KEEPTYPE, OBJ.MERGE, LINK.CHECK) that no one shard can judge, \
+         which needs format 13; see liana upgrade finalize"
     )]
-    ConditionsOnTwoShards,
+    IsolationNotFinalised,
 }
 
 impl InvalidBlock {
@@ -57,6 +58,8 @@ pub struct BlockBuilder {
     /// The `SESSION` options, joined. Every reply of a block has the same token, which covers them all.
     session: Token,
     has_write_without_session: bool,
+    /// Some write has the option `ISOLATED`.
+    is_isolated: bool,
     priority: Option<Priority>,
     timeout: Option<Millis>,
 }
@@ -87,7 +90,18 @@ impl BlockBuilder {
 
     /// Adds a write. After an error, the block must be dropped.
     pub fn push(&mut self, request: WriteRequest) -> Result<(), InvalidBlock> {
-        let WriteRequest { operation, place, once, session, priority, timeout, fence, watch } = request;
+        let WriteRequest {
+            operation,
+            place,
+            once,
+            session,
+            priority,
+            timeout,
+            fence,
+            watch,
+            isolates,
+            is_exec: _,
+        } = request;
         let write = BlockWrite::new(operation)
             .filter(|_| fence.is_none() && watch.is_none())
             .ok_or(InvalidBlock::ForbiddenCommand)?;
@@ -99,6 +113,7 @@ impl BlockBuilder {
             Some(token) => self.session.merge(&token),
             None => self.has_write_without_session = true,
         }
+        self.is_isolated |= isolates;
         self.priority = self.priority.or(priority);
         self.timeout = self.timeout.or(timeout);
         if let Some(once) = once {
@@ -124,10 +139,11 @@ impl BlockBuilder {
             }
             block.0.push(queued.write);
         }
-        if !block.has_conditions_on_one_shard(topology) {
-            return Err(InvalidBlock::ConditionsOnTwoShards);
-        }
-        let operation = Operation::Block(block);
+        let operation = match self.is_isolated || block.needs_isolation(topology) {
+            false => Operation::Block(block),
+            true if topology.format() < Format::EXACT => return Err(InvalidBlock::IsolationNotFinalised),
+            true => Operation::Isolated(block),
+        };
         Ok(WriteRequest {
             operation,
             place: None,
@@ -137,6 +153,8 @@ impl BlockBuilder {
             timeout: self.timeout,
             fence: None,
             watch: None,
+            isolates: self.is_isolated,
+            is_exec: true,
         })
     }
 

@@ -80,6 +80,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("obj.put", 4, WRITE, 1),
     command("obj.update", 3, WRITE, 1),
     command("obj.merge", 3, WRITE, 1),
+    command("obj.check", 3, WRITE, 1),
     command("obj.del", 2, WRITE, 1),
     command("obj.purge", 2, WRITE, 1),
     command("link.add", 4, WRITE, 1),

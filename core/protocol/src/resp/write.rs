@@ -3,8 +3,9 @@
 use std::mem::take;
 
 use bytes::Bytes;
+use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
-use liana_model::command::{Fence, LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{Expected, Fence, LinkEdit, ObjectEdit, Operation};
 use liana_model::list::{Link, MAX_KEEP};
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
@@ -38,12 +39,31 @@ pub struct WriteRequest {
     pub fence: Option<Fence>,
     /// The argument of `WATCHED`.
     pub watch: Option<u64>,
+    /// The `ISOLATED` option.
+    pub isolates: bool,
+    /// The request is a whole `MULTI`, so its reply is an array of replies.
+    pub is_exec: bool,
 }
 
 impl WriteRequest {
     /// Whether the write means nothing outside a block.
     pub fn needs_block(&self) -> bool {
-        matches!(self.operation, Operation::Link { edit: LinkEdit::Check { .. }, .. })
+        matches!(
+            self.operation,
+            Operation::Link { edit: LinkEdit::Check { .. }, .. }
+                | Operation::Object { edit: ObjectEdit::Check(_), .. }
+        )
+    }
+
+    /// Must be called for a write outside `MULTI`. One with a `LIMIT` is made as an isolated block of one.
+    #[inline]
+    pub fn isolate_if_limited(&mut self) {
+        if let Operation::Link { id1, kind, id2, edit: ref edit @ LinkEdit::AddLimited { .. } } =
+            self.operation
+        {
+            self.operation =
+                Operation::Isolated(Block(vec![BlockWrite::Link { id1, kind, id2, edit: edit.clone() }]));
+        }
     }
 }
 
@@ -63,7 +83,9 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
             Operation::Add { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
         }
         b"OBJ.NEWID" => Operation::NewId,
-        b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
+        b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" | b"OBJ.CHECK" => {
+            object_write(name, arguments)?
+        }
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" | b"LINK.INCR" | b"LINK.CHECK" => {
             link_write(name, arguments)?
         }
@@ -117,9 +139,20 @@ fn object_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
             patch if json::is_json(&patch) => ObjectEdit::Merge(patch),
             _ => return Err(invalid(json::MergeError::Patch.to_string())),
         },
+        b"OBJ.CHECK" => ObjectEdit::Check(expected(arguments)?),
         _ => ObjectEdit::Delete,
     };
     Ok(Operation::Object { id, if_version: None, edit })
+}
+
+fn expected(arguments: &mut Arguments) -> Parsed<Expected> {
+    let word = arguments.word("EXISTS, ABSENT or VERSION")?;
+    match Keyword::new(word).as_bytes() {
+        b"EXISTS" => Ok(Expected::Exists),
+        b"ABSENT" => Ok(Expected::Version(0)),
+        b"VERSION" => arguments.number("the version").map(Expected::Version),
+        _ => Err(invalid(format!("expected EXISTS, ABSENT or VERSION, not {}", quoted(word)))),
+    }
 }
 
 fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
@@ -185,12 +218,13 @@ struct EditOptions {
     expected: Option<[u64; 2]>,
     if_absent: Option<()>,
     keep: Option<u64>,
+    limit: Option<u64>,
     ttl: Option<u64>,
 }
 
 impl EditOptions {
     fn apply(self, operation: &mut Operation) -> Parsed<()> {
-        let EditOptions { expected, if_absent, keep, ttl } = self;
+        let EditOptions { expected, if_absent, keep, limit, ttl } = self;
         match (ttl, &mut *operation) {
             (Some(0), _) => return Err(invalid("the TTL must be at least 1 ms")),
             (Some(ttl), Operation::Add { kind, data }) => {
@@ -212,11 +246,16 @@ impl EditOptions {
             && let LinkEdit::Add { time, data } = edit
         {
             let (time, if_absent) = (*time, if_absent.is_some());
-            match (expected, if_absent || keep.is_some()) {
-                (None, false) => {}
-                (None, true) => *edit = LinkEdit::AddWith { time, data: take(data), if_absent, keep },
-                (Some(expected), false) => *edit = LinkEdit::AddIf { time, data: take(data), expected },
-                (Some(_), true) => return Err(invalid("IFLINK goes with neither NX nor KEEP")),
+            match (expected, limit, if_absent || keep.is_some()) {
+                (None, None, false) => {}
+                (None, None, true) => *edit = LinkEdit::AddWith { time, data: take(data), if_absent, keep },
+                (None, Some(0), _) => return Err(invalid("LIMIT must be at least 1")),
+                (None, Some(_), _) if keep.is_some() => return Err(invalid("give one of LIMIT and KEEP")),
+                (None, Some(limit), _) => {
+                    *edit = LinkEdit::AddLimited { time, data: take(data), if_absent, limit }
+                }
+                (Some(expected), None, false) => *edit = LinkEdit::AddIf { time, data: take(data), expected },
+                (Some(_), ..) => return Err(invalid("IFLINK goes with none of NX, KEEP and LIMIT")),
             }
         }
         Ok(())
@@ -227,7 +266,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     let mut place = None;
     let mut key = None;
     let mut session = None;
-    let mut data_given = None;
+    let (mut data_given, mut isolates) = (None, None);
     let (mut priority, mut timeout) = (None, None);
     let (mut fence, mut watch) = (None, None);
     let mut edit_options = EditOptions::default();
@@ -237,6 +276,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"TIMEOUT", _) => set_once(&mut timeout, arguments.number("the timeout")?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
+            (b"ISOLATED", _) => set_once(&mut isolates, (), word)?,
             (b"WATCHED", _) => set_once(&mut watch, arguments.number("the watch")?, word)?,
             (b"FENCE", _) => set_once(&mut fence, admin::fence(arguments)?, word)?,
             (b"HOME" | b"NEAR", Operation::Add { .. } | Operation::NewId) if place.is_some() => {
@@ -248,7 +288,9 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"NEAR", Operation::Add { .. } | Operation::NewId) => {
                 place = Some(ObjectPlacement::Near(arguments.number("the id")?))
             }
-            (b"IFVERSION", Operation::Object { if_version, .. }) => {
+            (b"IFVERSION", Operation::Object { if_version, edit, .. })
+                if !matches!(edit, ObjectEdit::Check(_)) =>
+            {
                 set_once(if_version, arguments.number("the version")?, word)?;
             }
             (b"KEEPTYPE", Operation::Object { edit: ObjectEdit::Put { keep_type, .. }, .. })
@@ -274,6 +316,9 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
                 check_keep(*kind, links).map_err(invalid)?;
                 set_once(&mut edit_options.keep, links, word)?;
             }
+            (b"LIMIT", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
+                set_once(&mut edit_options.limit, arguments.number("the limit")?, word)?;
+            }
             (b"IFLINK", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
                 set_once(&mut edit_options.expected, link_digests(arguments)?, word)?;
             }
@@ -282,24 +327,36 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     }
     edit_options.apply(&mut operation)?;
     check_guards(&operation, fence.is_some(), watch.is_some())?;
-    let format = operation.access().format();
+    let format = operation.format();
     if format > arguments.topology.format() {
         return Err(invalid(format!("this write needs format {format}; see liana upgrade finalize")));
     }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
-    Ok(WriteRequest { operation, place, once, session, priority, timeout, fence, watch })
+    let isolates = isolates.is_some();
+    Ok(WriteRequest {
+        operation,
+        place,
+        once,
+        session,
+        priority,
+        timeout,
+        fence,
+        watch,
+        isolates,
+        is_exec: false,
+    })
 }
 
 /// Fails unless the write takes the options `FENCE` and `WATCHED`, if it has them.
 fn check_guards(operation: &Operation, is_fenced: bool, is_watched: bool) -> Parsed<()> {
     if is_fenced && !operation.takes_fence() {
         return Err(invalid(
-            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and TTL",
+            "FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP, LIMIT and TTL",
         ));
     }
     if is_watched && (is_fenced || !operation.takes_watch()) {
         return Err(invalid(
-            "WATCHED goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP and FENCE",
+            "WATCHED goes only with OBJ.PUT, OBJ.DEL, LINK.DEL or LINK.ADD, without IFLINK, NX, KEEP, LIMIT and FENCE",
         ));
     }
     Ok(())

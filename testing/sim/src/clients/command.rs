@@ -1,7 +1,7 @@
 //! The commands that clients can send, and their encoding in RESP.
 
 use liana_model::catalog::{LinkType, MAX_TYPES};
-use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{Expected, LinkEdit, ObjectEdit, Operation};
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key, Millis, TypeId, Version};
 use liana_protocol::resp::CommandBuilder;
@@ -160,7 +160,7 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         }
         Operation::NewId => words.data("OBJ.NEWID"),
         Operation::Place(_) => unreachable!("only a follower makes a placement"),
-        Operation::Block(_) => unreachable!("a block is several commands"),
+        Operation::Block(_) | Operation::Isolated(_) => unreachable!("a block is several commands"),
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
         Operation::AddWithTtl { kind, data, ttl } => {
             words.data("OBJ.ADD").data(kind).data(data).option("TTL", Some(ttl))
@@ -185,11 +185,18 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
             ObjectEdit::Update(data) => words.data("OBJ.UPDATE").word(id).data(data),
             ObjectEdit::Merge(patch) => words.data("OBJ.MERGE").word(id).data(patch),
             ObjectEdit::Delete => words.data("OBJ.DEL").word(id),
+            ObjectEdit::Check(Expected::Exists) => words.data("OBJ.CHECK").word(id).data("EXISTS"),
+            ObjectEdit::Check(Expected::Version(version)) => {
+                words.data("OBJ.CHECK").word(id).option("VERSION", Some(version))
+            }
         }
         .option("IFVERSION", *if_version),
         Operation::Link { id1, kind, id2, edit } => {
             let command = match edit {
-                LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::AddWith { .. } => "LINK.ADD",
+                LinkEdit::Add { .. }
+                | LinkEdit::AddIf { .. }
+                | LinkEdit::AddWith { .. }
+                | LinkEdit::AddLimited { .. } => "LINK.ADD",
                 LinkEdit::Increment(_) => "LINK.INCR",
                 LinkEdit::Check { .. } => "LINK.CHECK",
                 LinkEdit::Delete => "LINK.DEL",
@@ -201,6 +208,11 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
                 LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
                 LinkEdit::AddWith { time, data, if_absent, keep } => {
                     let words = words.option("TIME", *time).option("KEEP", *keep).data("DATA").data(data);
+                    if *if_absent { words.data("NX") } else { words }
+                }
+                LinkEdit::AddLimited { time, data, if_absent, limit } => {
+                    let words =
+                        words.option("TIME", *time).option("LIMIT", Some(limit)).data("DATA").data(data);
                     if *if_absent { words.data("NX") } else { words }
                 }
                 LinkEdit::Increment(delta) => words.data(delta.to_string()),

@@ -121,6 +121,7 @@ impl Model {
                 ObjectEdit::Put { .. } | ObjectEdit::PutWithTtl { .. } => *version = NEW,
                 ObjectEdit::Update(_) | ObjectEdit::Merge(_) if *version != 0 => *version = NEW,
                 ObjectEdit::Update(_) | ObjectEdit::Merge(_) | ObjectEdit::Delete => *version = 0,
+                ObjectEdit::Check(_) => unreachable!("the model has no isolated blocks"),
             }
         }
         true

@@ -39,6 +39,7 @@ impl Model {
         let only_look = || list_edits(link, None).map(|edit| ListEdit { applies: false, ..edit }).collect();
         let (result, edits): (u64, Vec<_>) = match *edit {
             LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
+            LinkEdit::AddLimited { .. } => unreachable!("the model has no isolated blocks"),
             LinkEdit::Add { time, .. } => ((!found).into(), set(added(time))),
             LinkEdit::AddWith { if_absent: true, .. } if found => (0, only_look()),
             LinkEdit::AddWith { time, keep, .. } => {

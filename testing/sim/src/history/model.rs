@@ -287,6 +287,7 @@ impl Model {
             }
             Operation::Purge(target) => Some(self.start_purge(shard, target)),
             Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
+            Operation::Isolated(_) => unreachable!("the model has no isolated blocks"),
             Operation::Block(_) => unreachable!("a block is executed write by write"),
             Operation::Watched { .. } | Operation::Fenced { .. } => unreachable!("only the tools use fences"),
             Operation::Define { name, .. } | Operation::DefineLost { name, .. } => {
@@ -339,6 +340,7 @@ impl Model {
             }
             ObjectEdit::Put { .. } | ObjectEdit::Delete => _ = self.deadlines.remove(&id),
             ObjectEdit::Update(_) | ObjectEdit::Merge(_) => {}
+            ObjectEdit::Check(_) => unreachable!("the model has no isolated blocks"),
         }
         let (result, value) = match (edit, old.value) {
             (ObjectEdit::Put { kind, data, .. } | ObjectEdit::PutWithTtl { kind, data, .. }, _) => {

@@ -168,9 +168,10 @@ fn data_added_by(operation: &Operation) -> Option<&Bytes> {
     static EMPTY: Bytes = Bytes::new();
     let Operation::Link { edit, .. } = operation else { return None };
     match edit {
-        LinkEdit::Add { data, .. } | LinkEdit::AddIf { data, .. } | LinkEdit::AddWith { data, .. } => {
-            Some(data)
-        }
+        LinkEdit::Add { data, .. }
+        | LinkEdit::AddIf { data, .. }
+        | LinkEdit::AddWith { data, .. }
+        | LinkEdit::AddLimited { data, .. } => Some(data),
         LinkEdit::Increment(_) => Some(&EMPTY),
         LinkEdit::Delete | LinkEdit::Retype(_) | LinkEdit::Check { .. } => None,
     }

@@ -250,13 +250,21 @@ impl<'h> Moment<'h> {
             BlockWrite::Link { edit: LinkEdit::AddWith { time, data, if_absent, keep }, .. } => {
                 (if if_absent { "linknx" } else { "link" }, time?, data.into(), keep)
             }
-            // A merge is a condition, so its own shard decides its block.
+            // A merge is made as an update, and a limit is taken off once it has been judged.
             BlockWrite::Object {
-                edit: ObjectEdit::Put { .. } | ObjectEdit::PutWithTtl { .. } | ObjectEdit::Merge(_),
+                edit:
+                    ObjectEdit::Put { .. }
+                    | ObjectEdit::PutWithTtl { .. }
+                    | ObjectEdit::Merge(_)
+                    | ObjectEdit::Check(_),
                 ..
             }
             | BlockWrite::Link {
-                edit: LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Check { .. },
+                edit:
+                    LinkEdit::Add { .. }
+                    | LinkEdit::AddIf { .. }
+                    | LinkEdit::AddLimited { .. }
+                    | LinkEdit::Check { .. },
                 ..
             }
             | BlockWrite::Add { .. }

@@ -57,6 +57,8 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         timeout: None,
         fence: None,
         watch: None,
+        isolates: false,
+        is_exec: false,
     });
     // Here each id has a shard of its own.
     let shard = match &request.operation {

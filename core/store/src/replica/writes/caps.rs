@@ -42,7 +42,9 @@ impl Replica {
         };
         match (command, command.as_write().map(|write| &write.operation)) {
             (Command::Delivery { writes, .. }, _) => writes.iter().flat_map(of_row).collect(),
-            (_, Some(Operation::Block(block))) => block.0.iter().filter_map(cap).collect(),
+            (_, Some(Operation::Block(block) | Operation::Isolated(block))) => {
+                block.0.iter().filter_map(cap).collect()
+            }
             _ => Vec::new(),
         }
     }

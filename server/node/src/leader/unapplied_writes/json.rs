@@ -6,7 +6,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use liana_model::block::BlockWrite;
 use liana_model::command::{
-    Command, LinkAssignment, LinkEdit, ObjectEdit, Operation, OutboxPayload, OutboxWrite,
+    Command, Expected, LinkAssignment, LinkEdit, ObjectEdit, Operation, OutboxPayload, OutboxWrite,
 };
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::UnappliedWrite;
@@ -89,7 +89,7 @@ fn of_operation(operation: Operation) -> Vec<Value> {
         Operation::DefineLost { name, inverse, number } => {
             json!({ "command": "LINK.DEFINE", "type": name, "inverse": inverse, "type_number": number })
         }
-        Operation::Block(block) => {
+        Operation::Block(block) | Operation::Isolated(block) => {
             return block.0.iter().map(BlockWrite::to_operation).flat_map(of_operation).collect();
         }
         Operation::Fenced { write, .. } | Operation::Watched { write, .. } => {
@@ -117,6 +117,10 @@ fn of_object_edit(id: Id, edit: ObjectEdit) -> Value {
         ObjectEdit::Update(data) => with_data(object("OBJ.UPDATE", id), &data),
         ObjectEdit::Merge(patch) => with_data(object("OBJ.MERGE", id), &patch),
         ObjectEdit::Delete => object("OBJ.DEL", id),
+        ObjectEdit::Check(Expected::Exists) => with(object("OBJ.CHECK", id), "exists", Some(true)),
+        ObjectEdit::Check(Expected::Version(version)) => {
+            with(object("OBJ.CHECK", id), "version", Some(version.to_string()))
+        }
     }
 }
 
@@ -130,6 +134,10 @@ fn of_link_edit(id1: Id, kind: TypeId, id2: Id, edit: LinkEdit) -> Value {
         LinkEdit::AddWith { time, data, if_absent, keep } => {
             let add = of_link_edit(id1, kind, id2, LinkEdit::Add { time, data });
             with(with(add, "if_absent", if_absent.then_some(true)), "keep", keep)
+        }
+        LinkEdit::AddLimited { time, data, if_absent, limit } => {
+            let add = of_link_edit(id1, kind, id2, LinkEdit::AddWith { time, data, if_absent, keep: None });
+            with(add, "limit", Some(limit.to_string()))
         }
         LinkEdit::Increment(delta) => {
             with(link("LINK.INCR", id1, kind, id2), "delta", Some(delta.to_string()))

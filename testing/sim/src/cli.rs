@@ -6,8 +6,9 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use liana_isolation::Mix;
 
-use crate::scenario::{Totals, simulate, simulate_damage, simulate_upkeep};
+use crate::scenario::{Totals, simulate, simulate_damage, simulate_isolation, simulate_upkeep};
 
 /// The options of `liana-sim`.
 #[derive(Debug, clap::Args)]
@@ -21,6 +22,9 @@ pub struct Args {
     /// Run only the trials of automatic repair, which otherwise follow one seed in 50
     #[arg(long, conflicts_with = "damage")]
     controller: bool,
+    /// Run only the contests of isolated blocks, which otherwise follow one seed in 5
+    #[arg(long, conflicts_with_all = ["damage", "controller"])]
+    isolation: bool,
     /// Print every message, command and fault
     #[arg(long)]
     trace: bool,
@@ -54,6 +58,8 @@ pub fn run(args: Args) -> Result<()> {
         " --damage"
     } else if args.controller {
         " --controller"
+    } else if args.isolation {
+        " --isolation"
     } else {
         ""
     };
@@ -79,6 +85,18 @@ fn run_seeds(args: &Args, progress: &Mutex<Progress>) {
         simulate_damage
     } else if args.controller {
         simulate_upkeep
+    } else if args.isolation {
+        |seed, trace| {
+            simulate_isolation(
+                seed,
+                trace,
+                match std::env::var("MIX").as_deref() {
+                    Ok("plain") => Mix::Plain,
+                    Ok("lie") => Mix::PlainJudgedAsIsolated,
+                    _ => Mix::Isolated,
+                },
+            )
+        }
     } else {
         simulate
     };

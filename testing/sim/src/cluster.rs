@@ -53,6 +53,12 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Turns the reference model off, which cannot follow isolated blocks. From now on a reply need only come in time, and the
+    /// replicas need only agree with each other.
+    pub fn stop_modelling(&mut self) {
+        self.model.is_off = true;
+    }
+
     /// Starts every node, bootstraps the shards, waits until the cluster is healthy, and defines the link
     /// types.
     pub fn boot(&mut self) -> Checked {
@@ -196,6 +202,13 @@ impl Cluster {
     /// carries that user's session token.
     pub fn send_write(&mut self, client: ClientId, write: WriteId, user: Option<User>) -> CommandId {
         self.clients.write(client, write, user, &mut self.world, &mut self.model)
+    }
+
+    /// Sends any command without waiting. Its reply is not checked, but is kept for [`Cluster::reply`].
+    pub fn send_words(&mut self, client: ClientId, words: &[impl AsRef<[u8]>]) -> CommandId {
+        let words: Vec<_> = words.iter().map(AsRef::as_ref).collect();
+        let command_id = self.clients.admin_command(client, &words, &mut self.world);
+        self.keep_reply(command_id)
     }
 
     /// Asks for the command's reply to be kept for [`Cluster::reply`]. Other replies are checked and dropped.

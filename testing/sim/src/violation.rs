@@ -42,6 +42,8 @@ pub enum Promise {
     Inverses,
     /// All of a block's writes take effect, or none does.
     Blocks,
+    /// Isolated blocks and single writes are strictly serializable, one of any that contend is decided, and no lock is left.
+    Isolation,
     /// A purge deletes every link that its lists had, and no link that is added after it.
     Purges,
     /// A connection's writes to one object or link take effect in the order in which they were sent.

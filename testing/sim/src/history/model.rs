@@ -52,6 +52,8 @@ pub(super) struct ShardCounters {
 pub struct Model {
     /// Every state of every item, in the present history of its shard.
     pub items: Items,
+    /// See [`Cluster::stop_modelling`](crate::Cluster::stop_modelling).
+    pub is_off: bool,
     /// The writes that clients have sent.
     pub registry: WriteRegistry,
     /// The shards for which the checks have changed, because they have lost data.
@@ -98,6 +100,7 @@ impl Model {
     pub fn new(topology: Arc<Topology>) -> Model {
         Model {
             items: Items::default(),
+            is_off: false,
             registry: WriteRegistry::default(),
             data_loss: DataLoss::default(),
             unrepaired: BTreeSet::new(),

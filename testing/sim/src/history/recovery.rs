@@ -72,6 +72,10 @@ impl ReplicaChecker {
         self.former.insert(ended, std::mem::replace(&mut self.logs[usize::from(shard)], log));
         model.former.insert(ended, model.items.split_off(|key| topology.shard_of(key.id) == shard));
 
+        if model.is_off {
+            model.data_loss.begin_history(shard);
+            return Ok(());
+        }
         let recovered = read_shard(&store.reader(), replica, model)?;
         if is_checkable {
             self.expected_copy(report, position, model).check(&recovered)?;

@@ -16,6 +16,9 @@ use super::model::Model;
 use crate::time::{EPOCH, Micros, YEAR};
 use crate::violation::{Checked, Promise, check, violated};
 
+/// While the model is off, an entry has this version until a replica is seen just after it.
+const UNKNOWN_VERSION: Version = 0;
+
 /// An entry of a true history: its term, the shard's version and nonce after it, and when it was first
 /// applied.
 #[derive(Clone, Copy, Default)]
@@ -28,7 +31,8 @@ pub(super) struct CommittedEntry {
 
 impl CommittedEntry {
     pub fn is_at(&self, position: &ShardPosition) -> bool {
-        (self.term, self.version, self.nonce) == (position.entry.term, position.version, position.nonce)
+        (self.term, self.nonce) == (position.entry.term, position.nonce)
+            && [position.version, UNKNOWN_VERSION].contains(&self.version)
     }
 }
 
@@ -183,17 +187,26 @@ impl ReplicaChecker {
                     Promise::OneWrongClock,
                     "entry {index} of shard {shard} has the time of the one clock that is a year ahead"
                 );
-                model.apply(shard, entry, now)?;
+                if !model.is_off {
+                    model.apply(shard, entry, now)?;
+                }
             }
             log.push(CommittedEntry {
                 term,
-                version: model.shards[usize::from(shard)].version,
+                version: if model.is_off {
+                    UNKNOWN_VERSION
+                } else {
+                    model.shards[usize::from(shard)].version
+                },
                 nonce,
                 at: now,
             });
         }
-        let truth = log[applied as usize];
         let version = replica.watermark().version;
+        let truth = &mut log[applied as usize];
+        if model.is_off && truth.version == UNKNOWN_VERSION {
+            truth.version = version;
+        }
         check!(
             term == truth.term,
             Promise::Saved,

@@ -17,17 +17,20 @@
 //! | `throttling` | A second run for some seeds, in which a fault strikes the pipeline of a throttled connection |
 //! | `absent_leader` | A second run for some seeds, in which leaders restart while another stays down |
 //! | `upkeep` | A second run for some seeds, in which the controller and a `rival` repair the cluster |
+//! | `isolation` | A second run for some seeds, in which the `contenders` send isolated blocks |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod absent_leader;
 mod bulk_load;
 mod commands;
+mod contenders;
 mod damage;
 mod disk_rollbacks;
 mod failover;
 mod faults;
 mod feed_traffic;
 mod growth;
+mod isolation;
 mod loader;
 mod operator;
 mod partition_after_faults;
@@ -50,6 +53,6 @@ mod upkeep;
 pub use damage::simulate_damage;
 pub use loader::{Loader, Round};
 pub use operator::{Operator, add_node};
-pub use run::{simulate, simulate_upkeep};
+pub use run::{simulate, simulate_isolation, simulate_upkeep};
 pub use stages::Stage;
 pub use totals::Totals;

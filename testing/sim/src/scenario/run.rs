@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use liana_isolation::Mix;
 use liana_model::cluster::{ClusterSpec, Role};
 use liana_model::format::Formats;
 
@@ -9,8 +10,8 @@ use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{
-    absent_leader, bulk_load, failover, growth, partition_after_faults, random_faults, reconfiguration,
-    setup, slow_machines, throttling, upgrade, upkeep,
+    absent_leader, bulk_load, failover, growth, isolation, partition_after_faults, random_faults,
+    reconfiguration, setup, slow_machines, throttling, upgrade, upkeep,
 };
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
@@ -60,6 +61,11 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
     Ok(totals)
 }
 
+/// Runs one seed of `liana-sim --isolation`, whose mix is [`Mix::Isolated`].
+pub fn simulate_isolation(seed: u64, trace: bool, mix: Mix) -> Checked<Totals> {
+    run_with_setup(seed, trace, isolation::setup, |scenario| isolation::run(mix, scenario))
+}
+
 /// Runs one seed of `liana-sim --controller`.
 pub fn simulate_upkeep(seed: u64, trace: bool) -> Checked<Totals> {
     let mut totals = run_with_setup(seed, trace, upkeep::setup, upkeep::run)?;
@@ -87,7 +93,7 @@ fn run_with_setup(
     seed: u64,
     trace: bool,
     draw: impl FnOnce(&mut Random) -> Setup,
-    trials: fn(&mut Scenario) -> Checked,
+    trials: impl FnOnce(&mut Scenario) -> Checked,
 ) -> Checked<Totals> {
     let mut random = Random::new(seed);
     let mut world = World::new(draw(&mut random), random.in_range(..));

@@ -6,6 +6,7 @@ use liana_model::command::Operation;
 use liana_model::{Key, NodeId, RegionId};
 
 use super::commands::CommandGenerator;
+use super::contenders::Contenders;
 use super::feed_traffic::FeedTraffic;
 use crate::clients::USERS;
 use crate::cluster::Cluster;
@@ -44,6 +45,8 @@ pub struct Traffic {
     pub retries_paused: bool,
     /// Whether new link types are defined now and then.
     pub defines_types: bool,
+    /// If there are any, they are the only clients.
+    pub contenders: Option<Contenders>,
 }
 
 impl Traffic {
@@ -66,6 +69,7 @@ impl Traffic {
             retryable: Vec::new(),
             retries_paused: false,
             defines_types: false,
+            contenders: None,
         }
     }
 
@@ -88,6 +92,9 @@ impl Traffic {
 
     /// Lets time pass, and sends each burst when it is due.
     pub fn run_for(&mut self, time: Micros, cluster: &mut Cluster) -> Checked {
+        if let Some(contenders) = &mut self.contenders {
+            return contenders.run_for(time, cluster);
+        }
         let end = cluster.world.now() + time;
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;

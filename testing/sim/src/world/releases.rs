@@ -22,6 +22,11 @@ impl World {
         Ok(())
     }
 
+    /// Gives this release to the machines that are added from now on.
+    pub fn set_default_release(&mut self, release: Formats) {
+        self.setup.leader.store.formats = release;
+    }
+
     /// Stops a leader whose last iteration met a format that it does not know. Call this after that iteration's checks.
     pub fn stop_if_outdated(&mut self, node: NodeId) {
         let machine = &mut self.machines[usize::from(node)];

@@ -31,6 +31,7 @@ mod handovers;
 mod hedging;
 mod hot_lists;
 mod idle;
+mod isolation_check;
 mod large_clusters;
 mod last_copies;
 mod loads;

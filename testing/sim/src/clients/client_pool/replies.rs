@@ -71,6 +71,7 @@ impl Clients {
         let mut rounds = Vec::new();
         let succeeded = match &sent.command {
             Command::Admin | Command::Queued => true,
+            _ if model.is_off => reply.code().is_none(),
             Command::Handshake => {
                 check!(reply.code().is_none(), Promise::Answers, "a handshake at {follower} got {reply:?}");
                 true

@@ -42,8 +42,7 @@ fn run_trials(scenario: &mut Scenario) -> Checked {
     }
     let majority_trials = if has_majority_damage { scenario.random.pick(&[1, 1, 1, 2]) } else { 0 };
     for _ in 0..majority_trials {
-        let aftermath = majority_damage::inject(scenario)?;
-        if !operator_recovery::recover_lost_shards(aftermath, scenario)? {
+        if !lose_and_recover(scenario)? {
             return Ok(());
         }
         scenario.run_without_faults()?;
@@ -53,4 +52,10 @@ fn run_trials(scenario: &mut Scenario) -> Checked {
         scenario.run_without_faults()?;
     }
     scenario.check_final_state()
+}
+
+/// Damages a majority of a shard's voters, and recovers what is lost. Returns false if the run cannot continue.
+pub(super) fn lose_and_recover(scenario: &mut Scenario) -> Checked<bool> {
+    let aftermath = majority_damage::inject(scenario)?;
+    operator_recovery::recover_lost_shards(aftermath, scenario)
 }

@@ -1,0 +1,224 @@
+//! Searches for a serial order, depth first, as Wing and Gong's test of linearizability does, and never from one state twice.
+//!
+//! The *urgent* unit is the one with the earliest answer among those that have no place yet. Only the units that were sent before
+//! that answer can come next. Two rules leave few of those to try:
+//!
+//! - A unit whose changes no rival would notice takes the first place at which it fits. A purge may not, since its reply does not
+//!   say which links it has found.
+//! - A step that has no key in common with the urgent unit, even by way of others, can as well come after it.
+//!
+//! An expiry, and each delete that a purge makes in the background, is a step of its own that no client has sent.
+
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use super::Written;
+use super::graph::{Feed, Graph, Keys};
+use super::units::{self, Told, Unit};
+use crate::history::{Change, History};
+use crate::write::{Item, Key, Write};
+
+/// The search gives up after this many states in a row that are no further than an earlier one. A history that has an order needs
+/// far fewer, but one that has none could otherwise take very long.
+const MAX_STATES_WITHOUT_PROGRESS: usize = 200_000;
+
+#[derive(Clone, Hash)]
+struct State {
+    graph: Graph,
+    /// The units that may come next.
+    open: Vec<usize>,
+    /// The units from this one on were sent after the urgent unit's answer.
+    first_closed: usize,
+}
+
+/// A state, and the step that has led to it.
+struct Step<'a> {
+    state: State,
+    transaction: Option<usize>,
+    changes: Vec<&'a Change>,
+}
+
+struct Search<'a> {
+    units: Vec<Unit<'a>>,
+    feed: Feed<'a>,
+    /// The versions that acknowledged writes have given. No other step can have made those changes.
+    claimed: HashSet<(Item, u64)>,
+}
+
+/// Returns what each transaction has written in the order that was found, or says where the longest order ends.
+pub fn find_order(history: &History) -> Result<Written, String> {
+    let units = units::of(history);
+    let search =
+        Search { claimed: units.iter().flat_map(Unit::claims).collect(), units, feed: Feed::of(history) };
+    let start = search.admit(State { graph: Graph::empty(), open: Vec::new(), first_closed: 0 });
+    let mut furthest = (0, start.clone());
+    let mut untried = vec![(0, Step { state: start, transaction: None, changes: Vec::new() })];
+    let mut path = Vec::new();
+    let (mut seen, mut seen_at_progress) = (HashSet::new(), 0);
+    while let Some((depth, Step { state, transaction, changes })) = untried.pop()
+        && seen.len() < seen_at_progress + MAX_STATES_WITHOUT_PROGRESS
+    {
+        let mut hasher = DefaultHasher::new();
+        state.hash(&mut hasher);
+        if !seen.insert(hasher.finish()) {
+            continue;
+        }
+        path.truncate(depth);
+        path.push((transaction, changes));
+        if search.is_finished(&state) {
+            let mut written = Written::new();
+            for (transaction, changes) in path.into_iter().filter_map(|(it, changes)| Some((it?, changes))) {
+                for change in changes {
+                    let version = written.entry((transaction, change.key.item())).or_default();
+                    *version = change.version.max(*version);
+                }
+            }
+            return Ok(written);
+        }
+        untried.extend(search.steps_from(&state).into_iter().rev().map(|step| (depth + 1, step)));
+        if depth > furthest.0 {
+            (furthest, seen_at_progress) = ((depth, state), seen.len());
+        }
+    }
+    Err(format!("after {} steps, {}", furthest.0, search.explain(&furthest.1)))
+}
+
+impl<'a> Search<'a> {
+    fn urgent(&self, state: &State) -> Option<&Unit<'a>> {
+        let open = state.open.iter().map(|&unit| &self.units[unit]);
+        open.filter(|unit| unit.told != Told::Nothing).min_by_key(|unit| unit.ended)
+    }
+
+    fn admit(&self, mut state: State) -> State {
+        while let Some(unit) = self.units.get(state.first_closed)
+            && self.urgent(&state).is_none_or(|urgent| unit.sent < urgent.ended)
+        {
+            state.open.push(state.first_closed);
+            state.first_closed += 1;
+        }
+        state
+    }
+
+    fn is_finished(&self, state: &State) -> bool {
+        self.urgent(state).is_none()
+            && self.feed.oldest_missing(&state.graph).is_none()
+            && state.graph.doomed == Keys::default()
+    }
+
+    /// The steps to try, the likeliest first.
+    fn steps_from(&self, state: &State) -> Vec<Step<'_>> {
+        let mut related = self.urgent(state).map_or(Keys::ALL, |urgent| urgent.keys);
+        let unsent: Vec<_> =
+            state.graph.doomed.iter().filter_map(|key| self.unsent_delete(state, key)).collect();
+        let expiries = unsent.iter().filter(|it| matches!(it, [Write::Purge { .. }])).map(|it| Keys::of(it));
+        let all: Vec<_> = state.open.iter().map(|&unit| self.units[unit].keys).chain(expiries).collect();
+        loop {
+            let before = related;
+            all.iter().filter(|keys| keys.meets(&before)).for_each(|keys| related.add(keys));
+            if related == before {
+                break;
+            }
+        }
+        let (mut steps, mut purges) = (Vec::new(), Vec::new());
+        // A purge does not care whether a doomed link has gone.
+        let mut minded = if self.urgent(state).is_some() { Keys::default() } else { Keys::ALL };
+        for &number in state.open.iter().filter(|&&unit| self.units[unit].keys.meets(&related)) {
+            let unit = &self.units[number];
+            let is_purge = unit.writes[0].is_purge();
+            match self.take(state, number) {
+                Ok(step) if is_purge => purges.push(step),
+                Ok(step) if unit.told == Told::Nothing && step.changes.is_empty() => {}
+                Ok(step) if unit.told != Told::Nothing && self.can_go_first(state, number, &step) => {
+                    return vec![step];
+                }
+                Ok(step) => steps.push(step),
+                Err(_) => {}
+            }
+            if !is_purge {
+                minded.add(&unit.keys);
+            }
+        }
+        for writes in &unsent {
+            let (keys, steps) =
+                if writes[0].is_purge() { (&related, &mut purges) } else { (&minded, &mut steps) };
+            if Keys::of(writes).meets(keys) {
+                steps.extend(self.make(state, writes, Told::Nothing));
+            }
+        }
+        // Versions are near the times of their commits.
+        steps.sort_by_key(|step| step.changes.first().map_or(0, |change| change.version));
+        // If a purge is too late, that shows at once. If it is too early, that shows only when a link that it has missed is gone.
+        steps.extend(purges);
+        steps
+    }
+
+    /// Whether nothing that could come before the unit would notice its changes. A rival that must change one of the same keys
+    /// cannot come before it, since the feed has the unit's change next.
+    fn can_go_first(&self, state: &State, unit: usize, step: &Step) -> bool {
+        let mut changed = Keys::default();
+        step.changes.iter().for_each(|change| changed.set(change.key, true));
+        // What `KEEP` deletes depends on the whole list.
+        let has_cap =
+            self.units[unit].writes.iter().any(|write| matches!(write, Write::Add { keep: Some(_), .. }));
+        let at_stake = if has_cap { self.units[unit].keys } else { changed };
+        let later = (state.first_closed..self.units.len())
+            .take_while(|&it| self.units[it].sent < self.units[unit].ended);
+        let mut rivals =
+            state.open.iter().copied().chain(later).filter(|&it| it != unit).map(|it| &self.units[it]);
+        rivals.all(|rival| rival.surely_changed.meets(&changed) || !rival.keys.meets(&at_stake))
+            && !at_stake
+                .iter()
+                .any(|key| matches!(key, Key::Link(link) if state.graph.doomed.has(Key::Object(link.0))))
+    }
+
+    /// The expiry, or the purge's delete, that the doomed key's next change could be.
+    fn unsent_delete(&self, state: &State, key: Key) -> Option<[Write; 1]> {
+        self.feed.next(&state.graph, key).filter(|next| next.value.is_none())?;
+        match key {
+            Key::Object(id) => Some([Write::Purge { id }]),
+            Key::Link(link) => link.sides().all(|side| link <= side).then_some([Write::Unlink { link }]),
+        }
+    }
+
+    fn take(&self, state: &State, unit: usize) -> Result<Step<'_>, String> {
+        let Unit { transaction, writes, told, .. } = self.units[unit];
+        let mut step = self.make(state, writes, told)?;
+        step.state.open.retain(|&other| other != unit);
+        Ok(Step { state: self.admit(step.state), transaction: Some(transaction), ..step })
+    }
+
+    fn make(&self, state: &State, writes: &[Write], told: Told) -> Result<Step<'_>, String> {
+        let (graph, changes) = match (state.graph.run(&self.feed, writes), told) {
+            (Err(_), Told::Conflict) => (state.graph.clone(), Vec::new()),
+            (Err(_), _) => return Err("a condition would fail".into()),
+            (Ok(_), Told::Conflict) => return Err("no condition would fail".into()),
+            (Ok(draft), Told::Acknowledged(acks)) => draft.commit(writes, Some(acks))?,
+            (Ok(draft), Told::Nothing) => draft.commit(writes, None)?,
+        };
+        if told == Told::Nothing
+            && changes.iter().any(|it| self.claimed.contains(&(it.key.item(), it.version)))
+        {
+            return Err("another has made that change".into());
+        }
+        let state = State { graph, open: state.open.clone(), first_closed: state.first_closed };
+        Ok(Step { state, transaction: None, changes })
+    }
+
+    fn explain(&self, state: &State) -> String {
+        let mut text = match (self.urgent(state), self.feed.oldest_missing(&state.graph)) {
+            (Some(urgent), _) => format!("transaction {} has no place", urgent.transaction),
+            (None, Some(change)) => format!("nothing has made {change:?}"),
+            (None, None) => {
+                format!("{:?} should have been deleted", Vec::from_iter(state.graph.doomed.iter()))
+            }
+        };
+        for &unit in &state.open {
+            let Unit { transaction, writes, told, sent, ended, .. } = self.units[unit];
+            let reason = self.take(state, unit).err().unwrap_or("it fits".into());
+            text += &format!(
+                "\n  {transaction}, from {sent} to {ended}, is {writes:?} and got {told:?}: {reason}"
+            );
+        }
+        text
+    }
+}

@@ -1,0 +1,94 @@
+//! Turns a history's transactions into the steps of a serial order.
+
+use std::collections::HashSet;
+
+use super::graph::Keys;
+use crate::history::{Ack, History, Outcome};
+use crate::write::{Item, Write};
+
+/// What takes one place in the order: an isolated block, a single write, or one write of a plain block.
+#[derive(Clone, Copy)]
+pub struct Unit<'a> {
+    pub transaction: usize,
+    pub writes: &'a [Write],
+    pub told: Told<'a>,
+    /// When the transaction was first sent. A retry may join an earlier attempt, so that is the earliest time for any of them.
+    pub sent: u64,
+    /// When the client was told, or the greatest number if it never was.
+    pub ended: u64,
+    /// All that the writes can read or change.
+    pub keys: Keys,
+    /// What the unit changes wherever its place is.
+    pub surely_changed: Keys,
+}
+
+/// What the client knows of a unit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Told<'a> {
+    Acknowledged(&'a [Ack]),
+    Conflict,
+    /// The order may have the unit or not.
+    Nothing,
+}
+
+/// The units, in the order of their sending.
+pub fn of(history: &History) -> Vec<Unit<'_>> {
+    let in_feed: HashSet<_> =
+        history.changes.iter().filter_map(|it| Some(&it.value.as_ref()?.data)).collect();
+    let has_left_no_trace = |write: &Write| match write {
+        Write::Put { data, .. } | Write::Add { data, if_absent: false, .. } => !in_feed.contains(data),
+        _ => false,
+    };
+    let mut units = Vec::new();
+    for (number, transaction) in history.transactions.iter().enumerate() {
+        let sent = transaction.attempts[0].sent;
+        let unit = |writes, told, ended| Unit {
+            transaction: number,
+            writes,
+            told,
+            sent,
+            ended,
+            keys: Keys::of(writes),
+            surely_changed: surely_changed(writes, told),
+        };
+        let writes = &transaction.writes[..];
+        let conflicts = transaction.attempts.iter().filter(|attempt| attempt.outcome == Outcome::Conflict);
+        units.extend(conflicts.map(|attempt| unit(writes, Told::Conflict, attempt.ended)));
+        let length = if transaction.is_isolated { writes.len() } else { 1 };
+        if let Some((ended, acks)) = transaction.first_ack() {
+            let parts = writes.chunks(length).zip(acks.chunks(length));
+            units.extend(parts.map(|(writes, acks)| unit(writes, Told::Acknowledged(acks), ended)));
+        } else if transaction.is_in_doubt() && !writes.iter().any(has_left_no_trace) {
+            units.extend(writes.chunks(length).map(|writes| unit(writes, Told::Nothing, u64::MAX)));
+        }
+    }
+    units
+}
+
+impl Unit<'_> {
+    /// The versions that the unit's replies show it to have given.
+    pub fn claims(&self) -> impl Iterator<Item = (Item, u64)> {
+        let acks = if let Told::Acknowledged(acks) = self.told { acks } else { &[] };
+        let changing = self.writes.iter().zip(acks).filter(|(write, ack)| changes_its_key(write, Some(ack)));
+        changing.filter_map(|(write, ack)| Some((write.key()?.item(), ack.version)))
+    }
+}
+
+fn surely_changed(writes: &[Write], told: Told) -> Keys {
+    let mut keys = Keys::default();
+    for (place, write) in writes.iter().enumerate() {
+        let ack = if let Told::Acknowledged(acks) = told { Some(&acks[place]) } else { None };
+        if told != Told::Conflict && changes_its_key(write, ack) {
+            keys.add_named_by(write);
+        }
+    }
+    keys
+}
+
+fn changes_its_key(write: &Write, ack: Option<&Ack>) -> bool {
+    match write {
+        Write::CheckObject { .. } | Write::CheckVersion { .. } | Write::CheckLink { .. } => false,
+        Write::Put { .. } | Write::Add { if_absent: false, .. } | Write::Increment { .. } => true,
+        _ => ack.is_some_and(|ack| ack.result == 1),
+    }
+}

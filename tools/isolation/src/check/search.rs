@@ -183,7 +183,8 @@ impl<'a> Search<'a> {
     fn take(&self, state: &State, unit: usize) -> Result<Step<'_>, String> {
         let Unit { transaction, writes, told, .. } = self.units[unit];
         let mut step = self.make(state, writes, told)?;
-        step.state.open.retain(|&other| other != unit);
+        // Nothing shows when a purge in doubt was made, so it may have several places.
+        step.state.open.retain(|&other| other != unit || told == Told::Nothing && writes[0].is_purge());
         Ok(Step { state: self.admit(step.state), transaction: Some(transaction), ..step })
     }
 

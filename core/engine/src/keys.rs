@@ -20,6 +20,7 @@
 //!               shard copy ClusterConfig "w" name                a fence's number
 //!               shard copy ClusterConfig "x" deadline id         the size of an object that expires
 //!               shard copy ClusterConfig "y"                     the latest bulk load
+//!               shard copy ClusterConfig "z" kind hash           a record of an isolated block, or a parked write
 //!               shard copy OutboxCursor  source
 //!               shard copy Outbox        destination sequence    an inverse write
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
@@ -298,6 +299,17 @@ impl CopyPrefix {
     /// One object's row in the index.
     pub fn expiry(self, Expiry { deadline, id }: Expiry) -> RawKey {
         self.table_key(Table::ClusterConfig, &[b"x", &deadline.to_be_bytes(), &id.to_be_bytes()])
+    }
+}
+
+/// The records of [isolated blocks](liana_model::isolation).
+impl CopyPrefix {
+    pub fn isolation_records(self, kind: u8) -> Range<RawKey> {
+        with_prefix(self.table_key(Table::ClusterConfig, &[b"z", &[kind]]))
+    }
+
+    pub fn isolation_record(self, kind: u8, hash: u128) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"z", &[kind], &hash.to_be_bytes()])
     }
 }
 

@@ -19,16 +19,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::block::BlockReceipt;
-use liana_model::command::{Outcome, Receipt};
+use liana_model::command::Outcome;
 use liana_model::pipeline::Rejection;
 use liana_model::{Map, Millis, Now, ShardId};
 use liana_store::{CommandResult, PendingBlock};
 use smallvec::SmallVec;
 
 use crate::block_progress::{BlockProgress, CollectionId, PartId};
+use crate::deferred::Deferred;
 use crate::forwarding::Router;
 use crate::outbox::{OutboxSender, Row, Waiter};
-use crate::recipient::Recipient;
+use crate::recipient::{Interest, Recipient};
 use crate::timeouts::{OUTBOX_REPLY_EXPIRY, RESULT_OVERDUE};
 
 /// The blocks and parts of one worker whose replies are not complete.
@@ -61,7 +62,7 @@ struct Collection {
     part: Option<PartId>,
     receipt: BlockReceipt,
     /// See [`PendingBlock::reply`].
-    reply: Option<Receipt>,
+    reply: Option<Outcome>,
     /// The parts that this shard has sent, each with its participant and its sequence number.
     parts: Vec<(ShardId, u64)>,
     /// How many receipts of writes and of parts have yet to come.
@@ -87,7 +88,7 @@ impl BlockCollector {
         &mut self,
         new: NewCollection,
         since: Millis,
-        outbox: &mut OutboxSender,
+        (outbox, deferred): (&mut OutboxSender, &mut Deferred),
         router: &mut Router,
         now: Now,
     ) {
@@ -120,9 +121,20 @@ impl BlockCollector {
                     outbox.hold_reply(shard, Waiter::Block(id, index), inverse, since)
                 }
                 CommandResult::Final(outcome) => self.note(BlockProgress::Write(id, index, outcome), router),
+                CommandResult::Deferred(ticket) => {
+                    deferred.wait(shard, ticket, Waiter::Block(id, index), now)
+                }
                 other => unreachable!("a single write cannot have the result {other:?}"),
             }
         }
+    }
+
+    /// What the recipients of a collection need of the rows that its parked writes make.
+    pub fn interest_of(&self, id: CollectionId, router: &Router) -> Interest {
+        self.collections
+            .get(&id)
+            .map(|collection| router.interest_of(&collection.recipients))
+            .unwrap_or_default()
     }
 
     /// Whether a reply still waits for that row of an outbox.
@@ -227,7 +239,7 @@ impl BlockCollector {
             (Some(sequence), End::Complete) => Outcome::PartApplied { sequence, receipt: Some(receipt) },
             (Some(sequence), End::Rejected(rejection)) => Outcome::PartRejected { sequence, rejection },
             (Some(sequence), End::Unknown) => Outcome::PartApplied { sequence, receipt: None },
-            (None, End::Complete) => reply.map_or(Outcome::BlockDone(receipt), Outcome::Done),
+            (None, End::Complete) => reply.unwrap_or(Outcome::BlockDone(receipt)),
             (None, End::Rejected(rejection)) => rejection.into(),
             (None, End::Unknown) => Outcome::Unknown,
         };

@@ -6,15 +6,17 @@ use liana_engine::{CopyPrefix, Result};
 use liana_model::change::Change;
 use liana_model::cluster::{Members, Topology};
 use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
+use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::lanes::Lane;
-use liana_model::pipeline::Handling;
+use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
 use super::cut::Cut;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
 use super::feed_state::FeedWriter;
+use super::isolation::Isolation;
 use super::load::LoadState;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
@@ -34,6 +36,7 @@ pub(super) struct Applier<'a> {
     pub earliest_deadline: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
     pub purges: &'a mut Purges,
+    pub isolation: &'a mut Isolation,
     pub cut: &'a mut Cut,
     pub load: &'a mut LoadState,
     pub topology: &'a Topology,
@@ -65,14 +68,8 @@ impl Applier<'_> {
             return Ok(Outcome::Refused(Refusal::Loading).into());
         }
         match command {
-            Command::Write(write) => {
-                let destinations = self.destinations_of(&write.operation, Handling::Own);
-                self.with_padding(destinations, |applier| applier.write(write))
-            }
-            Command::Pipelined(write, pipelining) => {
-                let destinations = self.destinations_of(&write.operation, pipelining.handling);
-                self.with_padding(destinations, |applier| applier.write_in_turn(write, pipelining))
-            }
+            Command::Write(write) => self.write_or_park(write, None),
+            Command::Pipelined(write, pipelining) => self.write_or_park(write, Some(pipelining)),
             Command::OutboxWrites { from, confirmed, first, writes } => {
                 self.receive_outbox_writes(from, confirmed, first, writes, None)
             }
@@ -99,9 +96,20 @@ impl Applier<'_> {
             Command::Barrier => Ok(self.receipt(0, 0).into()),
             Command::TrimOutbox { to, through } => {
                 self.trim_outbox(to, through);
+                self.isolation.note_outbox_trimmed();
                 Ok(self.receipt(0, 0).into())
             }
         }
+    }
+
+    /// Executes a follower's write that meets no lock.
+    pub fn execute_write(&mut self, write: Write, pipelining: Option<Pipelining>) -> Result<CommandResult> {
+        let destinations =
+            self.destinations_of(&write.operation, pipelining.map_or(Handling::Own, |it| it.handling));
+        self.with_padding(destinations, |applier| match pipelining {
+            Some(pipelining) => applier.write_in_turn(write, pipelining),
+            None => applier.write(write),
+        })
     }
 
     pub fn write(&mut self, write: Write) -> Result<CommandResult> {
@@ -144,7 +152,11 @@ impl Applier<'_> {
         }
         match operation {
             Operation::Block(block) => self.decide_block(block, once),
-            Operation::Isolated(_) => Ok(Outcome::Refused(Refusal::Locked).into()),
+            // Only a faulty primary logs this.
+            Operation::Isolated(_) if self.applied.format < Format::EXACT => {
+                Ok(Outcome::Refused(Refusal::Overloaded).into())
+            }
+            Operation::Isolated(block) => self.open_block(block, once),
             Operation::Place(placement) => Ok(self.place(placement, once)?.into()),
             single => self.write_single(single, inverse_shard, once),
         }

@@ -5,25 +5,26 @@
 
 use liana_engine::Result;
 use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
-use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
+use liana_model::command::{Digest, InverseWrite, OutboxPayload, Outcome, Refusal};
 use liana_model::feed_row::Mark;
 use liana_model::format::Format;
+use liana_model::isolation::Step;
 use liana_model::{Id, ShardId};
 
 use super::applier::Applier;
-use super::conditions::{Verdict, ids_with_conditions};
+use super::conditions::{Checked, ids_with_conditions};
 use super::entry::{CommandResult, PendingBlock};
 
 impl Applier<'_> {
     /// Executes a block on its own coordinator.
     pub fn decide_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
-        fail::fail_point!("delegate-ignored", |_| self.decide(block.clone(), once, once));
+        fail::fail_point!("delegate-ignored", |_| self.decide_plain(block.clone(), once, once));
         if let Some(digest) = once
             && let Some(delegate) = self.renew_delegation(digest)?
         {
             return Ok(Outcome::Delegated(delegate).into());
         }
-        self.decide(block, once, once)
+        self.decide_plain(block, once, once)
     }
 
     pub fn decide_delegated_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
@@ -33,15 +34,46 @@ impl Applier<'_> {
         {
             return Ok(Outcome::Placed(shards).into());
         }
-        self.decide(block, once, key)
+        self.decide_plain(block, once, key)
+    }
+
+    fn decide_plain(
+        &mut self,
+        block: Block,
+        once: Option<Digest>,
+        key: Option<Digest>,
+    ) -> Result<CommandResult> {
+        if !self.is_well_formed(&block) || block.needs_isolation(self.topology) {
+            return Ok(Outcome::Invalid("the block is malformed".into()).into());
+        }
+        self.decide(block, (once, key), None)
+    }
+
+    /// Executes an isolated block that [takes one step](Block::takes_one_step).
+    pub fn decide_in_one_step(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        let other_end = block.0[0].shards(self.topology).1;
+        let result = self.decide(block, (once, once), other_end)?;
+        let (CommandResult::Final(refusal @ Outcome::CheckFailed(_)), Some(to)) = (&result, other_end) else {
+            return Ok(result);
+        };
+        fail::fail_point!("isolation-refusal-awaits-no-inverse", |_| Ok(refusal.clone().into()));
+        // The check may have seen a write whose inverse is on its way, and which a later limit must count.
+        let drain = self.add_to_outbox(to, InverseWrite::default(), self.receipt(0, 0));
+        Ok(CommandResult::AwaitsBlock(PendingBlock {
+            writes: vec![(0, drain)],
+            parts: Vec::new(),
+            reply: Some(refusal.clone()),
+        }))
     }
 
     /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox. The
-    /// decision is remembered under `key`.
-    fn decide(&mut self, block: Block, once: Option<Digest>, key: Option<Digest>) -> Result<CommandResult> {
-        if !self.is_well_formed(&block) {
-            return Ok(Outcome::Invalid("the block is malformed".into()).into());
-        }
+    /// decision is remembered under `key`. If the block is an isolated one of one pair, its inverses go to `other_end` together.
+    fn decide(
+        &mut self,
+        block: Block,
+        (once, key): (Option<Digest>, Option<Digest>),
+        other_end: Option<ShardId>,
+    ) -> Result<CommandResult> {
         let is_local = block.shards(self.topology) == [self.prefix.shard];
         if !is_local && !self.admit_multi_shard_write() {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
@@ -62,10 +94,13 @@ impl Applier<'_> {
             }
             let avoid = self.ids_with_conditions(&own_writes);
             let checked = match self.check_conditions(own_writes)? {
-                Verdict::Accepted(writes) => writes,
-                Verdict::Refused(outcome) => return Ok(outcome.into()),
+                Checked::Accepted(writes) => writes,
+                Checked::Refused(outcome) => return Ok(outcome.into()),
             };
             self.begin_block();
+            if let Some(to) = other_end.filter(|_| checked.len() > 1) {
+                self.push_to_outbox(to, OutboxPayload::Step(Box::new(Step::Pair { rows: checked.len() })));
+            }
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
             }
@@ -123,10 +158,9 @@ impl Applier<'_> {
     }
 
     /// A follower sends no other kind of block, but a shard must survive whatever a peer puts in its log.
-    fn is_well_formed(&self, block: &Block) -> bool {
+    pub fn is_well_formed(&self, block: &Block) -> bool {
         (1..=block::MAX_WRITES).contains(&block.0.len())
             && block.0.iter().all(|write| self.holds_ids(write.shards(self.topology).0))
-            && !block.needs_isolation(self.topology)
     }
 
     pub fn holds_ids(&self, shard: ShardId) -> bool {
@@ -140,8 +174,19 @@ impl Applier<'_> {
         once: Option<Digest>,
         avoid: &[Id],
     ) -> Result<CommandResult> {
-        let write = write.map(BlockWrite::without_limit);
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
+        self.make_block_write(write, inverse_shard, once, avoid)
+    }
+
+    /// A link's other side goes to `inverse_shard` through the outbox, or else is left to the caller.
+    pub fn make_block_write(
+        &mut self,
+        write: Option<BlockWrite>,
+        inverse_shard: Option<ShardId>,
+        once: Option<Digest>,
+        avoid: &[Id],
+    ) -> Result<CommandResult> {
+        let write = write.map(BlockWrite::without_limit);
         write.iter().for_each(|write| self.begin_block_write(write));
         let result = match write {
             None => self.receipt(0, 0).into(),

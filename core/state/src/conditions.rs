@@ -23,7 +23,7 @@ use super::applier::Applier;
 use super::objects::merged;
 
 /// The result of checking the coordinator's writes.
-pub enum Verdict {
+pub enum Checked {
     /// The writes, with each merge replaced by an update. Up to format 11, `None` stands for a merge that finds nothing.
     Accepted(Vec<(WriteIndex, Option<BlockWrite>)>),
     /// The block must change nothing, and this is its outcome.
@@ -40,12 +40,12 @@ struct ScratchObject {
 }
 
 impl Applier<'_> {
-    pub fn check_conditions(&mut self, writes: Vec<(WriteIndex, BlockWrite)>) -> Result<Verdict> {
+    pub fn check_conditions(&mut self, writes: Vec<(WriteIndex, BlockWrite)>) -> Result<Checked> {
         if *self.cost > MAX_COST && writes.iter().any(|(_, write)| write.is_merge()) {
-            return Ok(Verdict::Refused(Outcome::Refused(Refusal::Costly)));
+            return Ok(Checked::Refused(Outcome::Refused(Refusal::Costly)));
         }
         if let Some(index) = self.first_failed_check(&writes)? {
-            return Ok(Verdict::Refused(Outcome::CheckFailed(index)));
+            return Ok(Checked::Refused(Outcome::CheckFailed(index)));
         }
         let conditional_ids = BTreeSet::from_iter(ids_with_conditions(&writes));
         let mut objects = Map::default();
@@ -56,11 +56,11 @@ impl Applier<'_> {
                 BlockWrite::Object { id, if_version, edit } if conditional_ids.contains(&id) => {
                     let mut object = self.scratch_copy(id, &edit, objects.remove(&id))?;
                     if matches!(edit, ObjectEdit::Check(expected) if !object.is_as(expected)) {
-                        return Ok(Verdict::Refused(Outcome::CheckFailed(index)));
+                        return Ok(Checked::Refused(Outcome::CheckFailed(index)));
                     }
                     let edit = match self.check_edit(&mut object, if_version, edit, &mut merged_bytes) {
                         Ok(edit) => edit,
-                        Err(outcome) => return Ok(Verdict::Refused(outcome)),
+                        Err(outcome) => return Ok(Checked::Refused(outcome)),
                     };
                     objects.insert(id, object);
                     // A merge that finds nothing must leave its mark, as a delete of the absent object does.
@@ -85,7 +85,7 @@ impl Applier<'_> {
             };
             accepted.push((index, write));
         }
-        Ok(Verdict::Accepted(accepted))
+        Ok(Checked::Accepted(accepted))
     }
 
     /// Tries the edit, and counts a merge as the larger of its input and its output. It has parsed its input even if it

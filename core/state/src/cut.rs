@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_engine::Result;
 use liana_model::block::{BlockPart, BlockWrite};
-use liana_model::command::{AdminCommand, Command, InverseWrite, LinkEdit, ObjectEdit, Operation, Outcome};
+use liana_model::command::{
+    AdminCommand, Command, LinkAssignment, LinkEdit, ObjectEdit, Operation, Outcome, Refusal,
+};
 use liana_model::cut::{CutMarker, LateWrite};
 use liana_model::history::HistoryId;
 use liana_model::scan::ReadViewId;
@@ -104,8 +106,11 @@ impl Applier<'_> {
         }
     }
 
-    /// Executes [`AdminCommand::ReadCut`].
+    /// Executes [`AdminCommand::ReadCut`]. The follower sends it again while a late write is parked.
     pub fn read_cut(&self, view: ReadViewId, page: u64) -> Result<Outcome> {
+        if self.parked_parts().any(|(_, is_late)| is_late) {
+            return Ok(Outcome::Refused(Refusal::Overloaded));
+        }
         let writes = match self.recording().filter(|recording| recording.view == view) {
             Some(recording) => match page.cmp(&recording.full_pages) {
                 Ordering::Less => self.rows.load(self.prefix.late_writes(page))?,
@@ -127,9 +132,19 @@ impl Applier<'_> {
         self.cut.recording.is_some() && (marker.number < self.cut.number || sequence <= marker.issued)
     }
 
-    pub fn late_inverse(&self, inverse: &InverseWrite) -> Vec<LateWrite> {
+    pub fn cut_number(&self) -> u64 {
+        self.cut.number
+    }
+
+    /// Whether the present cut includes a block that was decided when its decider's latest cut had this number.
+    pub fn is_before_cut(&self, number: u64) -> bool {
+        fail::fail_point!("isolation-commit-is-never-late", |_| false);
+        self.cut.recording.is_some() && number < self.cut.number
+    }
+
+    pub fn late_inverse(&self, assignments: &[LinkAssignment]) -> Vec<LateWrite> {
         let is_purged = |id| self.recording().is_some_and(|recording| recording.purged.contains(&id));
-        let assignments = inverse.assignments.iter().filter(|assignment| is_purged(assignment.list.id));
+        let assignments = assignments.iter().filter(|assignment| is_purged(assignment.list.id));
         assignments.map(|assignment| LateWrite::Inverse(assignment.list, assignment.id2)).collect()
     }
 
@@ -150,7 +165,7 @@ impl Applier<'_> {
     /// Fills in what the shard has chosen for the write. Returns `None` if the write has given no item a value, unless it
     /// is a delete: the view may still have what that has not found.
     #[deny(clippy::wildcard_enum_match_arm)]
-    fn as_made(&self, write: BlockWrite, result: u64) -> Option<BlockWrite> {
+    pub fn as_made(&self, write: BlockWrite, result: u64) -> Option<BlockWrite> {
         match write {
             BlockWrite::Add { kind, data, .. } => {
                 let edit = ObjectEdit::Put { kind, data, keep_type: false };

@@ -6,6 +6,7 @@ use liana_model::cluster::Members;
 use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome, Receipt, Write};
 use liana_model::feed::FeedRetention;
 use liana_model::format::{Format, Formats};
+use liana_model::isolation::Ticket;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -69,17 +70,37 @@ pub enum CommandResult {
     /// A delivery has applied parts of blocks, or relayed writes. Its outcome can be sent at once. Each part, which is named by its
     /// sequence number, gets a further outcome once its inverse writes are applied.
     AppliedParts(Outcome, Vec<(u64, PendingBlock)>),
+    /// The command is parked behind a lock, or is an isolated block. This entry or a later one [resumes](Resumed) it.
+    Deferred(Ticket),
+}
+
+/// What an entry has done for [isolated blocks](liana_model::isolation), besides its commands' results.
+#[derive(Debug, Default)]
+pub struct Sequels {
+    /// In the order in which they have made their rows of the outbox, which follow those of the entry's commands.
+    pub resumed: Vec<Resumed>,
+    /// The destination and the sequence number of each step that it has put in the outbox.
+    pub steps: Vec<(ShardId, u64)>,
+}
+
+/// The result of a command that was deferred.
+#[derive(Debug)]
+pub struct Resumed {
+    pub ticket: Ticket,
+    pub result: CommandResult,
+    /// The shard has only [relayed](liana_model::pipeline) the write.
+    pub is_relayed: bool,
 }
 
 /// What one shard has done for a block, as its coordinator or as a participant.
 #[derive(Debug, Default)]
 pub struct PendingBlock {
-    /// The result of each write that this shard orders. It is final, or awaits an inverse write.
+    /// The result of each write that this shard orders. It is final or deferred, or awaits an inverse write.
     pub writes: Vec<(WriteIndex, CommandResult)>,
     /// The parts that the coordinator has put in its outbox, each with its destination and its sequence number.
     pub parts: Vec<(ShardId, u64)>,
-    /// A command that is no block may also wait for several shards. It is answered with this.
-    pub reply: Option<Receipt>,
+    /// A command that is no block, or a refusal, may also wait for other shards. It is answered with this.
+    pub reply: Option<Outcome>,
 }
 
 /// An inverse write that has entered the outbox, and the reply that waits for it.

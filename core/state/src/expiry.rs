@@ -191,7 +191,21 @@ impl Applier<'_> {
         Ok(())
     }
 
+    /// Makes an expiry that has waited for a lock. The block may have put the object again.
+    pub fn expire_if_due(&mut self, id: Id) -> Result<()> {
+        let age = self.applied.watermark.age;
+        match self.deadline_of(id)?.filter(|&deadline| deadline < age) {
+            Some(deadline) if expiry::is_overdue(deadline, age) || self.admit_multi_shard_write() => {
+                self.purge_expired(id)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn purge_expired(&mut self, id: Id) -> Result<()> {
+        if self.parks_expiry(id) {
+            return Ok(());
+        }
         self.edit_object_unconditionally(id, ObjectEdit::Delete)?;
         self.add_purge(PurgeTarget { id, kind: None }, 0, true);
         Ok(())

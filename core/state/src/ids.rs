@@ -25,7 +25,10 @@ impl Applier<'_> {
             let id =
                 self.ids.upcoming(self.applied.last_id, self.topology).next().expect("the ids never end");
             self.applied.last_id = id;
-            if !avoid.contains(&id) && self.rows.get(self.prefix.item(Key::object(id)))?.is_none() {
+            if !avoid.contains(&id)
+                && !self.is_id_claimed(id)
+                && self.rows.get(self.prefix.item(Key::object(id)))?.is_none()
+            {
                 return Ok(id);
             }
             // The jump varies with the version, which follows the clock, so a client cannot take every id on which it

@@ -11,6 +11,7 @@
 //! - [`outbox`]: carries a link's inverse, or a block's part, to another shard. [`moves`] keeps a retype's inverse small.
 //!   [`outbox_padding`] keeps its numbers the same whatever a command finds.
 //! - [`blocks`], [`conditions`]: several writes that take effect together.
+//! - [`isolation`]: the locks and the two-phase commit of isolated blocks.
 //! - [`pipeline`]: keeps a connection's writes in order, and relays those that follow a block.
 //! - [`purges`]: deletes whole lists in the background.
 //! - [`cut`]: makes a backup's read views consistent. A [`pause`] holds blocks and purges back.
@@ -41,6 +42,7 @@ mod feed_marks;
 mod feed_state;
 mod fences;
 mod ids;
+mod isolation;
 pub mod large_entries;
 mod link_checks;
 mod link_watches;
@@ -92,8 +94,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::age::AgeRecord;
 use self::applier::Applier;
-pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
+pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse, Resumed, Sequels};
 use self::feed_state::{FeedCounters, FeedWriter};
+use self::isolation::Isolation;
 use self::load::LoadState;
 pub use self::load::{BuiltStep, LoadStep};
 pub use self::new_history::NewHistory;
@@ -212,6 +215,7 @@ pub struct StateMachine {
     /// On the catalog's shard, the last history in which every shard has reported its highest type.
     types_reserved_in: HistoryId,
     purges: Purges,
+    isolation: Isolation,
     cut: cut::Cut,
     load: LoadState,
     /// The result of the next entry's step, if that has been built ahead of it.
@@ -241,6 +245,7 @@ impl StateMachine {
             watches_until: load(engine, &prefix.watches_until())?.unwrap_or(0),
             types_reserved_in: type_numbers::read_reserved_in(engine, prefix, topology)?,
             purges: Purges::read(engine, prefix)?,
+            isolation: Isolation::read(engine, prefix, topology)?,
             cut: load(engine, &prefix.cut())?.unwrap_or_default(),
             load: load(engine, &prefix.load())?.unwrap_or_default(),
             load_after_step: None,
@@ -342,6 +347,7 @@ impl StateMachine {
         self.applied.index = position.index;
         self.applied.term = position.term;
         self.last_entry_cost = 0;
+        self.take_sequels();
         let mut results = Vec::new();
         if let Some(mut payload) = payload {
             if self.applied.format < Format::EXACT {
@@ -367,12 +373,19 @@ impl StateMachine {
                 applier.prepared_digest = digests.next().flatten();
                 results.push(applier.execute(command)?);
             }
+            applier.prepared_digest = None;
+            applier.serve_queue(clocks_before.1)?;
             applier.end_feed_entries();
         }
         // This row is in the same batch as the data, so that a crash keeps both or neither.
         self.save_applied_state(batch);
         self.lookahead.advance();
         Ok(results)
+    }
+
+    /// What the last entry has done after its commands.
+    pub fn take_sequels(&mut self) -> Sequels {
+        std::mem::take(&mut self.isolation.sequels)
     }
 
     fn save_applied_state(&mut self, batch: &mut WriteBatch) {
@@ -423,6 +436,7 @@ impl StateMachine {
             watches_until: &mut self.watches_until,
             types_reserved_in: &mut self.types_reserved_in,
             purges: &mut self.purges,
+            isolation: &mut self.isolation,
             cut: &mut self.cut,
             load: &mut self.load,
             topology,

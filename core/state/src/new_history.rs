@@ -86,6 +86,7 @@ impl StateMachine {
         let highest_number = new.highest_cursor.max(applied.last_sequence);
         applied.outbox_start = outbox_start(applied.watermark.version, highest_number);
         self.renumber_outboxes(batch)?;
+        self.give_up_undecided_blocks(false, batch);
         self.restart_feed(format, batch);
         self.forget_earliest_deadline(batch);
         if self.prefix.shard == topology.catalog_shard() {

@@ -5,10 +5,11 @@
 //! its whole period.
 
 use liana_engine::{Result, decode};
-use liana_model::block::MAX_WRITES;
+use liana_model::block::{BlockReceipt, MAX_WRITES};
 use liana_model::command::{Digest, Operation, Outcome, Refusal};
 use liana_model::once::{Once, Placement, strong_digest};
 use liana_model::{Millis, ShardId, Version};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::applier::Applier;
@@ -29,6 +30,8 @@ const EMPTY_ATTEMPT: &[u8] = &[0, 0];
 
 /// A block's row has this result if the block is delegated, and then has the delegate in place of a version.
 const DELEGATED: u64 = 1;
+/// The row of an isolated block that has held locks has this result, and is followed by the block's receipt.
+const HAS_RECEIPT: u64 = 2;
 
 impl Applier<'_> {
     /// The digest under which the write's key is filed. A first attempt from before the upgrade has the follower's own.
@@ -67,7 +70,7 @@ impl Applier<'_> {
         if self.applied.has_old_rules() {
             return Ok(Outcome::Refused(Refusal::Overloaded));
         }
-        let is_known = self.find_once_key(digest)?.is_some();
+        let is_known = self.isolation.is_open(digest) || self.find_once_key(digest)?.is_some();
         if let Some(delegate) = delegate.filter(|_| !is_known) {
             self.save_once_key(once, DELEGATED, delegate.into());
             return Ok(Outcome::Delegated(delegate));
@@ -102,6 +105,25 @@ impl Applier<'_> {
     }
 
     pub fn find_once_key(&self, digest: Digest) -> Result<Option<FirstAttempt>> {
+        self.load_once_row(digest)
+    }
+
+    pub fn find_block_receipt(&self, digest: Digest) -> Result<Option<BlockReceipt>> {
+        if self.find_once_key(digest)?.is_none_or(|first| first.result != HAS_RECEIPT) {
+            return Ok(None);
+        }
+        Ok(self.load_once_row::<(FirstAttempt, BlockReceipt)>(digest)?.map(|(_, receipt)| receipt))
+    }
+
+    /// Does nothing for a block that has no key.
+    pub fn save_block_receipt(&mut self, once: Option<Digest>, receipt: &BlockReceipt) {
+        if let Some(digest) = once {
+            let row = (FirstAttempt { result: HAS_RECEIPT, version: 0 }, receipt);
+            self.rows.save(self.prefix.once(period_of(self.applied.watermark.age), &digest), &row);
+        }
+    }
+
+    fn load_once_row<T: DeserializeOwned>(&self, digest: Digest) -> Result<Option<T>> {
         for period in periods_remembered(self.applied.watermark.age) {
             if let Some(first) = self.rows.load(self.prefix.once(period, &digest))? {
                 return Ok(Some(first));

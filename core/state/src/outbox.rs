@@ -49,16 +49,20 @@
 use std::collections::BTreeMap;
 
 use liana_engine::Result;
+use liana_model::block::BlockPart;
 use liana_model::command::{
-    Delivered, InverseWrite, Lineage, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest,
+    Delivered, InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, Outcome, Receipt,
+    VersionRequest,
 };
+use liana_model::cut::LateWrite;
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
+use liana_model::isolation::Step;
 use liana_model::{ShardId, Version};
 
 use super::StateMachine;
 use super::applier::Applier;
-use super::entry::{CommandResult, PendingInverse};
+use super::entry::{CommandResult, PendingBlock, PendingInverse};
 use super::once::FirstAttempt;
 use super::outbox_backlog::OutboxBacklog;
 use super::outbox_cursor::OutboxCursor;
@@ -178,9 +182,10 @@ impl Applier<'_> {
                     for assignment in inverse.assignments.iter().filter(|it| it.value.is_some()) {
                         self.expire_if_overdue(assignment.list.id)?;
                     }
+                    self.note_peaks(inverse)?;
                     self.mark_inverse(from, inverse, &mut has_marked);
                     if is_late {
-                        late.extend(self.late_inverse(inverse));
+                        late.extend(self.late_inverse(&inverse.assignments));
                     }
                 }
                 match write.payload {
@@ -202,13 +207,16 @@ impl Applier<'_> {
                         self.rows.write_feed_ahead()?;
                     }
                     OutboxPayload::Relayed(write) => {
-                        parts.push((cursor.received, self.apply_relayed(*write)?))
-                    }
-                    OutboxPayload::BlockPart(part) if is_late => {
-                        parts.push((cursor.received, self.apply_late_part(part, &mut late)?))
+                        parts.push((cursor.received, self.apply_or_park_relayed(*write)?))
                     }
                     OutboxPayload::BlockPart(part) => {
-                        parts.push((cursor.received, self.apply_block_part(part)?))
+                        parts.push((cursor.received, self.receive_part(part, is_late.then_some(&mut late))?))
+                    }
+                    OutboxPayload::Step(step) => {
+                        if let Step::Commit { version, .. } = *step {
+                            cursor.source_version = cursor.source_version.max(version);
+                        }
+                        self.take_step(from, *step, &mut late)?;
                     }
                 }
             }
@@ -219,6 +227,21 @@ impl Applier<'_> {
         }
         let outcome = self.confirmation(&cursor, versions, needs_data);
         Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
+    }
+
+    /// `late` is given if a backup's cut includes the part's block.
+    fn receive_part(
+        &mut self,
+        mut part: BlockPart,
+        late: Option<&mut Vec<LateWrite>>,
+    ) -> Result<PendingBlock> {
+        let parked = self.park_locked_writes(&mut part, late.is_some())?;
+        let mut pending = match late {
+            Some(late) => self.apply_late_part(part, late)?,
+            None => self.apply_block_part(part)?,
+        };
+        pending.writes.extend(parked);
+        Ok(pending)
     }
 
     fn confirmation(
@@ -245,12 +268,7 @@ impl Applier<'_> {
     /// asks for one. It does when the list that the client named is on this shard, because the client's reply carries
     /// that list's version. The version also says whether a link was [found](VersionRequest::FOUND) here.
     pub fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
-        let version = self.next_version();
-        let mut has_removed = false;
-        for assignment in write.assignments {
-            let is_add = assignment.value.is_some();
-            has_removed |= self.set_or_remove_link(assignment, version)? && !is_add;
-        }
+        let (has_removed, version) = self.assign_links(write.assignments)?;
         let result = u64::from(has_removed && !self.applied.has_old_rules());
         let answer = |FirstAttempt { result, version }| version | (result.min(1) * VersionRequest::FOUND);
         let (once, version) = match write.version_request {
@@ -265,5 +283,19 @@ impl Applier<'_> {
         };
         self.save_once_key(once, result, version);
         Ok(Some(answer(FirstAttempt { result, version })))
+    }
+
+    /// Makes the other side of one write. Returns whether that has removed a link, and its version.
+    pub fn assign_links(
+        &mut self,
+        assignments: impl IntoIterator<Item = LinkAssignment>,
+    ) -> Result<(bool, Version)> {
+        let version = self.next_version();
+        let mut has_removed = false;
+        for assignment in assignments {
+            let is_add = assignment.value.is_some();
+            has_removed |= self.set_or_remove_link(assignment, version)? && !is_add;
+        }
+        Ok((has_removed, version))
     }
 }

@@ -36,7 +36,8 @@ impl Applier<'_> {
         let destinations: Vec<_> = self.backlogs.keys().copied().collect();
         let drains =
             destinations.into_iter().map(|to| (0, self.add_to_outbox(to, InverseWrite::default(), receipt)));
-        let pending = PendingBlock { writes: drains.collect(), parts: Vec::new(), reply: Some(receipt) };
+        let pending =
+            PendingBlock { writes: drains.collect(), parts: Vec::new(), reply: Some(Outcome::Done(receipt)) };
         if pending.writes.is_empty() { receipt.into() } else { CommandResult::AwaitsBlock(pending) }
     }
 

@@ -144,7 +144,8 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Deletes the link if it is older than the purge. Returns true if it has had to ask another shard to do so.
+    /// Deletes the link if it is older than the purge. Returns true if another pass must look at it, because another shard
+    /// has been asked to delete it, or it is locked.
     fn purge_link(&mut self, link @ (id1, kind, id2): LinkId, purge: Version) -> Result<bool> {
         *self.cost += COST_PER_LINK;
         let version = self.link_version(Key::list(id1, kind.id), id2)?;
@@ -154,6 +155,9 @@ impl Applier<'_> {
         }
         let (ordering_shard, inverse_shard) = self.topology.shards_for_link(id1, kind, id2);
         if ordering_shard == self.prefix.shard {
+            if self.is_link_locked(link) {
+                return Ok(true);
+            }
             self.delete_both_sides(link, inverse_shard)?;
             return Ok(false);
         }
@@ -180,6 +184,10 @@ impl Applier<'_> {
         };
         let Some(inverse @ 1..) = kind.inverse else { return Ok(()) };
         if ordering_shard != self.prefix.shard || !self.is_local(id2) || kind.id == 0 {
+            return Ok(());
+        }
+        // The sender's next pass asks again.
+        if self.is_link_locked((id1, kind, id2)) {
             return Ok(());
         }
         let version = self.link_version(Key::list(id2, inverse), id1)?;

@@ -58,6 +58,7 @@ impl StateMachine {
                 ListRepair { prefix, list, batch }.run(version)?;
             }
             self.drop_old_backlogs(rows, batch)?;
+            self.give_up_undecided_blocks(true, batch);
         }
         for range in rows.skipped_in(Space::Graph, &prefix.all()) {
             batch.clear(Space::Graph, range);

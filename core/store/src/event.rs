@@ -3,6 +3,7 @@
 use liana_model::change::Change;
 use liana_model::command::{Command, Outcome};
 use liana_model::history::ShardPosition;
+use liana_model::isolation::Ticket;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::scan::ReadViewId;
 use liana_model::{NodeId, ShardId, Watermark};
@@ -52,6 +53,11 @@ pub enum CommandKind {
     Relayed,
     /// Rows of another shard's outbox.
     Delivery(AppliedDelivery),
+    #[expect(missing_docs, reason = "the variant's comment says it")]
+    /// An earlier command whose result was deferred, and that was either `Relayed` or `Other`. The leader knows who waits for it.
+    Resumed { ticket: Ticket, is_relayed: bool },
+    /// No command, but the entry's steps of isolated blocks. They are the parts of its result.
+    Steps,
     /// Any other command, or one that was never applied.
     Other,
 }

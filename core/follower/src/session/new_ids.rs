@@ -51,6 +51,8 @@ impl NewIds {
         let is_first_keyed = matches!(self.homes.first(), Some(Some(_)));
         match operation {
             Operation::Block(block) if is_first_keyed && block.0[0].is_new_id() => Placing::DirectByNewId,
+            // A placement could turn a block of one shard into one that takes locks.
+            Operation::Isolated(_) if self.homes.iter().any(Option::is_some) => Placing::DirectByNewId,
             _ => Placing::Direct,
         }
     }

@@ -2,6 +2,7 @@
 
 use liana_model::change::Change;
 use liana_model::command::Outcome;
+use liana_model::isolation::Ticket;
 use liana_model::{Key, Now, ShardId};
 use liana_store::{Applied, AppliedDelivery, Asker, CommandKind, CommandResult, Event, ReplyAddress};
 
@@ -46,6 +47,7 @@ impl Leader {
                 self.outbox.abandon(shard, &mut self.router);
                 self.inquiries.note_new_copy();
                 self.blocks.abandon(shard, &mut self.router);
+                self.deferred.abandon(shard, &mut self.router);
                 self.stop_serving(shard);
             }
             Event::Lost { shard } => self.stop_serving(shard),
@@ -68,40 +70,17 @@ impl Leader {
 
     fn reply_or_hold(&mut self, shard: ShardId, command: Applied, now: Now) {
         let Applied { asker, kind, result } = command;
-        let since = now.steady;
         let recipient = asker.map(|asker| match asker {
             Asker::Proposer(reply_to) => Recipient::Proposer(reply_to),
             Asker::Follower { origin, request } => Recipient::Follower { origin, request },
         });
-        let (outcome, parts) = match result {
-            CommandResult::Final(outcome) => (outcome, Vec::new()),
-            CommandResult::AppliedParts(outcome, parts) => (outcome, parts),
-            CommandResult::AwaitsInverse(inverse) => {
-                let interest = self.router.interest_of(recipient.as_slice());
-                self.outbox.note_row(
-                    (shard, inverse.to),
-                    inverse.sequence,
-                    Row::Inverse,
-                    interest,
-                    &self.router,
-                    now,
-                );
-                if let Some(recipient) = recipient {
-                    self.outbox.hold_reply(shard, Waiter::Recipient(recipient), inverse, since);
-                }
-                return;
+        let (outcome, parts) = match (kind, result) {
+            (CommandKind::Resumed { ticket, is_relayed }, result) => {
+                return self.take_deferred_result(shard, ticket, is_relayed, result, now);
             }
-            CommandResult::AwaitsBlock(block) => {
-                let row = if matches!(kind, CommandKind::Relayed) { Row::Relayed } else { Row::Part };
-                let block = NewCollection {
-                    shard,
-                    recipients: recipient.into_iter().collect(),
-                    part: None,
-                    block,
-                    row,
-                };
-                return self.blocks.begin(block, since, &mut self.outbox, &mut self.router, now);
-            }
+            (_, CommandResult::Final(outcome)) => (outcome, Vec::new()),
+            (_, CommandResult::AppliedParts(outcome, parts)) => (outcome, parts),
+            (_, result) => return self.hold(shard, recipient.map(Waiter::Recipient), kind, result, now),
         };
         let watchers = match (kind, &outcome, asker) {
             (CommandKind::Delivery(delivery), Outcome::Delivered(delivered), _) => {
@@ -128,7 +107,92 @@ impl Leader {
                 block,
                 row: Row::Part,
             };
-            self.blocks.begin(part, since, &mut self.outbox, &mut self.router, now);
+            self.blocks.begin(
+                part,
+                now.steady,
+                (&mut self.outbox, &mut self.deferred),
+                &mut self.router,
+                now,
+            );
+        }
+    }
+
+    fn take_deferred_result(
+        &mut self,
+        shard: ShardId,
+        ticket: Ticket,
+        is_relayed: bool,
+        result: CommandResult,
+        now: Now,
+    ) {
+        let mut waiters = self.deferred.take(shard, ticket).into_iter().map(|(waiter, _)| waiter);
+        let CommandResult::Final(outcome) = result else {
+            let kind = if is_relayed { CommandKind::Relayed } else { CommandKind::Other };
+            return self.hold(shard, waiters.next(), kind, result, now);
+        };
+        for waiter in waiters {
+            match waiter {
+                Waiter::Recipient(recipient) => self.answer(shard, recipient, outcome.clone()),
+                Waiter::Block(..) => waiter.answer(shard, outcome.clone(), &mut self.router),
+            }
+        }
+    }
+
+    /// Tells the outbox of the rows of a result that is not final, and holds its reply.
+    fn hold(
+        &mut self,
+        shard: ShardId,
+        waiter: Option<Waiter>,
+        kind: CommandKind,
+        result: CommandResult,
+        now: Now,
+    ) {
+        let recipient = if let Some(Waiter::Recipient(recipient)) = waiter { Some(recipient) } else { None };
+        match result {
+            CommandResult::Deferred(ticket) => {
+                waiter.into_iter().for_each(|it| self.deferred.wait(shard, ticket, it, now))
+            }
+            CommandResult::AwaitsInverse(inverse) => {
+                let interest = match waiter {
+                    Some(Waiter::Block(id, _)) => self.blocks.interest_of(id, &self.router),
+                    _ => self.router.interest_of(recipient.as_slice()),
+                };
+                self.outbox.note_row(
+                    (shard, inverse.to),
+                    inverse.sequence,
+                    Row::Inverse,
+                    interest,
+                    &self.router,
+                    now,
+                );
+                if let Some(waiter) = waiter {
+                    self.outbox.hold_reply(shard, waiter, inverse, now.steady);
+                }
+            }
+            CommandResult::AwaitsBlock(block) => {
+                let row = match kind {
+                    CommandKind::Relayed => Row::Relayed,
+                    CommandKind::Steps => Row::Step,
+                    _ => Row::Part,
+                };
+                let block = NewCollection {
+                    shard,
+                    recipients: recipient.into_iter().collect(),
+                    part: None,
+                    block,
+                    row,
+                };
+                self.blocks.begin(
+                    block,
+                    now.steady,
+                    (&mut self.outbox, &mut self.deferred),
+                    &mut self.router,
+                    now,
+                );
+            }
+            CommandResult::Final(_) | CommandResult::AppliedParts(..) => {
+                unreachable!("the caller answers these")
+            }
         }
     }
 

@@ -16,6 +16,7 @@ pub use super::outbox::{
 };
 pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal, Report, ReportedOutcome};
 use crate::expiry::Expiry;
+use crate::format::Format;
 use crate::pipeline::Pipelining;
 use crate::purge::PurgeStep;
 use crate::{Millis, ShardId, TypeId};
@@ -108,6 +109,18 @@ impl Command {
             | Command::ExpiredUpTo(_)
             | Command::ReserveTypes(_) => header,
         }
+    }
+
+    /// The first format that has the command's write, or all the rows that it delivers.
+    #[inline]
+    pub fn format(&self) -> Format {
+        let of_row = |row: &OutboxWrite| {
+            if matches!(row.payload, OutboxPayload::Step(_)) { Format::EXACT } else { Format::FIRST }
+        };
+        if let Command::Delivery { writes, .. } = self {
+            return writes.iter().map(of_row).fold(Format::FIRST, Format::max);
+        }
+        self.as_write().map_or(Format::FIRST, |write| write.operation.format())
     }
 
     /// Whether the command can change anything that a client or an operator has written.

@@ -182,7 +182,8 @@ pub enum AdminCommand {
     /// Changes nothing. The result is the id of the shard's [history](crate::history), which a recovery changes.
     History,
     /// Is answered once all that the outbox holds has been delivered. The result is the entry's [time](crate::origin), so every
-    /// block that the shard decided before then has been made on all of its shards. It is new in format 11.
+    /// block that the shard decided before then has reached all of its shards. One of those may have [parked](crate::isolation) a
+    /// write of it, and then answers with a time just before the block's. It is new in format 11.
     Settle,
 }
 

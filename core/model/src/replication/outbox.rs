@@ -11,6 +11,7 @@ use super::outcome::Receipt;
 use crate::block::BlockPart;
 use crate::cut::CutMarker;
 use crate::history::ShardPosition;
+use crate::isolation::Step;
 use crate::origin::Origin;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
@@ -92,6 +93,8 @@ pub enum OutboxPayload {
     },
     /// As `Inverse`, for a [repair](crate::command::LinkEdit::is_repair).
     Repair(InverseWrite),
+    /// A message of an [isolated block's](crate::isolation) commit. It is new in format 13.
+    Step(Box<Step>),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -154,7 +157,7 @@ impl VersionRequest {
 }
 
 impl OutboxPayload {
-    /// Whether the destination's changes count as decided by the source.
+    /// Whether the destination's changes count as decided by the source, or at least as decided no earlier.
     pub fn has_origin(&self) -> bool {
         !matches!(self, Self::Inverse(_) | Self::Relayed(_) | Self::Move { .. } | Self::Repair(_))
     }
@@ -176,7 +179,19 @@ impl OutboxWrite {
             OutboxPayload::Move { inverse, .. } => Cost { retypes: 1, ..Cost::of_bytes(inverse.size()) },
             OutboxPayload::Relayed(write) => write.operation.access().cost(),
             OutboxPayload::PurgeDelete(_) => Cost::of_write(0),
+            OutboxPayload::Step(step) => step.cost(),
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.access().cost).sum(),
+        }
+    }
+
+    /// How many of the next rows must be in the same delivery as this one.
+    pub fn rows_that_follow(&self) -> usize {
+        if let OutboxPayload::Step(step) = &self.payload
+            && let Step::Pair { rows } = **step
+        {
+            rows
+        } else {
+            0
         }
     }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::operation::WriteIndex;
 use crate::cut::LateWrite;
+use crate::format::Format;
 use crate::history::ShardPosition;
 use crate::{NodeId, ShardId, TypeId, Version};
 
@@ -193,7 +194,7 @@ pub enum Refusal {
     Locked,
 }
 
-/// The outcomes which say that a relayed write has changed nothing.
+/// The outcomes which say that a relayed write, or an isolated block, has changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants are those of `Outcome`")]
 pub enum Rejection {
@@ -202,6 +203,18 @@ pub enum Rejection {
     Invalid(String),
     Refused(Refusal),
     Placed(Vec<ShardId>),
+    CheckFailed(WriteIndex),
+}
+
+impl Outcome {
+    /// The first format that has the outcome, if that is later than the oldest in which nodes serve.
+    pub fn format(&self) -> Format {
+        let is_locked = |rejection: &Rejection| *rejection == Rejection::Refused(Refusal::Locked);
+        let is_new = matches!(self, Outcome::Refused(Refusal::Locked))
+            || matches!(self, Outcome::PartRejected { rejection, .. } if is_locked(rejection))
+            || matches!(self, Outcome::Reported(it) if matches!(&it.outcome, ReportedOutcome::PartRejected(_, it) if is_locked(it)));
+        if is_new { Format::EXACT } else { Format::FIRST }
+    }
 }
 
 impl BareMove {
@@ -230,6 +243,15 @@ impl BlockReceipt {
         }
     }
 
+    /// Adds what one shard knows of an isolated block's replies. A link's result and version may come from two shards.
+    pub fn complete_with(&mut self, mut part: BlockReceipt) {
+        for (index, (result, version)) in &mut part.replies {
+            let known = self.replies.get(index).copied().unwrap_or_default();
+            (*result, *version) = (known.0.max(*result), known.1.max(*version));
+        }
+        self.merge(part);
+    }
+
     fn cover(&mut self, shard: ShardId, watermark: Version) {
         let known = self.watermarks.entry(shard).or_default();
         *known = watermark.max(*known);
@@ -245,8 +267,7 @@ impl Rejection {
             Outcome::Invalid(reason) => Some(Rejection::Invalid(reason)),
             Outcome::Refused(refusal) => Some(Rejection::Refused(refusal)),
             Outcome::Placed(shards) => Some(Rejection::Placed(shards)),
-            // A block with a condition is never relayed.
-            Outcome::CheckFailed(_) => None,
+            Outcome::CheckFailed(index) => Some(Rejection::CheckFailed(index)),
             Outcome::Done(_)
             | Outcome::Unknown
             | Outcome::OutboxApplied { .. }
@@ -272,6 +293,7 @@ impl From<Rejection> for Outcome {
             Rejection::Invalid(reason) => Outcome::Invalid(reason),
             Rejection::Refused(refusal) => Outcome::Refused(refusal),
             Rejection::Placed(shards) => Outcome::Placed(shards),
+            Rejection::CheckFailed(index) => Outcome::CheckFailed(index),
         }
     }
 }

@@ -134,7 +134,8 @@ impl Topology {
         };
         let longest =
             operation.access().writes().filter_map(|write| write.target.shards(self)).map(remainder).max();
-        time + longest.unwrap_or(0)
+        // The locks are taken along the way that a plain block's writes go, and the commit goes it again.
+        time + longest.unwrap_or(0) * if operation.takes_locks(self) { 2 } else { 1 }
     }
 
     /// A round trip to the shard's primary, and one from there to a majority of its voters.

@@ -460,6 +460,13 @@ impl Message {
                 first_format_of(queries)
             }
             Message::ClosedQuery { hedge, .. } => first_format_of(&hedge.queries),
+            Message::Propose(proposal) => proposal.command.format().max(Format::STRICT),
+            Message::Outcome { outcome, .. } => outcome.format().max(Format::STRICT),
+            Message::Relay(relay) => match &relay.message {
+                Relayed::Propose(proposal) => proposal.command.format().max(Format::STRICT),
+                Relayed::Outcome { outcome, .. } => outcome.format().max(Format::STRICT),
+                Relayed::DeliveryWatch(_) => Format::STRICT,
+            },
             _ => Format::STRICT,
         }
     }

@@ -43,7 +43,7 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
 /// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
 /// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
 pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
-    proposal.command.as_write().is_some_and(|write| write.operation.format() > topology.format())
+    proposal.command.format() > topology.format()
 }
 
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {

@@ -7,7 +7,7 @@ mod step;
 
 use liana_engine::{Result, Space, WriteBatch, keys};
 use liana_model::catalog::LinkType;
-use liana_model::command::{Command, Outcome};
+use liana_model::command::{Command, Outcome, Refusal, Write};
 use liana_model::format::Format;
 use liana_model::load::chunk::RecordKey;
 use liana_model::load::{Load, LoadCommand, LoadStatus, OpenedLoad, Phase};
@@ -89,9 +89,14 @@ impl Applier<'_> {
         let phase = self.load.status.phase;
         phase.is_closed()
             && match command.as_write() {
-                Some(write) => !write.operation.access().needs_admin() || write.operation.opens_view(),
+                Some(write) => self.is_write_refused_by_load(write),
                 None => phase > Phase::Closed && command.may_change_data(),
             }
+    }
+
+    pub fn is_write_refused_by_load(&self, write: &Write) -> bool {
+        self.load.status.phase.is_closed()
+            && (!write.operation.access().needs_admin() || write.operation.opens_view())
     }
 
     pub fn load_command(&mut self, Load { shard, number, command }: Load) -> Result<CommandResult> {
@@ -135,6 +140,10 @@ impl Applier<'_> {
         let (result, version) = self.load.status.to_reply();
         let receipt = self.receipt(result, version);
         let drains = is_close && self.load.status.phase == Phase::Closed;
+        // The follower asks again, until the blocks that have voted here have ended. No other is accepted now.
+        if drains && self.isolation.has_locks() {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
+        }
         Ok(if drains { self.after_outbox_has_drained(receipt) } else { receipt.into() })
     }
 

@@ -13,12 +13,14 @@ use liana_model::cluster::Topology;
 use liana_model::command::{
     AdminCommand, Command, Digest, InverseWrite, Operation, OutboxPayload, OutboxWrite, VersionRequest, Write,
 };
+use liana_model::isolation::{Share, Step};
 use liana_model::once::strong_digest;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::PurgeStep;
 use liana_model::{Id, Key, Millis};
 
 use super::once_filter::OnceFilter;
+use crate::isolation::Isolation;
 use crate::{StateMachine, assignments, once_periods};
 
 pub enum Lookup {
@@ -49,6 +51,7 @@ struct ReadSet<'a> {
     age: Millis,
     may_have_overdue: bool,
     once_filter: &'a OnceFilter,
+    isolation: &'a Isolation,
     lookups: Vec<Lookup>,
     new_objects: usize,
 }
@@ -64,6 +67,7 @@ impl StateMachine {
             age,
             may_have_overdue: self.may_have_overdue(),
             once_filter: &self.lookahead.once_filter,
+            isolation: &self.isolation,
             lookups,
             new_objects: 0,
         };
@@ -144,6 +148,7 @@ impl ReadSet<'_> {
             | OutboxPayload::Repair(inverse)
             | OutboxPayload::Move { inverse, .. } => self.add_inverse_write(inverse),
             OutboxPayload::Relayed(write) => _ = self.add_passed_on(write),
+            OutboxPayload::Step(step) => self.add_step(step),
             OutboxPayload::PurgeDelete(delete) => {
                 self.add_local_directions((delete.id1, delete.kind, delete.id2))
             }
@@ -158,6 +163,31 @@ impl ReadSet<'_> {
                         self.add_target(write.target);
                     }
                 }
+            }
+        }
+    }
+
+    /// A vote or a judgment may be the one that commits its block.
+    fn add_step(&mut self, step: &Step) {
+        match step {
+            Step::Prepare { share, .. } => self.add_share(share),
+            Step::Vote { attempt, .. }
+            | Step::Judge(attempt)
+            | Step::Judgment(attempt, _)
+            | Step::Commit { attempt, .. } => {
+                self.isolation.shares_of(*attempt).for_each(|share| self.add_share(share))
+            }
+            Step::Cancel { .. } | Step::Abort(..) | Step::Applied(..) | Step::Pair { .. } => {}
+        }
+    }
+
+    fn add_share(&mut self, share: &Share) {
+        match share {
+            Share::Writes(writes) => {
+                writes.iter().for_each(|(_, write)| self.add_target(write.access().target))
+            }
+            Share::Inverses(all) => {
+                all.iter().flat_map(|sides| &sides.assignments).for_each(|it| self.add_link(it.list, it.id2))
             }
         }
     }

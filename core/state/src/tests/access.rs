@@ -1,11 +1,14 @@
 //! Checks that the state machine does no more than the description of each write allows.
 
 use liana_model::access::{Action, Target};
+use liana_model::block::{Block, BlockWrite};
 use liana_model::change::Change;
-use liana_model::command::ObjectEdit;
+use liana_model::command::{Expected, ObjectEdit};
 use liana_model::purge::PurgeTarget;
 
 use super::*;
+
+const ONE_WAY: LinkType = LinkType { id: 5, inverse: None };
 
 /// Writes that all meet at one object and one link.
 fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
@@ -13,7 +16,7 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
     let put = |kind: &str, keep_type| ObjectEdit::Put { kind: kind.into(), data: data(), keep_type };
     let object = |if_version, edit| Operation::Object { id, if_version, edit };
     let link = |edit| Operation::Link { id1: id, kind: FOLLOWS, id2, edit };
-    let one_way = |edit| Operation::Link { id1: id, kind: LinkType { id: 5, inverse: None }, id2, edit };
+    let one_way = |edit| Operation::Link { id1: id, kind: ONE_WAY, id2, edit };
     vec![
         Operation::Add { kind: "post".into(), data: data() },
         Operation::NewId,
@@ -25,6 +28,7 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
         object(None, ObjectEdit::Update("not JSON".repeat(50).into())),
         object(None, ObjectEdit::Merge(data())),
         object(None, ObjectEdit::Delete),
+        object(None, ObjectEdit::Check(Expected::Exists)),
         link(LinkEdit::Add { time: None, data: data() }),
         link(LinkEdit::AddIf { time: None, data: data(), expected: [0; 2] }),
         link(LinkEdit::Retype(LinkType { id: 3, inverse: Some(4) })),
@@ -33,6 +37,12 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
         link(LinkEdit::Check { exists: true }),
         one_way(LinkEdit::AddWith { time: None, data: data(), if_absent: false, keep: Some(1) }),
         one_way(LinkEdit::Increment(-1)),
+        Operation::Link {
+            id1: id,
+            kind: ONE_WAY,
+            id2: id,
+            edit: LinkEdit::AddLimited { time: None, data: data(), if_absent: false, limit: 1 },
+        },
         Operation::Purge(PurgeTarget { id, kind: None }),
         Operation::Purge(PurgeTarget { id, kind: Some(FOLLOWS.id) }),
     ]
@@ -40,13 +50,24 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
 
 /// Returns whether the write was made, and its changes.
 fn make(shard: &mut Shard, operation: &Operation) -> (bool, Vec<Change>) {
-    let write = Write { operation: operation.clone(), once: None, expires: Millis::MAX };
-    let payload = EntryPayload { commands: vec![Command::Write(write)], ..EntryPayload::default() };
+    let block = Block(Vec::from_iter(BlockWrite::new(operation.clone())));
+    let (operation, format) = match block.needs_isolation(&shard.topology) {
+        true => (Operation::Isolated(block), Format::EXACT),
+        false => (operation.clone(), Format::default()),
+    };
+    let write = Write { operation, once: None, expires: Millis::MAX };
+    let payload = EntryPayload { format, commands: vec![Command::Write(write)], ..EntryPayload::default() };
     let position = LogPosition { term: 1, index: shard.state.applied().index + 1 };
     let mut changes = Vec::new();
     let results = shard.state.apply(position, Some(payload), &shard.topology, &mut shard.batch, &mut changes);
     shard.batch.write().unwrap();
-    (matches!(results.unwrap()[..], [CommandResult::Final(Outcome::Done(_))]), changes)
+    (
+        matches!(
+            results.unwrap()[..],
+            [CommandResult::Final(Outcome::Done(_)) | CommandResult::AwaitsBlock(_)]
+        ),
+        changes,
+    )
 }
 
 #[test]

@@ -43,7 +43,9 @@ impl Shard {
             admin_command: AdminCommand::OpenCut(number),
         }) {
             CommandResult::Final(Outcome::Done(receipt)) => receipt,
-            CommandResult::AwaitsBlock(pending) => pending.reply.unwrap(),
+            CommandResult::AwaitsBlock(crate::PendingBlock {
+                reply: Some(Outcome::Done(receipt)), ..
+            }) => receipt,
             other => panic!("{other:?}"),
         }
     }

@@ -5,6 +5,7 @@ mod blocks;
 mod cut;
 mod feed_marks;
 mod golden;
+mod isolation;
 mod late_writes;
 mod list_repair;
 mod loads;
@@ -50,7 +51,10 @@ struct Shard {
 impl Shard {
     fn new(shard: ShardId) -> Shard {
         let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
-        let topology = Topology::new(spec).unwrap();
+        Shard::of(shard, Topology::new(spec).unwrap())
+    }
+
+    fn of(shard: ShardId, topology: Topology) -> Shard {
         let engine = Arc::new(MemoryEngine::default());
         let state = StateMachine::open(&*engine, CopyPrefix { shard, copy: 0 }, &topology).unwrap();
         Shard { topology, batch: WriteBatch::new(engine.clone()), engine, state }

@@ -9,7 +9,7 @@ use liana_model::command::Digest;
 use liana_model::feed::FeedId;
 use liana_model::feed_row;
 use liana_model::format::Format;
-use liana_model::{Id, Key, ShardId, TypeId, Version};
+use liana_model::{Id, Key, Millis, ShardId, TypeId, Version};
 use liana_state::once_periods::periods_remembered;
 use liana_state::read::Reader;
 use liana_state::{EntryPayload, OutboxCursor};
@@ -17,6 +17,16 @@ use liana_state::{EntryPayload, OutboxCursor};
 use super::Replica;
 
 impl Replica {
+    /// How many pieces of isolated blocks, parked writes and decisions the replica has. An idle shard soon has none.
+    pub fn held_blocks(&self) -> usize {
+        self.state.held_blocks()
+    }
+
+    /// For how long the oldest lock has been held, and the shard that must decide its block.
+    pub fn oldest_lock(&self) -> Option<(Millis, ShardId)> {
+        self.state.oldest_lock()
+    }
+
     /// The latest term that the replica has heard of, whether or not it has saved that yet.
     pub fn term(&self) -> u64 {
         self.consensus.raft().term()

@@ -159,6 +159,7 @@ impl Model {
 
     fn apply_logged_row(&mut self, (from, to): (ShardId, ShardId), payload: OutboxPayload) -> Checked {
         match payload {
+            OutboxPayload::Step(_) => unreachable!("the model has no isolated blocks"),
             OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
             OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } => {
                 self.purges.note_delivery(from, to, inverse.source_version);

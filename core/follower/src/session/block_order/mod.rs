@@ -73,7 +73,7 @@ impl WriteKind {
 
 struct UnansweredWrite {
     places: Places,
-    /// A block has none if it may yet be sent to other shards.
+    /// A block has none if it may yet be sent to other shards, or takes locks.
     chain: Option<Chain>,
     /// `None` once the write has started.
     held: Option<Box<Held>>,
@@ -120,7 +120,7 @@ impl BlockOrder {
         let earlier = self.queues.predecessors(&places);
         let object_bytes = self.object_bytes(job.request.operation.access(), &earlier);
         if earlier.is_empty() {
-            job.chain = self.own_chain(&job, places.kind);
+            job.chain = self.own_chain(&job, places.kind, cluster);
             let due_at = cluster.now + job.round_trips(cluster.topology, cluster.shared.me);
             self.writes.insert(
                 reply_id,

@@ -55,7 +55,7 @@ impl BlockOrder {
         if self.may_leave_own_shard(job, writes().any(|write| write.held.is_some())) {
             reroute(job, wanted.unwrap_or(job.shard), may_be_retry);
         }
-        let via = job.first_log()?;
+        let via = job.first_log(cluster.topology)?;
         let chosen = choices.find(|chain| chain.via == via).cloned();
         Some(chosen.unwrap_or_else(|| self.new_chain(via)))
     }
@@ -70,8 +70,8 @@ impl BlockOrder {
     }
 
     /// The chain of a write that follows no other.
-    pub(super) fn own_chain(&mut self, job: &WriteJob, kind: WriteKind) -> Option<Chain> {
-        job.first_log().filter(|_| kind != WriteKind::Single).map(|via| self.new_chain(via))
+    pub(super) fn own_chain(&mut self, job: &WriteJob, kind: WriteKind, cluster: &Cluster) -> Option<Chain> {
+        (kind != WriteKind::Single).then(|| job.first_log(cluster.topology))?.map(|via| self.new_chain(via))
     }
 
     fn new_chain(&mut self, via: ShardId) -> Chain {

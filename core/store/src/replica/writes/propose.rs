@@ -5,7 +5,7 @@ use liana_consensus::election::handover::Workload;
 use liana_engine::{Result, WriteBatch};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::feed::FeedRetention;
-use liana_model::format::Format;
+use liana_model::format::{Format, Formats};
 use liana_state::EntryPayload;
 
 use super::proposals::ProposalBatch;
@@ -34,6 +34,10 @@ impl Replica {
             && self.node.topology.is_fork(*from, &lineage.position)
         {
             return Err(Refusal::NoPrimary);
+        }
+        // Another shard may have begun a new format first. A replica of the previous release could not decode this entry.
+        if self.format_for_entries() < Formats::KNOWN.newest && command.format() > self.format_for_entries() {
+            return Err(Refusal::Overloaded);
         }
         let source = if let Command::Delivery { from, .. } = command { Some(from) } else { None };
         let slots = self.node.topology.slots_of(self.shard).len();

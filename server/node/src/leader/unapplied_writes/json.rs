@@ -8,6 +8,7 @@ use liana_model::block::BlockWrite;
 use liana_model::command::{
     Command, Expected, LinkAssignment, LinkEdit, ObjectEdit, Operation, OutboxPayload, OutboxWrite,
 };
+use liana_model::isolation::{Share, Step};
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::UnappliedWrite;
 use liana_model::{Id, TypeId};
@@ -60,6 +61,22 @@ fn of_row(row: OutboxWrite) -> Vec<Value> {
             part.writes.iter().flat_map(|(_, write)| of_operation(write.to_operation())).collect()
         }
         OutboxPayload::Relayed(write) => of_operation(write.operation),
+        // Only the block's decider knew whether these were to be made.
+        OutboxPayload::Step(step) => match *step {
+            Step::Prepare { share: Share::Writes(writes), .. } => {
+                let writes = writes.iter().flat_map(|(_, write)| of_operation(write.to_operation()));
+                writes.map(|write| with(write, "is_prepared", Some(true))).collect()
+            }
+            Step::Prepare { share: Share::Inverses(_), .. }
+            | Step::Vote { .. }
+            | Step::Judge(_)
+            | Step::Judgment(..)
+            | Step::Cancel { .. }
+            | Step::Commit { .. }
+            | Step::Abort(..)
+            | Step::Applied(..)
+            | Step::Pair { .. } => Vec::new(),
+        },
         OutboxPayload::BlockPart(_) | OutboxPayload::PurgeDelete(_) => Vec::new(),
     }
 }

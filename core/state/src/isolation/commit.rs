@@ -1,0 +1,115 @@
+//! Applies all that a committed block does on one shard, at the first commit that reaches it. So no item shows half of a block.
+
+use std::collections::BTreeSet;
+
+use liana_engine::Result;
+use liana_model::block::{BlockReceipt, BlockWrite, WriteIndex};
+use liana_model::command::Outcome;
+use liana_model::cut::LateWrite;
+use liana_model::feed_row::Mark;
+use liana_model::isolation::{Attempt, LinkSides, Share, Step};
+use liana_model::{ShardId, Version};
+
+use super::lock_table::PieceId;
+use crate::applier::Applier;
+use crate::entry::CommandResult;
+
+/// One write of the block, as it falls on this shard.
+enum Edit {
+    Ordered(BlockWrite),
+    Inverse(LinkSides),
+}
+
+impl Applier<'_> {
+    /// The changes must already have the decision as their origin.
+    pub(super) fn commit_here(
+        &mut self,
+        attempt: Attempt,
+        cut: u64,
+        late: &mut Vec<LateWrite>,
+    ) -> Result<()> {
+        let Some((_, piece)) = self.isolation.pieces.range(PieceId::all_of(attempt)).next() else {
+            return Ok(());
+        };
+        let (here, decider) = (self.prefix.shard, piece.roles.decider);
+        let (mut receipt, mut made, mut inverse_shards) =
+            (BlockReceipt::default(), Vec::new(), BTreeSet::new());
+        self.mark(Mark::Isolated);
+        // The locks stay meanwhile, so that no new object gets an id that the block names.
+        for (index, edit) in self.edits_of(attempt) {
+            let reply = match edit {
+                Edit::Ordered(write) => {
+                    inverse_shards.extend(write.shards(self.topology).1);
+                    let reply = self.make_ordered(write.clone())?;
+                    made.extend(
+                        self.is_before_cut(cut)
+                            .then(|| self.as_made(write, reply.0))
+                            .flatten()
+                            .map(LateWrite::OfBlock),
+                    );
+                    reply
+                }
+                Edit::Inverse(sides) => {
+                    made.extend(
+                        self.late_inverse(&sides.assignments).into_iter().filter(|_| self.is_before_cut(cut)),
+                    );
+                    self.make_inverse(sides)?
+                }
+            };
+            receipt.replies.insert(index, reply);
+        }
+        late.append(&mut made);
+        self.isolation.remove_pieces(attempt);
+        let version = self.applied.watermark.version;
+        // The decider's own commits take the same way.
+        if here != decider {
+            self.pass_commit_on(inverse_shards, Step::Commit { attempt, version, cut });
+        }
+        receipt.watermarks.insert(here, version);
+        self.send_step(attempt.opener, Step::Applied(attempt, receipt));
+        Ok(())
+    }
+
+    fn edits_of(&self, attempt: Attempt) -> Vec<(WriteIndex, Edit)> {
+        let mut edits = Vec::new();
+        // Only a faulty peer commits a piece that has not accepted.
+        for (_, piece) in
+            self.isolation.pieces.range(PieceId::all_of(attempt)).filter(|(_, piece)| piece.is_accepted())
+        {
+            match &piece.share {
+                Share::Writes(writes) => {
+                    edits.extend(writes.iter().map(|(index, write)| (*index, Edit::Ordered(write.clone()))))
+                }
+                Share::Inverses(all) => {
+                    edits.extend(all.iter().map(|sides| (sides.index, Edit::Inverse(sides.clone()))))
+                }
+            }
+        }
+        edits.sort_by_key(|&(index, _)| index);
+        edits
+    }
+
+    /// Returns the write's result, and its version if its item lies here.
+    fn make_ordered(&mut self, write: BlockWrite) -> Result<(u64, Version)> {
+        let is_named_here = !matches!(write, BlockWrite::Link { id1, .. } if !self.is_local(id1));
+        let CommandResult::Final(Outcome::Done(receipt)) =
+            self.make_block_write(Some(write), None, None, &[])?
+        else {
+            return Ok((0, 0));
+        };
+        Ok((receipt.result, if is_named_here { receipt.version } else { 0 }))
+    }
+
+    /// The result is 1 if a link has been removed, since a recovery may have left it on this side alone.
+    fn make_inverse(&mut self, sides: LinkSides) -> Result<(u64, Version)> {
+        let has_removed = self.assign_links(sides.assignments)?.0;
+        self.rows.write_feed_ahead()?;
+        Ok((has_removed.into(), sides.named.map_or(Ok(0), |list| self.list_version(list))?))
+    }
+
+    /// The links' later writes may be made now, and their inverses must not arrive before the block's.
+    fn pass_commit_on(&mut self, shards: BTreeSet<ShardId>, commit: Step) {
+        fail::fail_point!("isolation-commit-not-passed-on", |_| ());
+        shards.into_iter().for_each(|to| _ = self.send_step(to, commit.clone()));
+    }
+}

@@ -1,0 +1,111 @@
+//! The shard that decides an isolated block.
+//!
+//! Whichever vote arrives first makes the record. Each piece votes once, so an attempt whose record has been dropped can never again
+//! have all of its votes. The decider therefore remembers no commit, and may forget an abort at any time.
+
+use liana_engine::Result;
+use liana_model::ShardId;
+use liana_model::feed_row::Mark;
+use liana_model::isolation::{Attempt, Roles, Step, Verdict};
+
+use super::records::Decision;
+use crate::applier::Applier;
+
+impl Applier<'_> {
+    /// Even a refusal waits for every vote, and so for the inverses of the writes that it has seen.
+    pub(super) fn count_vote(
+        &mut self,
+        from: ShardId,
+        attempt: Attempt,
+        roles: Roles,
+        verdict: Verdict,
+    ) -> Result<()> {
+        let Some(decision) = self.open_decision(from, attempt, roles) else { return Ok(()) };
+        decision.votes += 1;
+        decision.verdict = std::mem::take(&mut decision.verdict).and(verdict);
+        if decision.votes != decision.roles.pieces {
+            return Ok(());
+        }
+        if decision.verdict != Verdict::Accept || decision.roles.judges.is_empty() {
+            return self.decide_attempt(attempt);
+        }
+        for judge in decision.roles.judges.clone() {
+            self.send_step(judge, Step::Judge(attempt));
+        }
+        Ok(())
+    }
+
+    pub(super) fn count_judgment(&mut self, attempt: Attempt, verdict: Verdict) -> Result<()> {
+        let Some(decision) = self.isolation.decisions.edit(attempt).filter(|decision| !decision.is_aborted)
+        else {
+            return Ok(());
+        };
+        decision.judgments += 1;
+        decision.verdict = std::mem::take(&mut decision.verdict).and(verdict);
+        if decision.judgments == decision.roles.judges.len() { self.decide_attempt(attempt) } else { Ok(()) }
+    }
+
+    /// If a vote has left no record, the attempt has been decided, and its shards have been told. This abort then follows that word
+    /// and changes nothing, unless a recovery has lost it.
+    pub(super) fn cancel(&mut self, from: ShardId, attempt: Attempt, roles: Roles, has_voted: bool) {
+        let is_forgotten = has_voted && !self.isolation.decisions.contains_key(&attempt);
+        if self.open_decision(from, attempt, roles).is_some() {
+            self.abort(attempt, if is_forgotten { Verdict::Lost } else { Verdict::TryAgain });
+        }
+    }
+
+    /// Aborts an attempt that has an open record. A refusal that lacks some votes does not count.
+    pub(super) fn abort(&mut self, attempt: Attempt, verdict: Verdict) {
+        let decision = self.isolation.decisions.edit(attempt).expect("the attempt is open");
+        let verdict = if decision.verdict == Verdict::Lost { Verdict::Lost } else { verdict };
+        (decision.is_aborted, decision.verdict, decision.since) =
+            (true, verdict.clone(), self.applied.watermark.age);
+        for shard in decision.roles.shards.clone() {
+            self.send_step(shard, Step::Abort(attempt, verdict.clone()));
+        }
+    }
+
+    /// Returns `None`, and tells `from`, if the attempt has been aborted.
+    fn open_decision(&mut self, from: ShardId, attempt: Attempt, roles: Roles) -> Option<&mut Decision> {
+        match self.isolation.decisions.get(&attempt) {
+            Some(Decision { is_aborted: true, verdict, .. }) => {
+                self.send_step(from, Step::Abort(attempt, verdict.clone()));
+                return None;
+            }
+            Some(_) => {}
+            None => {
+                let (verdict, since) = (Verdict::Accept, self.applied.watermark.age);
+                let decision = Decision { roles, votes: 0, judgments: 0, verdict, is_aborted: false, since };
+                self.isolation.decisions.insert(attempt, decision);
+            }
+        }
+        self.isolation.decisions.edit(attempt)
+    }
+
+    fn decide_attempt(&mut self, attempt: Attempt) -> Result<()> {
+        let Decision { roles, verdict, .. } =
+            self.isolation.decisions.remove(attempt).expect("the attempt is open");
+        if verdict != Verdict::Accept {
+            roles
+                .shards
+                .iter()
+                .for_each(|&shard| _ = self.send_step(shard, Step::Abort(attempt, verdict.clone())));
+            return Ok(());
+        }
+        self.begin_block();
+        let cut = self.cut_number();
+        self.commit_here(attempt, cut, &mut Vec::new())?;
+        let (version, mut parts) = (self.applied.watermark.version, Vec::new());
+        for shard in
+            roles.shards.iter().copied().filter(|&shard| shard != self.prefix.shard).collect::<Vec<_>>()
+        {
+            let sequence = self.send_step(shard, Step::Commit { attempt, version, cut });
+            parts.extend(
+                sequence.filter(|_| roles.writers.contains(&shard)).map(|sequence| (shard, sequence)),
+            );
+        }
+        self.mark(Mark::Parts(parts));
+        self.set_origin(None);
+        Ok(())
+    }
+}

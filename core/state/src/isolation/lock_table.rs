@@ -1,0 +1,235 @@
+//! All that holds a lock on a shard or waits for one, and who must wait for whom.
+//!
+//! One rule decides that: **a claimant waits for each rival that ranks before it.** Holders come first, then the parked writes in the
+//! order of their arrival, and then the waiting pieces, the oldest first. So a stream of shared locks starves nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::isolation::{Attempt, Ticket};
+use liana_model::{Id, Map, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::locks::{Lock, Mode, Resource};
+
+/// Each release looks at all the pieces that wait for the resource. More than this would not get their turn in time anyway.
+const MAX_WAITING_PIECES: usize = 1024;
+
+/// The order of the variants is their rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claimant {
+    Holding(PieceId),
+    Parked(Place),
+    Waiting(PieceId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PieceId {
+    pub attempt: Attempt,
+    /// The shard that orders the piece's writes.
+    pub ordered_by: ShardId,
+}
+
+/// Names a parked write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    /// An expiry goes first, since readers may have seen its object absent.
+    Expiry(Id),
+    Arrival(Ticket),
+}
+
+#[derive(Default)]
+pub struct LockTable {
+    claims: BTreeMap<Claimant, Vec<Lock>>,
+    resources: Map<Resource, Claims>,
+    /// The waiters that may be free to go.
+    candidates: BTreeSet<Claimant>,
+    /// The locks that have been given up since the candidates were chosen.
+    freed: BTreeSet<Lock>,
+    /// Some claim has been made since the last search for wounds.
+    has_new_claims: bool,
+}
+
+/// The claims on one resource.
+#[derive(Default)]
+struct Claims {
+    exclusive: BTreeSet<Claimant>,
+    shared: BTreeSet<Claimant>,
+    waiting_pieces: usize,
+}
+
+impl Claimant {
+    /// Stands for a write that has just arrived.
+    pub const NEWCOMER: Claimant = Claimant::Parked(Place::Arrival(Ticket::MAX));
+    const FIRST_WAITER: Claimant = Claimant::Parked(Place::Expiry(0));
+    const FIRST_HOLDER: Claimant = Claimant::Holding(PieceId {
+        attempt: Attempt { opened_us: 0, opener: 0, ticket: 0, number: 0 },
+        ordered_by: 0,
+    });
+
+    fn is_waiter(self) -> bool {
+        self >= Claimant::FIRST_WAITER
+    }
+}
+
+impl PieceId {
+    pub fn all_of(attempt: Attempt) -> std::ops::RangeInclusive<PieceId> {
+        PieceId { attempt, ordered_by: 0 }..=PieceId { attempt, ordered_by: ShardId::MAX }
+    }
+}
+
+impl Claims {
+    fn of(&mut self, mode: Mode) -> &mut BTreeSet<Claimant> {
+        if mode == Mode::Exclusive { &mut self.exclusive } else { &mut self.shared }
+    }
+}
+
+impl LockTable {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.claims.is_empty()
+    }
+
+    pub fn is_claimed(&self, resource: Resource) -> bool {
+        self.resources.contains_key(&resource)
+    }
+
+    pub fn has_room_for_piece(&self, locks: &[Lock]) -> bool {
+        locks
+            .iter()
+            .filter_map(|(resource, _)| self.resources.get(resource))
+            .all(|claims| claims.waiting_pieces < MAX_WAITING_PIECES)
+    }
+
+    /// `locks` must have each resource once. A waiter becomes a candidate.
+    pub fn claim(&mut self, claimant: Claimant, locks: Vec<Lock>) {
+        for &(resource, mode) in &locks {
+            let claims = self.resources.entry(resource).or_default();
+            claims.of(mode).insert(claimant);
+            claims.waiting_pieces += usize::from(claimant > Claimant::NEWCOMER);
+        }
+        self.claims.insert(claimant, locks);
+        self.candidates.extend(claimant.is_waiter().then_some(claimant));
+        self.has_new_claims = true;
+    }
+
+    pub fn release(&mut self, claimant: Claimant) {
+        let locks = self.withdraw(claimant);
+        self.freed.extend(locks);
+    }
+
+    /// The attempt's other pieces may now pass the parked writes.
+    pub fn grant(&mut self, piece: PieceId) {
+        let locks = self.withdraw(Claimant::Waiting(piece));
+        self.claim(Claimant::Holding(piece), locks);
+        let (first, last) = PieceId::all_of(piece.attempt).into_inner();
+        self.candidates
+            .extend(self.claims.range(Claimant::Waiting(first)..=Claimant::Waiting(last)).map(|(&it, _)| it));
+    }
+
+    fn withdraw(&mut self, claimant: Claimant) -> Vec<Lock> {
+        let locks = self.claims.remove(&claimant).unwrap_or_default();
+        for &(resource, mode) in &locks {
+            let claims = self.resources.get_mut(&resource).expect("each claim is indexed");
+            claims.of(mode).remove(&claimant);
+            claims.waiting_pieces -= usize::from(claimant > Claimant::NEWCOMER);
+            if claims.exclusive.is_empty() && claims.shared.is_empty() {
+                self.resources.remove(&resource);
+            }
+        }
+        self.candidates.remove(&claimant);
+        locks
+    }
+
+    /// Takes the next waiter that may be free. Those of a freed lock are looked up only when the others have had their turn, so a
+    /// line of writes to one item is walked once, and not once for each.
+    pub fn next_candidate(&mut self) -> Option<Claimant> {
+        if self.candidates.is_empty() {
+            let freed = std::mem::take(&mut self.freed);
+            let waiters = freed.into_iter().flat_map(|lock| {
+                // While others share the lock, only a piece of one of their attempts can be free.
+                let is_held =
+                    lock.1 == Mode::Shared && self.holders((lock.0, Mode::Exclusive)).next().is_some();
+                self.rivals(lock, if is_held { Claimant::NEWCOMER } else { Claimant::FIRST_WAITER }..)
+            });
+            self.candidates = waiters.collect();
+        }
+        self.candidates.pop_first()
+    }
+
+    /// Whether a waiter must go on waiting.
+    pub fn keeps_waiting(&self, waiter: Claimant) -> bool {
+        self.is_in_way(waiter, &self.claims[&waiter])
+    }
+
+    /// Whether anything keeps a claimant of that rank from these locks.
+    pub fn is_in_way(&self, claimant: Claimant, locks: &[Lock]) -> bool {
+        let mut rivals = locks.iter().flat_map(|&lock| self.rivals(lock, ..claimant));
+        let Claimant::Waiting(PieceId { attempt, .. }) = claimant else { return rivals.next().is_some() };
+        let passes_parked = self.passes_parked_writes(attempt);
+        rivals.any(|rival| match rival {
+            Claimant::Holding(other) => other.attempt != attempt,
+            Claimant::Parked(_) => !passes_parked,
+            // A late piece of an earlier attempt may be waiting for this one.
+            Claimant::Waiting(other) => !other.attempt.is_of_same_block(attempt),
+        })
+    }
+
+    /// The pieces that hold a rival of the lock.
+    pub fn holders(&self, lock: Lock) -> impl Iterator<Item = PieceId> {
+        self.rivals(lock, Claimant::FIRST_HOLDER..Claimant::FIRST_WAITER).filter_map(piece_of)
+    }
+
+    /// The attempts for whose locks an older block waits, directly or behind parked writes. It may name them again.
+    pub fn take_wounded(&mut self) -> BTreeSet<Attempt> {
+        let mut wounded = BTreeSet::new();
+        let youngest =
+            self.claims.range(..Claimant::FIRST_WAITER).next_back().and_then(|(&it, _)| piece_of(it));
+        let Some(youngest) = youngest.filter(|_| std::mem::take(&mut self.has_new_claims)) else {
+            return wounded;
+        };
+        // The oldest waiter comes first, and wounds all that a younger one would at the same lock.
+        let mut seen = BTreeSet::new();
+        for (&waiter, locks) in self.claims.range(Claimant::NEWCOMER..Claimant::Waiting(youngest)) {
+            let Some(PieceId { attempt, .. }) = piece_of(waiter) else { continue };
+            let passes_parked = self.passes_parked_writes(attempt);
+            let mut wanted = locks.clone();
+            while let Some(lock) = wanted.pop() {
+                if !seen.insert((lock, passes_parked)) {
+                    continue;
+                }
+                let holders = self.holders(lock).map(|piece| piece.attempt);
+                wounded
+                    .extend(holders.filter(|&holder| holder > attempt && !holder.is_of_same_block(attempt)));
+                let parked =
+                    self.rivals(lock, Claimant::FIRST_WAITER..Claimant::NEWCOMER).filter(|_| !passes_parked);
+                wanted.extend(parked.flat_map(|parked| &self.claims[&parked]));
+            }
+        }
+        wounded
+    }
+
+    /// An attempt that has a lock here passes the parked writes, which may be waiting for it.
+    fn passes_parked_writes(&self, attempt: Attempt) -> bool {
+        fail::fail_point!("isolation-holder-waits-for-parked-write", |_| false);
+        let (first, last) = PieceId::all_of(attempt).into_inner();
+        self.claims.range(Claimant::Holding(first)..=Claimant::Holding(last)).next().is_some()
+    }
+
+    fn rivals(
+        &self,
+        (resource, mode): Lock,
+        ranks: impl std::ops::RangeBounds<Claimant> + Clone,
+    ) -> impl Iterator<Item = Claimant> {
+        let claims = self.resources.get(&resource);
+        let shared =
+            claims.filter(|_| mode == Mode::Exclusive).map(|claims| claims.shared.range(ranks.clone()));
+        claims.map(|claims| claims.exclusive.range(ranks)).into_iter().chain(shared).flatten().copied()
+    }
+}
+
+fn piece_of(claimant: Claimant) -> Option<PieceId> {
+    match claimant {
+        Claimant::Holding(piece) | Claimant::Waiting(piece) => Some(piece),
+        Claimant::Parked(_) => None,
+    }
+}

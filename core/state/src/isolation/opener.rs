@@ -1,0 +1,131 @@
+//! The shard that opens an isolated block. It makes each attempt, and owes the reply.
+//!
+//! A retry with the block's `ONCE` key joins it while it is open, and afterwards gets the reply that was remembered.
+
+use liana_engine::Result;
+use liana_model::block::{Block, BlockReceipt, BlockWrite};
+use liana_model::command::{Digest, LinkEdit, Outcome, Refusal};
+use liana_model::isolation::{Attempt, MAX_WAIT, Share, Step, Ticket, Verdict};
+
+use super::lock_table::PieceId;
+use super::records::{Opened, Piece};
+use crate::applier::Applier;
+use crate::entry::CommandResult;
+
+impl Applier<'_> {
+    /// Executes [`Operation::Isolated`](liana_model::command::Operation::Isolated).
+    pub fn open_block(&mut self, mut block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        if !self.is_well_formed(&block) {
+            return Ok(Outcome::Invalid("the block is malformed".into()).into());
+        }
+        if block.takes_one_step(self.topology) {
+            return self.decide_in_one_step(block, once);
+        }
+        if let Some(first) = once.map(|digest| self.first_attempt(digest)).transpose()?.flatten() {
+            return Ok(first);
+        }
+        let own_locks = block.0.iter().fold(self.no_locks(), |locks, write| locks.and_write(write));
+        if !self.isolation.has_room_for_piece(&own_locks) || !self.admit_multi_shard_write() {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
+        }
+        self.date_links(&mut block);
+        let (ticket, since) = (self.next_version(), self.applied.watermark.age);
+        let attempt = Attempt { opened_us: self.time_us(), opener: self.prefix.shard, ticket, number: 0 };
+        let shards = block.shards(self.topology).len();
+        self.begin_attempt(Opened {
+            attempt,
+            once,
+            since,
+            block: Some(block),
+            shards,
+            receipt: BlockReceipt::default(),
+        });
+        Ok(CommandResult::Deferred(ticket))
+    }
+
+    fn first_attempt(&self, digest: Digest) -> Result<Option<CommandResult>> {
+        fail::fail_point!("isolation-retry-opens-again", self.isolation.is_open(digest), |_| Ok(None));
+        Ok(match self.isolation.tickets.get(&digest) {
+            Some(&ticket) => Some(CommandResult::Deferred(ticket)),
+            None => self.find_block_receipt(digest)?.map(|receipt| Outcome::BlockDone(receipt).into()),
+        })
+    }
+
+    /// A link's two sides are made by different entries, and must have one time.
+    fn date_links(&self, block: &mut Block) {
+        for write in &mut block.0 {
+            if let BlockWrite::Link { edit, .. } = write
+                && let LinkEdit::Add { time, .. }
+                | LinkEdit::AddWith { time, .. }
+                | LinkEdit::AddLimited { time, .. } = edit
+            {
+                time.get_or_insert(self.default_link_time());
+            }
+        }
+    }
+
+    /// The other shards are asked only once the opener has its locks. So blocks with one opener queue there, and wound nobody.
+    fn begin_attempt(&mut self, opened: Opened) {
+        let (here, block) = (self.prefix.shard, opened.block.as_ref().expect("the block is undecided"));
+        let own = (0..).zip(&block.0).filter(|(_, write)| write.shards(self.topology).0 == here);
+        let share = Share::Writes(own.map(|(index, write)| (index, write.clone())).collect());
+        let locks = self.no_locks().and_share(&share);
+        let piece = Piece { roles: block.roles(here, self.topology), share, since: opened.since, hold: None };
+        self.isolation.add_piece(PieceId { attempt: opened.attempt, ordered_by: here }, piece, locks);
+        self.isolation.add_opened(opened);
+    }
+
+    /// Must be called when the opener's own piece has its locks.
+    pub(super) fn prepare_other_shards(&mut self, id: PieceId) {
+        let (attempt, roles) = (id.attempt, self.isolation.pieces[&id].roles.clone());
+        let block = self.isolation.opened.get(&attempt.ticket).and_then(|opened| opened.block.clone());
+        for (to, writes) in block.unwrap_or_default().into_parts(self.topology) {
+            if to != self.prefix.shard {
+                self.send_step(
+                    to,
+                    Step::Prepare { attempt, roles: roles.clone(), share: Share::Writes(writes) },
+                );
+            }
+        }
+    }
+
+    /// Must follow the release of an aborted attempt's locks. A late question is answered with an abort too, which follows the commit.
+    pub(super) fn end_attempt(&mut self, attempt: Attempt, verdict: Verdict) {
+        let is_current = |opened: &&Opened| opened.attempt == attempt && opened.block.is_some();
+        let Some(opened) = self.isolation.opened.get(&attempt.ticket).filter(is_current) else { return };
+        let has_time = self.applied.watermark.age.saturating_sub(opened.since) < MAX_WAIT;
+        let outcome = match verdict {
+            Verdict::TryAgain if has_time => {
+                let opened = self.isolation.remove_opened(attempt.ticket).expect("it has just been found");
+                return self.begin_attempt(Opened {
+                    attempt: Attempt { number: attempt.number + 1, ..attempt },
+                    ..opened
+                });
+            }
+            Verdict::TryAgain => Outcome::Refused(Refusal::Locked),
+            Verdict::Refuse(rejection) => rejection.into(),
+            Verdict::Lost | Verdict::Accept => Outcome::Unknown,
+        };
+        self.close_block(attempt.ticket, outcome);
+    }
+
+    pub(super) fn collect_receipt(&mut self, attempt: Attempt, part: BlockReceipt) {
+        if self.isolation.opened.get(&attempt.ticket).is_none_or(|opened| opened.attempt != attempt) {
+            return;
+        }
+        let mut opened = self.isolation.remove_opened(attempt.ticket).expect("it has just been found");
+        opened.block = None;
+        opened.receipt.complete_with(part);
+        if opened.receipt.watermarks.len() < opened.shards {
+            return self.isolation.add_opened(opened);
+        }
+        self.save_block_receipt(opened.once, &opened.receipt);
+        self.answer_ticket(attempt.ticket, Outcome::BlockDone(opened.receipt));
+    }
+
+    /// Forgets a block whose key is not used up, or no longer matters.
+    pub(super) fn close_block(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.isolation.remove_opened(ticket);
+        self.answer_ticket(ticket, outcome);
+    }
+}

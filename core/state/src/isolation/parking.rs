@@ -1,0 +1,199 @@
+//! Parks the writes of no isolated block that meet a lock, and makes them when it has gone.
+//!
+//! A parked command is simply executed later, as if it had come then. A delivery goes on past a parked write, since the commit that
+//! frees it may be the next row.
+
+use liana_engine::Result;
+use liana_model::access::{Action, Target};
+use liana_model::block::{BlockPart, WriteIndex};
+use liana_model::command::{Operation, Outcome, Refusal, Write};
+use liana_model::isolation::Ticket;
+use liana_model::pipeline::{Handling, Pipelining};
+use liana_model::purge::PurgeTarget;
+use liana_model::{Id, Key};
+
+use super::lock_table::{Claimant, Place};
+use super::locks::{Locks, Resource};
+use super::records::{Parked, Work, locks_of_command};
+use crate::applier::Applier;
+use crate::assignments::LinkId;
+use crate::entry::{CommandResult, PendingBlock, Resumed};
+
+impl Applier<'_> {
+    /// Executes a follower's write, unless it must wait.
+    #[inline]
+    pub fn write_or_park(&mut self, write: Write, pipelining: Option<Pipelining>) -> Result<CommandResult> {
+        if self.isolation.has_locks() {
+            self.expire_overdue_of(&write.operation, pipelining)?;
+            let locks = locks_of_command(&write, pipelining, self.no_locks());
+            if self.meets_lock(&locks) {
+                return Ok(self.park_or_refuse(Work::Command(write, pipelining)));
+            }
+        }
+        self.execute_write(write, pipelining)
+    }
+
+    /// Executes a relayed write, unless it must wait. A relayed block has more than one result, so it is refused instead.
+    pub fn apply_or_park_relayed(&mut self, write: Write) -> Result<PendingBlock> {
+        if self.isolation.has_locks() {
+            self.expire_overdue_of(&write.operation, None)?;
+            let locks = self.no_locks().and_operation(&write.operation);
+            if self.meets_lock(&locks) {
+                let is_block = write.operation.block().is_some();
+                let result = if is_block { refusal() } else { self.park_or_refuse(Work::Relayed(write)) };
+                return Ok(PendingBlock { writes: vec![(0, result)], ..PendingBlock::default() });
+            }
+        }
+        self.apply_relayed(write)
+    }
+
+    /// Takes the writes that must wait out of a plain block's part. Each is parked alone, so that it holds up no other item.
+    pub fn park_locked_writes(
+        &mut self,
+        part: &mut BlockPart,
+        is_late: bool,
+    ) -> Result<Vec<(WriteIndex, CommandResult)>> {
+        let mut parked = Vec::new();
+        if !self.isolation.has_locks() {
+            return Ok(parked);
+        }
+        fail::fail_point!("isolation-part-ignores-locks", |_| Ok(Vec::new()));
+        for (index, write) in std::mem::take(&mut part.writes) {
+            self.expire_overdue(write.access().target)?;
+            if self.meets_lock(&self.no_locks().and_write(&write)) {
+                let part = BlockPart { writes: vec![(index, write)], ..*part };
+                let cut = self.cut_number().saturating_sub(is_late.into());
+                parked.push((index, self.park(Work::Part { part, origin: self.origin(), cut })));
+            } else {
+                part.writes.push((index, write));
+            }
+        }
+        Ok(parked)
+    }
+
+    /// Parks the object's expiry if a block holds it or one of its lists, and returns whether it did.
+    pub fn parks_expiry(&mut self, id: Id) -> bool {
+        let locks = self.no_locks().and_purge(PurgeTarget { id, kind: None });
+        let place = Place::Expiry(id);
+        let must_wait = self.isolation.locks.is_in_way(Claimant::Parked(place), locks.as_slice());
+        if must_wait && !self.isolation.parked.contains_key(&place) {
+            self.park_at(place, Work::Expiry(id));
+        }
+        must_wait
+    }
+
+    /// Whether a purge must leave the link to its next pass.
+    pub fn is_link_locked(&self, (id1, kind, id2): LinkId) -> bool {
+        fail::fail_point!("isolation-purge-deletes-locked-link", |_| false);
+        let target = Target::Link { id1, kind, id2, new_kind: None };
+        self.isolation.has_locks()
+            && self.meets_lock(&self.no_locks().and_target(target, Action::Delete, false))
+    }
+
+    /// Whether a block or a parked write names the object, whose id must then not be handed out.
+    #[inline]
+    pub fn is_id_claimed(&self, id: Id) -> bool {
+        self.isolation.has_locks() && self.isolation.locks.is_claimed(Resource::Item(Key::object(id)))
+    }
+
+    /// For each parked write of a committed block, the time of its origin, and whether the present cut includes it.
+    pub fn parked_parts(&self) -> impl Iterator<Item = (Option<u64>, bool)> {
+        self.isolation.parked.values().filter_map(|parked| {
+            let Work::Part { origin, cut, .. } = parked.work else { return None };
+            Some((origin.map(|origin| origin.time_us), self.is_before_cut(cut)))
+        })
+    }
+
+    pub(super) fn resume_if_free(&mut self, place: Place) -> Result<()> {
+        let targets = match &self.isolation.parked[&place].work {
+            Work::Command(write, pipelining) => targets_of(&write.operation, *pipelining).collect(),
+            Work::Relayed(write) => targets_of(&write.operation, None).collect(),
+            Work::Part { part, .. } => part.writes.iter().map(|(_, write)| write.access().target).collect(),
+            Work::Expiry(_) => Vec::new(),
+        };
+        if self.must_wait(Claimant::Parked(place), targets)? {
+            return Ok(());
+        }
+        let work = self.isolation.remove_parked(place).expect("the work has just been read");
+        let is_relayed = matches!(work, Work::Command(_, pipelining) if is_only_relayed(pipelining));
+        let result = match work {
+            Work::Expiry(id) => return self.expire_if_due(id),
+            Work::Command(write, _) if self.is_write_refused_by_load(&write) => {
+                Outcome::Refused(Refusal::Loading).into()
+            }
+            Work::Command(write, pipelining) => self.execute_write(write, pipelining)?,
+            Work::Relayed(write) => only_result(self.apply_relayed(write)?),
+            Work::Part { part, origin, cut } => {
+                let mut late = Vec::new();
+                self.set_origin(origin);
+                let pending = if self.is_before_cut(cut) {
+                    self.apply_late_part(part, &mut late)
+                } else {
+                    self.apply_block_part(part)
+                }?;
+                self.set_origin(None);
+                self.save_late_writes(late);
+                only_result(pending)
+            }
+        };
+        if let Place::Arrival(ticket) = place {
+            self.isolation.sequels.resumed.push(Resumed { ticket, result, is_relayed });
+        }
+        Ok(())
+    }
+
+    /// An object may have become overdue while the waiter waited. Its expiry then goes first, and may have to wait too.
+    pub(super) fn must_wait(&mut self, waiter: Claimant, targets: Vec<Target>) -> Result<bool> {
+        if self.isolation.locks.keeps_waiting(waiter) {
+            return Ok(true);
+        }
+        targets.into_iter().try_for_each(|target| self.expire_overdue(target))?;
+        Ok(self.isolation.locks.keeps_waiting(waiter))
+    }
+
+    /// Gives a waiting command its outcome.
+    pub(super) fn answer_ticket(&mut self, ticket: Ticket, outcome: Outcome) {
+        self.isolation.sequels.resumed.push(Resumed { ticket, result: outcome.into(), is_relayed: false });
+    }
+
+    fn expire_overdue_of(&mut self, operation: &Operation, pipelining: Option<Pipelining>) -> Result<()> {
+        targets_of(operation, pipelining).try_for_each(|target| self.expire_overdue(target))
+    }
+
+    fn meets_lock(&self, locks: &Locks) -> bool {
+        fail::fail_point!("isolation-write-ignores-locks", |_| false);
+        self.isolation.locks.is_in_way(Claimant::NEWCOMER, locks.as_slice())
+    }
+
+    fn park_or_refuse(&mut self, work: Work) -> CommandResult {
+        if self.isolation.has_room() { self.park(work) } else { refusal() }
+    }
+
+    fn park(&mut self, work: Work) -> CommandResult {
+        let ticket = self.next_version();
+        self.park_at(Place::Arrival(ticket), work);
+        CommandResult::Deferred(ticket)
+    }
+
+    fn park_at(&mut self, place: Place, work: Work) {
+        let parked = Parked { work, since: self.applied.watermark.age };
+        self.isolation.add_parked(place, parked, self.no_locks());
+    }
+}
+
+fn is_only_relayed(pipelining: Option<Pipelining>) -> bool {
+    pipelining.is_some_and(|it| matches!(it.handling, Handling::Relayed { .. }))
+}
+
+fn targets_of(operation: &Operation, pipelining: Option<Pipelining>) -> impl Iterator<Item = Target> {
+    operation.access().writes().filter(move |_| !is_only_relayed(pipelining)).map(|write| write.target)
+}
+
+/// The follower does not send the write again, so the rest of its run may go ahead.
+fn refusal() -> CommandResult {
+    Outcome::Refused(Refusal::Locked).into()
+}
+
+fn only_result(mut pending: PendingBlock) -> CommandResult {
+    pending.writes.pop().map_or(Outcome::Unknown.into(), |(_, result)| result)
+}

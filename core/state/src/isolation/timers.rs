@@ -1,0 +1,83 @@
+//! Ends every wait, by the shard's age. The primary of a shard that has records proposes an entry at each heartbeat.
+//!
+//! Only a lock can outlast these timers, and only while its decider cannot be reached.
+
+use liana_model::Millis;
+use liana_model::command::{Outcome, Refusal};
+use liana_model::isolation::{MAX_WAIT, PATIENCE, Step, Verdict};
+
+use super::lock_table::{PieceId, Place};
+use super::records::Piece;
+use super::unconfirmed::is_unconfirmed;
+use crate::applier::Applier;
+use crate::once_periods::ONCE_KEY_PERIOD;
+
+/// The timers look at every record, so they run only this often.
+const PERIOD: Millis = 100;
+/// No follower waits longer than this for a reply.
+const REPLY_EXPIRY: Millis = 10_000;
+
+impl Applier<'_> {
+    pub(super) fn run_timers(&mut self, age_before: Millis) {
+        let age = self.applied.watermark.age;
+        if age / PERIOD == age_before / PERIOD {
+            return;
+        }
+        let is_older = |since: Millis, limit| age.saturating_sub(since) >= limit;
+        for place in
+            self.isolation.parked.keys_where(|_, it| it.work.can_be_refused() && is_older(it.since, MAX_WAIT))
+        {
+            self.isolation.remove_parked(place);
+            if let Place::Arrival(ticket) = place {
+                self.answer_ticket(ticket, Outcome::Refused(Refusal::Locked));
+            }
+        }
+        for id in self
+            .isolation
+            .pieces
+            .keys_where(|_, piece| piece.hold.is_none() && is_older(piece.since, MAX_WAIT))
+        {
+            self.give_up_waiting(id);
+        }
+        let mut attempts = Vec::from_iter(
+            self.isolation.pieces.keys_where(|_, it| self.must_ask(it)).iter().map(|id| id.attempt),
+        );
+        attempts.dedup();
+        attempts.into_iter().for_each(|attempt| self.ask_to_cancel(attempt));
+        for attempt in self.isolation.decisions.keys_where(|_, decision| is_older(decision.since, PATIENCE)) {
+            if self.isolation.decisions[&attempt].is_aborted {
+                self.isolation.decisions.remove(attempt);
+            } else {
+                self.abort(attempt, Verdict::TryAgain);
+            }
+        }
+        // A receipt that is so late has been lost in a recovery, or is of use only to a retry.
+        let lifetime = |has_key| if has_key { ONCE_KEY_PERIOD } else { REPLY_EXPIRY };
+        for ticket in self
+            .isolation
+            .opened
+            .keys_where(|_, it| it.block.is_none() && is_older(it.since, lifetime(it.once.is_some())))
+        {
+            self.close_block(ticket, Outcome::Unknown);
+        }
+    }
+
+    /// The piece will never vote, so its attempt cannot be committed. No other shard has heard of the opener's own.
+    fn give_up_waiting(&mut self, id @ PieceId { attempt, ordered_by }: PieceId) {
+        let Some(Piece { roles, .. }) = self.isolation.remove_piece(id) else { return };
+        if (attempt.opener, ordered_by) == (self.prefix.shard, self.prefix.shard) {
+            self.close_block(attempt.ticket, Outcome::Refused(Refusal::Locked));
+        } else {
+            self.send_step(roles.decider, Step::Cancel { attempt, roles, has_voted: false });
+        }
+    }
+
+    /// A holder asks again and again, since a recovery may lose the answer. It waits while its last question is in the outbox.
+    fn must_ask(&self, piece: &Piece) -> bool {
+        fail::fail_point!("isolation-holder-never-asks", |_| false);
+        let Some(hold) = &piece.hold else { return false };
+        let (since, sequence) = hold.asked.unwrap_or((piece.since, 0));
+        self.applied.watermark.age.saturating_sub(since) >= PATIENCE
+            && !is_unconfirmed(self.backlogs, piece.roles.decider, sequence)
+    }
+}

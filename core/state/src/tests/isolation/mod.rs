@@ -1,0 +1,49 @@
+//! Isolated blocks, and the writes that meet their locks.
+
+mod commit;
+mod limits;
+mod network;
+mod parking;
+mod races;
+
+use liana_model::command::{Expected, ObjectEdit, Refusal};
+use liana_model::isolation::{MAX_WAIT, PATIENCE};
+use liana_model::purge::PurgeTarget;
+
+use self::network::{Network, SHARDS, Sent, block_of, isolated};
+use super::*;
+
+const TALLY: LinkType = LinkType { id: 5, inverse: None };
+const LOCKED: Outcome = Outcome::Refused(Refusal::Locked);
+
+fn object(id: Id, edit: ObjectEdit) -> Operation {
+    Operation::Object { id, if_version: None, edit }
+}
+
+fn put(id: Id, data: &str) -> Operation {
+    object(id, ObjectEdit::Put { kind: "note".into(), data: data.to_owned().into(), keep_type: false })
+}
+
+fn exists(id: Id) -> Operation {
+    object(id, ObjectEdit::Check(Expected::Exists))
+}
+
+fn purge(id: Id) -> Operation {
+    Operation::Purge(PurgeTarget { id, kind: None })
+}
+
+fn link(id1: Id, id2: Id, edit: LinkEdit) -> Operation {
+    Operation::Link { id1, kind: FOLLOWS, id2, edit }
+}
+
+fn follow(id1: Id, id2: Id) -> Operation {
+    link(id1, id2, LinkEdit::Add { time: None, data: Bytes::new() })
+}
+
+fn follow_up_to(limit: u64, id1: Id, id2: Id) -> Operation {
+    link(id1, id2, LinkEdit::AddLimited { time: None, data: Bytes::new(), if_absent: false, limit })
+}
+
+fn increment(id: Id) -> Operation {
+    Operation::Link { id1: id, kind: TALLY, id2: 0, edit: LinkEdit::Increment(1) }
+}

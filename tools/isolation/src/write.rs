@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::history::Ack;
+
 /// An id's place among the contest's ids, which are in rising order.
 pub type Id = usize;
 /// A command's name and arguments.
@@ -176,6 +178,15 @@ impl Write {
 
     pub(crate) fn is_purge(&self) -> bool {
         matches!(self, Write::Purge { .. } | Write::Clear { .. })
+    }
+
+    /// Whether it is sure to change what it names, if it is made, and gets that reply.
+    pub(crate) fn changes_its_key(&self, ack: Option<&Ack>) -> bool {
+        match self {
+            Write::CheckObject { .. } | Write::CheckVersion { .. } | Write::CheckLink { .. } => false,
+            Write::Put { .. } | Write::Add { if_absent: false, .. } | Write::Increment { .. } => true,
+            _ => ack.is_some_and(|ack| ack.result == 1),
+        }
     }
 
     /// Whether it isolates its block without `ISOLATED`.

@@ -137,8 +137,9 @@ fn await_clients(what: &str, scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
-fn held_blocks(_cluster: &Cluster) -> usize {
-    0
+fn held_blocks(cluster: &Cluster) -> usize {
+    let stores = cluster.world.nodes().into_iter().filter_map(|node| cluster.world.store(node));
+    stores.flat_map(|stores| stores.replicas()).map(|replica| replica.held_blocks()).sum()
 }
 
 fn read_feeds(cluster: &Cluster, history: &mut History) -> Checked {

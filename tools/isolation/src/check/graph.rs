@@ -49,6 +49,10 @@ impl<'a> Feed<'a> {
         Feed(changes)
     }
 
+    pub fn changes(&self, key: Key) -> &[&'a Change] {
+        &self.0[key.index()]
+    }
+
     /// The key's first change that the graph lacks.
     pub fn next(&self, graph: &Graph, key: Key) -> Option<&'a Change> {
         self.0[key.index()].get(graph.made[key.index()] as usize).copied()
@@ -66,7 +70,11 @@ impl<'a> Feed<'a> {
 }
 
 impl Keys {
-    pub const ALL: Keys = Keys([u64::MAX; Key::COUNT.div_ceil(64)]);
+    pub fn all() -> Keys {
+        let mut keys = Keys::default();
+        (0..Key::COUNT).for_each(|index| keys.set(Key::at(index), true));
+        keys
+    }
 
     pub fn has(&self, key: Key) -> bool {
         self.0[key.index() / 64] >> (key.index() % 64) & 1 == 1
@@ -129,6 +137,11 @@ impl Keys {
 impl Graph {
     pub fn empty() -> Graph {
         Graph { made: vec![0; Key::COUNT], doomed: Keys::default() }
+    }
+
+    /// How many of the key's changes have been made.
+    pub fn made(&self, key: Key) -> usize {
+        self.made[key.index()] as usize
     }
 
     /// Makes the writes on a draft.

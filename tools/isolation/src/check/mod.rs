@@ -1,5 +1,6 @@
 //! Checks a history. [`search`] finds the serial order, and the checks here follow from that order or need none.
 
+mod claims;
 mod graph;
 mod search;
 mod units;

@@ -13,10 +13,11 @@ use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Written;
+use super::claims::Claims;
 use super::graph::{Feed, Graph, Keys};
 use super::units::{self, Told, Unit};
 use crate::history::{Change, History};
-use crate::write::{Item, Key, Write};
+use crate::write::{Key, MAX_IDS, Write};
 
 /// The search gives up after this many states in a row that are no further than an earlier one. A history that has an order needs
 /// far fewer, but one that has none could otherwise take very long.
@@ -41,15 +42,13 @@ struct Step<'a> {
 struct Search<'a> {
     units: Vec<Unit<'a>>,
     feed: Feed<'a>,
-    /// The versions that acknowledged writes have given. No other step can have made those changes.
-    claimed: HashSet<(Item, u64)>,
+    claims: Claims<'a>,
 }
 
 /// Returns what each transaction has written in the order that was found, or says where the longest order ends.
 pub fn find_order(history: &History) -> Result<Written, String> {
     let units = units::of(history);
-    let search =
-        Search { claimed: units.iter().flat_map(Unit::claims).collect(), units, feed: Feed::of(history) };
+    let search = Search { claims: Claims::of(&units), units, feed: Feed::of(history) };
     let start = search.admit(State { graph: Graph::empty(), open: Vec::new(), first_closed: 0 });
     let mut furthest = (0, start.clone());
     let mut untried = vec![(0, Step { state: start, transaction: None, changes: Vec::new() })];
@@ -107,21 +106,14 @@ impl<'a> Search<'a> {
 
     /// The steps to try, the likeliest first.
     fn steps_from(&self, state: &State) -> Vec<Step<'_>> {
-        let mut related = self.urgent(state).map_or(Keys::ALL, |urgent| urgent.keys);
-        let unsent: Vec<_> =
-            state.graph.doomed.iter().filter_map(|key| self.unsent_delete(state, key)).collect();
-        let expiries = unsent.iter().filter(|it| matches!(it, [Write::Purge { .. }])).map(|it| Keys::of(it));
-        let all: Vec<_> = state.open.iter().map(|&unit| self.units[unit].keys).chain(expiries).collect();
-        loop {
-            let before = related;
-            all.iter().filter(|keys| keys.meets(&before)).for_each(|keys| related.add(keys));
-            if related == before {
-                break;
-            }
-        }
+        let expiring = (0..MAX_IDS).filter(|&id| {
+            state.graph.doomed.has(Key::Object(id)) && self.is_deleted_next(state, Key::Object(id))
+        });
+        let expiries: Vec<_> = expiring.map(|id| [Write::Purge { id }]).collect();
+        let related = self.related_keys(state, &expiries);
         let (mut steps, mut purges) = (Vec::new(), Vec::new());
         // A purge does not care whether a doomed link has gone.
-        let mut minded = if self.urgent(state).is_some() { Keys::default() } else { Keys::ALL };
+        let mut minded = if self.urgent(state).is_some() { Keys::default() } else { related };
         for &number in state.open.iter().filter(|&&unit| self.units[unit].keys.meets(&related)) {
             let unit = &self.units[number];
             let is_purge = unit.writes[0].is_purge();
@@ -138,18 +130,29 @@ impl<'a> Search<'a> {
                 minded.add(&unit.keys);
             }
         }
-        for writes in &unsent {
-            let (keys, steps) =
-                if writes[0].is_purge() { (&related, &mut purges) } else { (&minded, &mut steps) };
-            if Keys::of(writes).meets(keys) {
-                steps.extend(self.make(state, writes, Told::Nothing));
-            }
-        }
+        let deletes = minded.iter().filter_map(|key| self.purge_delete(state, key));
+        steps.extend(deletes.filter_map(|delete| self.make(state, &[delete], Told::Nothing).ok()));
         // Versions are near the times of their commits.
         steps.sort_by_key(|step| step.changes.first().map_or(0, |change| change.version));
         // If a purge is too late, that shows at once. If it is too early, that shows only when a link that it has missed is gone.
         steps.extend(purges);
+        let expiries = expiries.iter().filter(|expiry| Keys::of(&expiry[..]).meets(&related));
+        steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
         steps
+    }
+
+    /// The urgent unit's keys, and those of every step that shares a key with it, even by way of others.
+    fn related_keys(&self, state: &State, expiries: &[[Write; 1]]) -> Keys {
+        let mut related = self.urgent(state).map_or_else(Keys::all, |urgent| urgent.keys);
+        let of_units = state.open.iter().map(|&unit| self.units[unit].keys);
+        let all: Vec<_> = of_units.chain(expiries.iter().map(|expiry| Keys::of(expiry))).collect();
+        loop {
+            let before = related;
+            all.iter().filter(|keys| keys.meets(&before)).for_each(|keys| related.add(keys));
+            if related == before {
+                return related;
+            }
+        }
     }
 
     /// Whether nothing that could come before the unit would notice its changes. A rival that must change one of the same keys
@@ -171,13 +174,18 @@ impl<'a> Search<'a> {
                 .any(|key| matches!(key, Key::Link(link) if state.graph.doomed.has(Key::Object(link.0))))
     }
 
-    /// The expiry, or the purge's delete, that the doomed key's next change could be.
-    fn unsent_delete(&self, state: &State, key: Key) -> Option<[Write; 1]> {
-        self.feed.next(&state.graph, key).filter(|next| next.value.is_none())?;
-        match key {
-            Key::Object(id) => Some([Write::Purge { id }]),
-            Key::Link(link) => link.sides().all(|side| link <= side).then_some([Write::Unlink { link }]),
-        }
+    fn is_deleted_next(&self, state: &State, key: Key) -> bool {
+        self.feed
+            .next(&state.graph, key)
+            .is_some_and(|next| next.value.is_none() && !self.claims.is_claimed(next))
+    }
+
+    /// The delete that a purge could make of the link now. Only one of its sides gives that.
+    fn purge_delete(&self, state: &State, key: Key) -> Option<Write> {
+        let (Key::Link(link), made @ 1..) = (key, state.graph.made(key)) else { return None };
+        let is_due = link.sides().all(|side| link <= side && self.is_deleted_next(state, Key::Link(side)))
+            && (state.graph.doomed.has(key) || self.claims.has_raced_with_purge(&self.feed, link, made));
+        is_due.then_some(Write::Unlink { link })
     }
 
     fn take(&self, state: &State, unit: usize) -> Result<Step<'_>, String> {
@@ -196,9 +204,7 @@ impl<'a> Search<'a> {
             (Ok(draft), Told::Acknowledged(acks)) => draft.commit(writes, Some(acks))?,
             (Ok(draft), Told::Nothing) => draft.commit(writes, None)?,
         };
-        if told == Told::Nothing
-            && changes.iter().any(|it| self.claimed.contains(&(it.key.item(), it.version)))
-        {
+        if told == Told::Nothing && changes.iter().any(|it| self.claims.is_claimed(it)) {
             return Err("another has made that change".into());
         }
         let state = State { graph, open: state.open.clone(), first_closed: state.first_closed };

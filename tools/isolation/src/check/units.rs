@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use super::graph::Keys;
 use crate::history::{Ack, History, Outcome};
-use crate::write::{Item, Write};
+use crate::write::Write;
 
 /// What takes one place in the order: an isolated block, a single write, or one write of a plain block.
 #[derive(Clone, Copy)]
@@ -65,30 +65,13 @@ pub fn of(history: &History) -> Vec<Unit<'_>> {
     units
 }
 
-impl Unit<'_> {
-    /// The versions that the unit's replies show it to have given.
-    pub fn claims(&self) -> impl Iterator<Item = (Item, u64)> {
-        let acks = if let Told::Acknowledged(acks) = self.told { acks } else { &[] };
-        let changing = self.writes.iter().zip(acks).filter(|(write, ack)| changes_its_key(write, Some(ack)));
-        changing.filter_map(|(write, ack)| Some((write.key()?.item(), ack.version)))
-    }
-}
-
 fn surely_changed(writes: &[Write], told: Told) -> Keys {
     let mut keys = Keys::default();
     for (place, write) in writes.iter().enumerate() {
         let ack = if let Told::Acknowledged(acks) = told { Some(&acks[place]) } else { None };
-        if told != Told::Conflict && changes_its_key(write, ack) {
+        if told != Told::Conflict && write.changes_its_key(ack) {
             keys.add_named_by(write);
         }
     }
     keys
-}
-
-fn changes_its_key(write: &Write, ack: Option<&Ack>) -> bool {
-    match write {
-        Write::CheckObject { .. } | Write::CheckVersion { .. } | Write::CheckLink { .. } => false,
-        Write::Put { .. } | Write::Add { if_absent: false, .. } | Write::Increment { .. } => true,
-        _ => ack.is_some_and(|ack| ack.result == 1),
-    }
 }

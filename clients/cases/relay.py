@@ -14,7 +14,8 @@ import hiredis
 # A refused command is replaced by an echo of this, so that the refusal takes its place among the replies.
 MARK = b"refused by the relay"
 MARK_REPLY = b"$%d\r\n%s\r\n" % (len(MARK), MARK)
-UNKNOWN_OPTION = b"NO-SUCH-OPTION"
+# Each option that an earlier release lacks, and a word that this one refuses in the same way.
+NEW_OPTIONS = {b"TIMEOUT": b"NO-SUCH-OPTION-1", b"ISOLATED": b"NO-SUCH-OPTION-2"}
 # The answer to a write, or to the first of a block, begins so.
 WRITE_ANSWER = b"*3\r\n:"
 EMPTY_COUNT = b"*2\r\n:0\r\n:0\r\n"
@@ -39,7 +40,7 @@ class _Connection:
 
 class Relay:
     def __init__(self, server: str) -> None:
-        # How often each command, and the option TIMEOUT, has arrived, even on a connection that is dead.
+        # How often each command, and each new option, has arrived, even on a connection that is dead.
         self.seen = Counter[str]()
         self._server, self._is_older = server, False
         self._connections: set[_Connection] = set()
@@ -97,14 +98,13 @@ class Relay:
 
     def _pass_command(self, words: list[bytes], connection: _Connection) -> None:
         name = words[0].decode().upper()
-        self.seen.update([name, *["TIMEOUT"] * (b"TIMEOUT" in words)])
+        self.seen.update([name, *(option.decode() for option in NEW_OPTIONS if option in words)])
         if connection.fault == "reset":
             connection.reset()
         if connection.fault in ("forget", "reset"):
             return
-        if self._is_older and b"TIMEOUT" in words:
-            # The server then refuses it in the same words as an earlier release does.
-            words = [*words[: words.index(b"TIMEOUT")], UNKNOWN_OPTION, *words[words.index(b"TIMEOUT") + 1 :]]
+        if self._is_older:
+            words = [NEW_OPTIONS.get(word, word) for word in words]
         if self._armed and self._armed[0]["on"] == name:
             step = self._armed.pop(0)
             if step["fault"] == "refuse":
@@ -119,7 +119,8 @@ class Relay:
     async def _pass_replies(self, source: asyncio.StreamReader, connection: _Connection) -> None:
         with suppress(OSError):
             while data := await source.read(1 << 16):
-                data = data.replace(UNKNOWN_OPTION, b"TIMEOUT")
+                for option, unknown in NEW_OPTIONS.items():
+                    data = data.replace(unknown, option)
                 while MARK_REPLY in data:
                     data = data.replace(
                         MARK_REPLY, b"-%s %s\r\n" % (connection.refusals.pop(0).encode(), MARK), 1

@@ -106,8 +106,24 @@ func (s *Session) EachLink(ctx context.Context, id1 int64, linkType string, visi
 	}
 }
 
-// Commit makes up to 1,000 writes, on any shards, take effect all together or not at all, and sets the Value of
-// each. The block is atomic, but not isolated. A key that any of the writes has is the whole block's.
+// Transaction makes up to 1,000 writes, on any shards, take effect all together or not at all, isolated from all
+// other writes, and sets the Value of each. A key that any of the writes has is the whole block's.
+func (s *Session) Transaction(ctx context.Context, writes ...AnyWrite) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	return s.Commit(ctx, append([]AnyWrite{isolating{writes[0]}}, writes[1:]...)...)
+}
+
+// isolating is a write with the option that isolates its block.
+type isolating struct{ AnyWrite }
+
+func (w isolating) command() ([]any, string) {
+	words, once := w.AnyWrite.command()
+	return append(words[:len(words):len(words)], "ISOLATED"), once
+}
+
+// Commit is faster than [Session.Transaction], but two that race may leave a mixture of their writes.
 func (s *Session) Commit(ctx context.Context, writes ...AnyWrite) error {
 	if len(writes) == 0 {
 		return nil

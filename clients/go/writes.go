@@ -26,8 +26,8 @@ type Cleared struct{ Count, Version int64 }
 // Incremented has the link's new time, which is the counter's value.
 type Incremented struct{ Time, Version int64 }
 
-// Write is sent by [Write.Do], or with others by [Session.Commit]. An option that its command does not take is an
-// ErrInvalid.
+// Write is sent by [Write.Do], or with others by [Session.Transaction]. An option that its command does not take is
+// an ErrInvalid.
 type Write[T any] struct {
 	// Value is the result, once the write has succeeded.
 	Value  T
@@ -84,6 +84,9 @@ func (w *Write[T]) IfAbsent() *Write[T] { return w.with("NX") }
 // Keep then deletes up to 16 of the list's last links, until it has this many. The type must have no inverse.
 func (w *Write[T]) Keep(links int64) *Write[T] { return w.with("KEEP", links) }
 
+// Limit fails with ErrConflict if the link is new, and the list has this many already.
+func (w *Write[T]) Limit(links int64) *Write[T] { return w.with("LIMIT", links) }
+
 func (w *Write[T]) with(words ...any) *Write[T] {
 	w.words = append(w.words, words...)
 	return w
@@ -139,6 +142,19 @@ func CheckLink(id1 int64, linkType string, id2 int64, exists bool) *Write[Change
 		return changed("LINK.CHECK", id1, linkType, id2, "EXISTS")
 	}
 	return changed("LINK.CHECK", id1, linkType, id2, "ABSENT")
+}
+
+// CheckObject is as [CheckLink], for an object.
+func CheckObject(id int64, exists bool) *Write[Changed] {
+	if exists {
+		return changed("OBJ.CHECK", id, "EXISTS")
+	}
+	return changed("OBJ.CHECK", id, "ABSENT")
+}
+
+// CheckVersion makes its block fail with ErrConflict unless the object is at this version. An absent one is at 0.
+func CheckVersion(id, version int64) *Write[Changed] {
+	return changed("OBJ.CHECK", id, "VERSION", version)
 }
 
 // IncrementLink adds to a link's time, which starts at 0 and never goes below it. The type must have no inverse.

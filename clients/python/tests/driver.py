@@ -81,11 +81,11 @@ async def run(graph, session, call, queries=(), writes=(), steps=(), **fields):
             while len(changes) < int(fields["count"]):
                 changes += [change[:4] for change in await settled(feed.poll())]
             return changes
-        case "block" | "batch":
+        case "transaction" | "block" | "batch":
             collector = getattr(session, call)()
             for each in writes:
                 write(collector, **each)
-            send = collector.commit if call == "block" else collector.send
+            send = collector.send if call == "batch" else collector.commit
             return list(map(result, await settled(send(**arguments(fields)))))
     return result(await settled(write(session, call, **fields)))
 

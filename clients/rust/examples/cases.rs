@@ -76,6 +76,7 @@ macro_rules! with_write {
                 let write =
                     with(client.add_link(id, kind, id2).data(data), optional(it, "time"), Write::time);
                 let write = with(write, it["if_absent"].as_bool(), |write, _| write.if_absent());
+                let write = with(write, optional(it, "limit"), Write::limit);
                 then!(with(write, optional(it, "keep"), Write::keep))
             }
             "increment_link" => {
@@ -84,6 +85,8 @@ macro_rules! with_write {
             "delete_link" => then!(client.delete_link(id, kind, id2)),
             "retype_link" => then!(client.retype_link(id, kind, id2, text(it, "new_type"))),
             "check_link" => then!(client.check_link(id, kind, id2, it["exists"] == true)),
+            "check_object" => then!(client.check_object(id, it["exists"] == true)),
+            "check_version" => then!(client.check_version(id, number(it, "version"))),
             "clear_links" => then!(client.clear_links(id, kind)),
             "purge_object" => then!(client.purge_object(id)),
             other => panic!("there is no call {other}"),
@@ -117,8 +120,9 @@ async fn run(client: &Client, session: &mut Session, call: &Value) -> Result<Val
         "plan" => plan(client, session, call).await?,
         "cursor" => json!(client.changes(Start::Now).await?.cursor()),
         "changes" => changes(client, call).await?,
-        "block" => {
-            let mut block = with(client.block(), call["once"].as_str(), |block, key| block.once(key));
+        kind @ ("transaction" | "block") => {
+            let block = if kind == "block" { client.block() } else { client.transaction() };
+            let mut block = with(block, call["once"].as_str(), |block, key| block.once(key));
             writes.for_each(|it| with_write!(client, it, |write| block.push(write)));
             block.commit(session).await?.into_iter().map(written).collect()
         }

@@ -13,7 +13,7 @@ async fn main() -> liana_client::Result<()> {
 
     let mut session = Session::new(); // one for each request
     let post = client.new_id().await?.result;
-    let mut block = client.block(); // all of these take effect, or none does
+    let mut block = client.transaction(); // all of these take effect, or none does
     block.push(client.put_object(post, "post", "Hello"));
     block.push(client.add_link(7, "likes", post));
     block.commit(&mut session).await?;

@@ -8,12 +8,14 @@ use redis::{Cmd, FromRedisValue, Value};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::feed::{Changes, Start};
-use crate::graph::{Id, LinkType};
+use crate::graph::{Id, LinkType, Version};
 use crate::hedging::Counts;
 use crate::pool::{Deadline, Pool, earlier};
 use crate::read::{Batch, Dependent, List, Plan, Read};
 use crate::reply::parse;
-use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, IncrementLink, PurgeObject};
+use crate::write::verb::{
+    AddLink, AddObject, CheckObject, ClearLinks, EditLink, EditObject, IncrementLink, PurgeObject,
+};
 use crate::write::{Block, Write, WriteBatch};
 
 const ATTEMPTS_AT_ONE_FOLLOWER: usize = 5;
@@ -143,6 +145,16 @@ impl Client {
         Write::new(self, id1, ("LINK.CHECK", id1, kind, id2, if exists { "EXISTS" } else { "ABSENT" }))
     }
 
+    /// As [`Client::check_link`], for an object.
+    pub fn check_object(&self, id: Id, exists: bool) -> Write<'_, CheckObject> {
+        Write::new(self, id, ("OBJ.CHECK", id, if exists { "EXISTS" } else { "ABSENT" }))
+    }
+
+    /// The same, for an object's version. An absent object is at version 0.
+    pub fn check_version(&self, id: Id, version: Version) -> Write<'_, CheckObject> {
+        Write::new(self, id, ("OBJ.CHECK", id, "VERSION", version))
+    }
+
     /// Deletes all of a list's links, and their inverses, in the background. The result is how many links it had.
     pub fn clear_links(&self, id1: Id, kind: &str) -> Write<'_, ClearLinks> {
         Write::new(self, id1, ("LINK.CLEAR", id1, kind))
@@ -153,9 +165,14 @@ impl Client {
         Write::new(self, id, ("OBJ.PURGE", id))
     }
 
-    /// Starts to collect writes that take effect all together or not at all.
+    /// Starts to collect writes that take effect all together or not at all, isolated from all other writes.
+    pub fn transaction(&self) -> Block<'_> {
+        Block::new(self, true)
+    }
+
+    /// Is faster than a [`transaction`](Client::transaction), but two that race may leave a mixture of their writes.
     pub fn block(&self) -> Block<'_> {
-        Block::new(self)
+        Block::new(self, false)
     }
 
     /// Starts to collect independent writes, to be sent together.

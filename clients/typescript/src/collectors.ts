@@ -2,20 +2,33 @@
 
 import type { Limits } from "./deadline.js";
 import { InvalidCommand, type LianaError } from "./errors.js";
-import type { Int } from "./values.js";
+import { type Int, exact } from "./values.js";
 import { type PendingWrite, type Write, type WriteResult, Writes, check } from "./writes.js";
 
-/** Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`. */
+/** Up to 1,000 writes, on any shards, of which all take effect or none. Nothing is sent until `commit`. */
 export class Block extends Writes<"collects"> {
   readonly #writes: PendingWrite[] = [];
 
-  constructor(private readonly run: (writes: PendingWrite[], options: Write) => Promise<WriteResult[]>) {
+  constructor(
+    private readonly run: (writes: PendingWrite[], options: Write) => Promise<WriteResult[]>,
+    private readonly isIsolated: boolean,
+  ) {
     super();
+  }
+
+  /** The block fails with `Conflict` unless the object, after the block's earlier writes, is as `exists` says. */
+  checkObject(id: Int, { exists }: { exists: boolean }): void {
+    this.submit({}, () => check("OBJ.CHECK", id, [exists ? "EXISTS" : "ABSENT"]));
+  }
+
+  /** The block fails with `Conflict` unless the object is at this version. An absent object is at 0. */
+  checkVersion(id: Int, version: Int): void {
+    this.submit({}, () => check("OBJ.CHECK", id, ["VERSION", exact(version)]));
   }
 
   /** The block fails with `Conflict` unless the link, after the block's earlier writes, is as `exists` says. */
   checkLink(id1: Int, type: string, id2: Int, { exists }: { exists: boolean }): void {
-    this.submit({}, () => check(id1, type, id2, exists));
+    this.submit({}, () => check("LINK.CHECK", id1, [type, exact(id2), exists ? "EXISTS" : "ABSENT"]));
   }
 
   /** Gives each write's result, in order. An error speaks of the whole block. */
@@ -29,6 +42,7 @@ export class Block extends Writes<"collects"> {
     const write = make();
     if (write.once !== undefined)
       throw new InvalidCommand("a block has one key for all of its writes; pass `once` to `commit`");
+    if (this.isIsolated && this.#writes.length === 0) write.words.push("ISOLATED");
     this.#writes.push(write);
   }
 }

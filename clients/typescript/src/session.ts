@@ -92,10 +92,21 @@ export class Session extends Writes<"sends"> {
     } while (last);
   }
 
-  /** Collects writes that take effect all together or not at all. */
+  /** Collects writes that take effect all together or not at all, isolated from all other writes. */
+  transaction(): Block {
+    return this.#block(true);
+  }
+
+  /** Is faster than `transaction`, but two that race may leave a mixture of their writes. */
   block(): Block {
-    return new Block((writes, { once, ...limits }) =>
-      this.#inOrder(limits, (deadline) => this.#writeBlock(writes, once, deadline)),
+    return this.#block(false);
+  }
+
+  #block(isIsolated: boolean): Block {
+    return new Block(
+      (writes, { once, ...limits }) =>
+        this.#inOrder(limits, (deadline) => this.#writeBlock(writes, once, deadline)),
+      isIsolated,
     );
   }
 

@@ -43,6 +43,8 @@ export interface NewLink extends Write {
   ifAbsent?: boolean;
   /** Then deletes up to 16 of the list's last links, until it has this many. The type must have no inverse. */
   keep?: number;
+  /** Fails with `Conflict` if the link is new, and the list has this many already. */
+  limit?: Int;
 }
 
 export type WriteResult = Added | Put | Changed | Cleared | Incremented | bigint;
@@ -106,10 +108,10 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
 
   /** Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds. */
   addLink(id1: Int, type: string, id2: Int, options: NewLink = {}): Returns<Put>[Mode] {
-    const { time, data = "", ifAbsent, keep, once } = options;
+    const { time, data = "", ifAbsent, keep, limit, once } = options;
     return this.submit(options, () => {
       const rest = [type, exact(id2), ...intOption("TIME", time), "DATA", bytes(data)];
-      rest.push(...intOption("KEEP", keep), ...(ifAbsent ? ["NX"] : []));
+      rest.push(...intOption("KEEP", keep), ...intOption("LIMIT", limit), ...(ifAbsent ? ["NX"] : []));
       return write("LINK.ADD", id1, rest, { once }, put);
     });
   }
@@ -155,8 +157,8 @@ const changed: Decode<Changed> = (result, version) => ({ found: result === 1n, v
 const cleared: Decode<Cleared> = (result, version) => ({ count: Number(result), version });
 const incremented: Decode<Incremented> = (time, version) => ({ time, version });
 
-export function check(id1: Int, type: string, id2: Int, exists: boolean): PendingWrite<Changed> {
-  return write("LINK.CHECK", id1, [type, exact(id2), exists ? "EXISTS" : "ABSENT"], {}, changed);
+export function check(command: string, id: Int, rest: Word[]): PendingWrite<Changed> {
+  return write(command, id, rest, {}, changed);
 }
 
 function write<T>(

@@ -25,6 +25,7 @@ function options(it: Fields): Fields {
     ttlMs: it.ttl_ms,
     ifAbsent: it.if_absent,
     keep: number(it.keep),
+    limit: it.limit,
     maxAgeMs: number(it.max_age_ms),
     priority: number(it.priority),
     timeoutMs: number(it.timeout_ms),
@@ -34,8 +35,8 @@ function options(it: Fields): Fields {
 function write(writer: any, it: Fields): unknown {
   const method = it.call.replace(/_(.)/, (_: string, letter: string) => letter.toUpperCase());
   if (method === "addLink") return writer.addLink(it.id, it.type, it.id2, { ...options(it), data: it.data });
-  const given = [it.id, it.type, it.id2, it.new_type, it.delta, it.data].filter((word) => word !== undefined);
-  return writer[method](...given, options(it));
+  const given = [it.id, it.version, it.type, it.id2, it.new_type, it.delta, it.data];
+  return writer[method](...given.filter((word) => word !== undefined), options(it));
 }
 
 function item({ query: kind, id, type, id2, time, high, low, limit, offset, max }: Fields) {
@@ -111,9 +112,10 @@ async function run(session: Session, it: Fields): Promise<unknown> {
       for await (const { op, id, type, version } of await graph.changes(it.cursor))
         if (all.push([op, id, type, version]) >= it.count) break;
       return all;
+    case "transaction":
     case "block":
     case "batch":
-      const collector = it.call === "block" ? session.block() : session.batch();
+      const collector = session[it.call as "transaction" | "block" | "batch"]();
       for (const fields of it.writes) write(collector, fields);
       const results = await ("commit" in collector
         ? collector.commit(options(it))

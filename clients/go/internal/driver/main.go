@@ -101,14 +101,18 @@ func run(ctx context.Context, client *liana.Client, session *liana.Session, call
 		}
 		err := session.PlanWith(ctx, readOptions(call), wanted...)
 		return values(wanted), err
-	case "block":
+	case "transaction", "block":
 		var writes []liana.AnyWrite
 		for _, each := range call.list("writes") {
 			each["once"] = call["once"]
 			each, _ := write(each)
 			writes = append(writes, each)
 		}
-		err := session.Commit(ctx, writes...)
+		commit := session.Commit
+		if call.text("call") == "transaction" {
+			commit = session.Transaction
+		}
+		err := commit(ctx, writes...)
 		return values(writes), err
 	}
 	single, do := write(call)
@@ -217,6 +221,10 @@ func write(w fields) (liana.AnyWrite, send) {
 		return withOptions(liana.RetypeLink(id, kind, id2, w.text("new_type")), w)
 	case "check_link":
 		return withOptions(liana.CheckLink(id, kind, id2, w["exists"] == true), w)
+	case "check_object":
+		return withOptions(liana.CheckObject(id, w["exists"] == true), w)
+	case "check_version":
+		return withOptions(liana.CheckVersion(id, w.number("version")), w)
 	case "clear_links":
 		return withOptions(liana.ClearLinks(id, kind), w)
 	}
@@ -229,11 +237,12 @@ func withOptions[T any](write *liana.Write[T], options fields) (liana.AnyWrite, 
 		"near":       write.Near,
 		"time":       write.Time,
 		"keep":       write.Keep,
+		"limit":      write.Limit,
 		"ttl_ms":     func(ms int64) *liana.Write[T] { return write.TTL(time.Duration(ms) * time.Millisecond) },
 		"home":       func(int64) *liana.Write[T] { return write.Home(options.text("home")) },
 		"if_absent":  func(int64) *liana.Write[T] { return write.IfAbsent() },
 	}
-	for _, name := range []string{"if_version", "near", "time", "keep", "ttl_ms", "home", "if_absent"} {
+	for _, name := range []string{"if_version", "near", "time", "keep", "limit", "ttl_ms", "home", "if_absent"} {
 		if options.has(name) {
 			setters[name](options.number(name))
 		}

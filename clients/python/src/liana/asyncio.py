@@ -148,6 +148,9 @@ class Session(
                 return
             last = links[-1]
 
+    def transaction(self) -> "Block":
+        return Block(self, is_isolated=True)
+
     def block(self) -> "Block":
         return Block(self)
 

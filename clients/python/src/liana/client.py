@@ -164,8 +164,12 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
                 return
             last = links[-1]
 
+    def transaction(self) -> "Block":
+        """Collects writes that take effect all together or not at all, isolated from all other writes."""
+        return Block(self, is_isolated=True)
+
     def block(self) -> "Block":
-        """Collects writes that take effect all together or not at all."""
+        """Is faster than `transaction`, but two that race may leave a mixture of their writes."""
         return Block(self)
 
     def batch(self) -> "Batch":
@@ -177,7 +181,7 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared, Incremented]):
 
 
 class Block(BaseBlock):
-    """Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`."""
+    """Up to 1,000 writes, on any shards, of which all take effect or none. Nothing is sent until `commit`."""
 
     def commit(self, *, once: str | None = None, timeout: float | None = None) -> list[WriteResult]:
         """Gives each write's result, in order. An error speaks of the whole block."""

@@ -11,14 +11,12 @@ use crate::session::Session;
 
 /// Up to 1,000 writes and 4 MiB, on any shards, that take effect all together or not at all.
 ///
-/// A block is atomic, but not isolated: only a read with its session is sure to see all of it. Its conditions
-/// ([`if_version`](Write::if_version), JSON merge patches and checks of links) must all name ids of one shard. It
-/// cannot clear or purge.
+/// [`Client::transaction`] makes an isolated one, and [`Client::block`] a plain one. Neither can clear or purge.
 ///
 /// ```no_run
 /// # async fn post(client: liana_client::Client, mut session: liana_client::Session) -> liana_client::Result<()> {
 /// let post = client.new_id().await?.result;
-/// let mut block = client.block();
+/// let mut block = client.transaction();
 /// block.push(client.put_object(post, "post", "hello"));
 /// block.push(client.add_link(7, "posted", post));
 /// block.commit(&mut session).await?;
@@ -29,11 +27,12 @@ pub struct Block<'a> {
     client: &'a Client,
     writes: Vec<Result<PendingWrite>>,
     once: Option<String>,
+    is_isolated: bool,
 }
 
 impl<'a> Block<'a> {
-    pub(crate) fn new(client: &'a Client) -> Self {
-        Block { client, writes: Vec::new(), once: None }
+    pub(crate) fn new(client: &'a Client, is_isolated: bool) -> Self {
+        Block { client, writes: Vec::new(), once: None, is_isolated }
     }
 
     /// Appends a write. If the write has a session or a key of its own, the block fails with [`Error::Invalid`].
@@ -58,7 +57,7 @@ impl<'a> Block<'a> {
         let writes = writes.collect::<Result<Vec<_>>>()?;
         let Some(first) = writes.first() else { return Ok(Vec::new()) };
         let once = self.once.clone().unwrap_or_else(random_key);
-        let commands = commands(&writes, session.as_str(), &once);
+        let commands = commands(&writes, session.as_str(), &once, self.is_isolated);
         let deadline = writes.iter().map(|write| write.deadline).fold(self.client.deadline, earlier);
         let answer = self
             .client
@@ -76,13 +75,14 @@ impl<'a> Block<'a> {
     }
 }
 
-/// The first write carries the token and the key for the whole block.
-fn commands(writes: &[&PendingWrite], token: &str, once: &str) -> Pipeline {
+/// The first write carries the token, the key and `ISOLATED` for the whole block.
+fn commands(writes: &[&PendingWrite], token: &str, once: &str, is_isolated: bool) -> Pipeline {
     let mut commands = Pipeline::with_capacity(writes.len() + 2);
     commands.cmd("MULTI");
     for (index, write) in writes.iter().enumerate() {
         let mut command = write.command.clone();
         if index == 0 {
+            command.arg(is_isolated.then_some("ISOLATED"));
             append_options(command.arg("ONCE").arg(once), write.if_version, token);
         } else {
             append_options(&mut command, write.if_version, "");

@@ -137,6 +137,11 @@ impl Write<'_, verb::AddLink> {
         self.option("KEEP", links)
     }
 
+    /// Fails with [`Error::Conflict`] if the link is new, and the list has this many already.
+    pub fn limit(self, links: u64) -> Self {
+        self.option("LIMIT", links)
+    }
+
     /// Fails with [`Error::Conflict`] unless the link and its inverse have these digests. Liana's tools use this.
     #[doc(hidden)]
     pub fn if_link(self, [link, inverse]: [u64; 2]) -> Self {

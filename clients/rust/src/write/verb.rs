@@ -4,6 +4,8 @@
 pub struct AddObject;
 /// A write that replaces, changes or deletes the object of a given id.
 pub struct EditObject;
+/// A check of an object.
+pub struct CheckObject;
 /// A write that adds or replaces a link.
 pub struct AddLink;
 /// A write that deletes, retypes or checks a link.
@@ -61,4 +63,4 @@ macro_rules! impl_boolean_verb {
     )+};
 }
 
-impl_boolean_verb!(EditObject, AddLink, EditLink, PurgeObject);
+impl_boolean_verb!(EditObject, CheckObject, AddLink, EditLink, PurgeObject);

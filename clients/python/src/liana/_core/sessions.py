@@ -126,6 +126,18 @@ class _Collector(Writes[None, None, None, None, None, None]):
 
 
 class BaseBlock(_Collector):
+    def __init__(self, session: BaseSession[Any, Any, Any, Any, Any, Any], is_isolated: bool = False) -> None:
+        super().__init__(session)
+        self._is_isolated = is_isolated
+
+    def check_object(self, id: int, *, exists: bool) -> None:
+        """The block raises Conflict unless the object, after its earlier writes, is as `exists` says."""
+        self._change(id, ("OBJ.CHECK", id, "EXISTS" if exists else "ABSENT"), None, None)
+
+    def check_version(self, id: int, version: int) -> None:
+        """The block raises Conflict unless the object is at this version. An absent object is at 0."""
+        self._change(id, ("OBJ.CHECK", id, "VERSION", version), None, None)
+
     def check_link(self, id1: int, type: str, id2: int, *, exists: bool) -> None:
         """The block raises Conflict unless the link, after its earlier writes, is as `exists` says."""
         self._change(id1, ("LINK.CHECK", id1, type, id2, "EXISTS" if exists else "ABSENT"), None, None)
@@ -133,6 +145,8 @@ class BaseBlock(_Collector):
     def _submit(self, write: Write, timeout: float | None) -> None:
         if write.once is not None:
             raise InvalidCommand("a block has one key for all of its writes; pass `once` to `commit`")
+        if self._is_isolated and not self._writes:
+            write = write._replace(words=(*write.words, "ISOLATED"))
         super()._submit(write, timeout)
 
     def _commit(self, once: str | None, timeout: float | None) -> Any:

@@ -118,15 +118,17 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
         data: Data | None = None,
         if_absent: bool = False,
         keep: int | None = None,
+        limit: int | None = None,
         once: str | None = None,
         timeout: float | None = None,
     ) -> PutT:
         """Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds.
 
         With `if_absent`, a link that exists stays as it is. With `keep`, the list then loses up to 16 of its
-        last links, until it has that many; the type must have no inverse.
+        last links, until it has that many; the type must have no inverse. With `limit`, a new link raises
+        Conflict if the list has that many already.
         """
-        options = present(TIME=time, DATA=data, KEEP=keep) + (("NX",) if if_absent else ())
+        options = present(TIME=time, DATA=data, KEEP=keep, LIMIT=limit) + (("NX",) if if_absent else ())
         return self._put(id1, ("LINK.ADD", id1, type, id2, *options), once, timeout)
 
     def increment_link(

@@ -273,6 +273,7 @@ paths:
                 time: *decimal
                 if_absent: &ifAbsent {type: boolean, description: "Leave a link that exists as it is, and answer 200 (NX)."}
                 keep: &keep {type: integer, minimum: 1, maximum: 10000, description: "Then delete up to 16 of the list's last links, until it has this many (KEEP). The type must have no inverse."}
+                limit: &listLimit {type: integer, minimum: 1, maximum: 9223372036854775807, description: "Fail with 409 if the link is new, and the list has this many already (LIMIT). It does not go with `keep`."}
               not: {required: [data, data_base64]}
       responses: *createdOrReplaced
     delete:
@@ -400,10 +401,8 @@ paths:
       operationId: write
       summary: Make several writes, so that all of them take effect or none does (MULTI and EXEC)
       description: |
-        The writes may be on any shards, and have up to 4 MiB of data. Those with `if_version`, merges and checks must all
-        name ids of one shard. A check of a link with an inverse goes only with such checks between the same two ids.
-        A write that finds nothing does not stop the block. The block is atomic but not isolated:
-        only a read with its token, or a fresh read, is sure to see all of it.
+        The writes and their conditions may be on any shards, and have up to 4 MiB of data. A write that finds nothing does
+        not stop the block. Only a read with its token, or a fresh read, is sure to see all of it.
       parameters: *writeOptions
       requestBody:
         required: true
@@ -414,7 +413,13 @@ paths:
               type: object
               additionalProperties: false
               required: [writes]
-              properties: {writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}}
+              properties:
+                writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}
+                isolated:
+                  type: boolean
+                  description: |
+                    Isolate the block from all other writes (ISOLATED). Without it, two blocks that race may leave a mixture of their
+                    writes. A `limit`, a `check_object`, a `check_version` or conditions on several shards isolate it too.
       responses:
         "200":
           description: Every write is saved.
@@ -661,10 +666,10 @@ components:
         - 400, 413, 415 `ERR`: the request does not follow this document.
         - 401, 403 `NOAUTH`, `WRONGPASS`, `NOPERM`.
         - 404 `NOTFOUND`.
-        - 409 `CONFLICT`: `if_version` or a `check` did not match.
+        - 409 `CONFLICT`: `if_version`, a `limit` or a check did not match.
         - 410 `TRIMMED`: the change feed no longer reaches back that far.
         - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
-        - 422 `EXECABORT`: the block is too large, or has conditions on two shards.
+        - 422 `EXECABORT`: the block is too large, or is isolated and an upgrade has not been finalised.
         - 429 `OVERLOADED`: try again later.
       content: {application/json: {schema: *error}}
     Failed:
@@ -841,7 +846,7 @@ components:
           properties: {write: {const: delete}, <<: *ofObject}
         - <<: *closed
           required: [write, id1, type, id2]
-          properties: {write: {const: link}, id2: *decimal, time: *decimal, if_absent: *ifAbsent, keep: *keep, <<: [*ofList, *data]}
+          properties: {write: {const: link}, id2: *decimal, time: *decimal, if_absent: *ifAbsent, keep: *keep, limit: *listLimit, <<: [*ofList, *data]}
           not: {required: [data, data_base64]}
         - <<: *closed
           required: [write, id1, type, id2]
@@ -855,6 +860,12 @@ components:
         - <<: *closed
           required: [write, id1, type, id2, exists]
           properties: {write: {const: check}, id2: *decimal, exists: {type: boolean}, <<: *ofList}
+        - <<: *closed
+          required: [write, id, exists]
+          properties: {write: {const: check_object}, id: *decimal, exists: {type: boolean}}
+        - <<: *closed
+          required: [write, id, version]
+          properties: {write: {const: check_version}, id: *decimal, version: *decimal}
     Error:
       type: object
       required: [code, message]

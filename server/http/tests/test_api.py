@@ -112,6 +112,38 @@ def test_a_link_is_added_once_counted_checked_and_capped(server):
     assert ids(server("GET", "/v1/lists/8/scores")) == ["2"]
 
 
+def test_a_block_checks_objects_and_limits_a_list(server):
+    version = server("PUT", "/v1/objects/91", {"type": "group", "data": ""}).json()["version"]
+    link = {"write": "link", "id1": "91", "type": "friend", "limit": 1}
+    checks = [
+        {"write": "check_object", "id": "91", "exists": True},
+        {"write": "check_version", "id": "91", "version": version},
+        {"write": "check_object", "id": "92", "exists": False},
+    ]
+    saved = server("POST", "/v1/write", {"writes": [*checks, {**link, "id2": "93"}]}).json()["writes"]
+    assert [write["result"] for write in saved] == ["1", "1", "0", "1"]
+    unlink = {"write": "unlink", "id1": "91", "type": "friend", "id2": "93"}
+    for wrong in ({"exists": False}, {"version": "1"}, {"exists": True}):
+        check = next(it for it in checks if wrong.keys() <= it.keys() and it != it | wrong)
+        assert server("POST", "/v1/write", {"writes": [unlink, check | wrong]}).status_code == 409
+    assert server("POST", "/v1/write", {"writes": [{**link, "id2": "94"}]}).status_code == 409
+    assert [server("PUT", f"/v1/links/91/friend/{id}", {"limit": 1}).status_code for id in (93, 94)] == [200, 409]
+    assert server("PUT", "/v1/links/91/friend/94", {"limit": 0}).status_code == 422
+    assert ids(server("GET", "/v1/lists/91/friend", fresh="true")) == ["93"]
+
+
+def test_isolated_blocks_that_race_leave_no_mixture(server):
+    def put_all(data, objects):
+        writes = [{"write": "put", "id": str(id), "type": "post", "data": data} for id in objects]
+        return server("POST", "/v1/write", {"writes": writes, "isolated": True}).status_code
+
+    with ThreadPoolExecutor(4) as pool:
+        for first in range(9000, 9400, 8):
+            objects = range(first, first + 8)
+            assert 200 in list(pool.map(put_all, "abcd", [objects, objects[::-1]] * 2))
+            assert len({server("GET", f"/v1/objects/{id}", fresh="true").json()["data"] for id in objects}) == 1
+
+
 def test_objects_expire(server):
     story = {"type": "story", "data": "", "ttl_ms": 1}
     added = server("POST", "/v1/objects", story).json()["id"]

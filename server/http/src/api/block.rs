@@ -19,6 +19,8 @@ const RESULT_BYTES: usize = 66;
 #[serde(deny_unknown_fields)]
 struct Block {
     writes: Vec<Box<RawValue>>,
+    #[serde(default)]
+    isolated: bool,
 }
 
 #[derive(Deserialize)]
@@ -77,6 +79,8 @@ enum BlockWrite {
         if_absent: bool,
         #[serde(default, deserialize_with = "optional_number")]
         keep: Option<Decimal>,
+        #[serde(default, deserialize_with = "optional_number")]
+        limit: Option<Decimal>,
     },
     Increment {
         id1: Decimal,
@@ -89,6 +93,14 @@ enum BlockWrite {
         r#type: Name,
         id2: Decimal,
         exists: bool,
+    },
+    CheckObject {
+        id: Decimal,
+        exists: bool,
+    },
+    CheckVersion {
+        id: Decimal,
+        version: Decimal,
     },
     Unlink {
         id1: Decimal,
@@ -139,7 +151,7 @@ pub async fn write(
     Query(_, options): Query<NoParameters, WriteOptions>,
     RawBody(body): RawBody,
 ) -> Result<Response> {
-    let Block { writes } = parse_object(body.get(), 2)?;
+    let Block { writes, isolated } = parse_object(body.get(), 2)?;
     drop(body);
     if !(1..=MAX_WRITES).contains(&writes.len()) {
         return Err(ApiError::malformed(format!("a block holds 1 to {MAX_WRITES} writes")));
@@ -148,7 +160,7 @@ pub async fn write(
     let mut commands =
         writes.into_iter().map(|write| command_for(write.get())).collect::<Result<Vec<_>>>()?;
     // An option of any one write applies to the whole block.
-    commands[0] = options.add_to(std::mem::take(&mut commands[0]));
+    commands[0] = options.add_to(std::mem::take(&mut commands[0]).flag("ISOLATED", isolated));
 
     let mut token = String::new();
     let writes = follower.send(Command::block(commands)).await?.each(|reply: Reply| {
@@ -180,9 +192,9 @@ fn command_for(json: &str) -> Result<Command> {
         BlockWrite::Delete { id, if_version } => {
             Command::new("OBJ.DEL").word(id).option("IFVERSION", if_version)
         }
-        BlockWrite::Link { id1, r#type, id2, time, data, data_base64, if_absent, keep } => {
+        BlockWrite::Link { id1, r#type, id2, time, data, data_base64, if_absent, keep, limit } => {
             let command = Command::new("LINK.ADD").word(id1).word(r#type).word(id2);
-            let command = command.flag("NX", if_absent).option("KEEP", keep);
+            let command = command.flag("NX", if_absent).option("KEEP", keep).option("LIMIT", limit);
             command.option("TIME", time).option("DATA", values::bytes(data, data_base64)?)
         }
         BlockWrite::Increment { id1, r#type, id2, delta } => {
@@ -193,6 +205,12 @@ fn command_for(json: &str) -> Result<Command> {
             .word(r#type)
             .word(id2)
             .word(if exists { "EXISTS" } else { "ABSENT" }),
+        BlockWrite::CheckObject { id, exists } => {
+            Command::new("OBJ.CHECK").word(id).word(if exists { "EXISTS" } else { "ABSENT" })
+        }
+        BlockWrite::CheckVersion { id, version } => {
+            Command::new("OBJ.CHECK").word(id).option("VERSION", Some(version))
+        }
         BlockWrite::Unlink { id1, r#type, id2 } => Command::new("LINK.DEL").word(id1).word(r#type).word(id2),
         BlockWrite::Retype { id1, r#type, id2, new_type } => {
             Command::new("LINK.RETYPE").word(id1).word(r#type).word(id2).word(new_type)

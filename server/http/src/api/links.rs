@@ -65,6 +65,8 @@ pub struct NewLink {
     if_absent: bool,
     #[serde(default, deserialize_with = "optional_number")]
     keep: Option<Decimal>,
+    #[serde(default, deserialize_with = "optional_number")]
+    limit: Option<Decimal>,
 }
 
 #[derive(Deserialize)]
@@ -160,7 +162,7 @@ pub async fn add(
 ) -> Result<Response> {
     let data = values::bytes(body.data, body.data_base64)?;
     let command = on_link("LINK.ADD", link).option("TIME", body.time).option("DATA", data);
-    let command = command.flag("NX", body.if_absent).option("KEEP", body.keep);
+    let command = command.flag("NX", body.if_absent).option("KEEP", body.keep).option("LIMIT", body.limit);
     Ok(WriteResult::from_reply(follower.send(options.add_to(command)).await?)?.created_or_replaced())
 }
 

@@ -108,7 +108,7 @@ impl Applier<'_> {
 
     /// Executes [`AdminCommand::ReadCut`]. The follower sends it again while a late write is parked.
     pub fn read_cut(&self, view: ReadViewId, page: u64) -> Result<Outcome> {
-        if self.parked_parts().any(|(_, is_late)| is_late) {
+        if self.has_parked_late_write() {
             return Ok(Outcome::Refused(Refusal::Overloaded));
         }
         let writes = match self.recording().filter(|recording| recording.view == view) {

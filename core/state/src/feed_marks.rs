@@ -63,9 +63,7 @@ impl Applier<'_> {
         if self.holds_ids(self.prefix.shard) {
             self.mark_if_strict(Mark::Settled);
         }
-        let unmade = self.parked_parts().filter_map(|(time_us, _)| Some(time_us?.saturating_sub(1)));
-        let time_us = unmade.fold(self.time_us(), u64::min);
-        self.after_outbox_has_drained(self.receipt(time_us, self.applied.watermark.version))
+        self.after_outbox_has_drained(self.receipt(self.time_us(), self.applied.watermark.version))
     }
 
     /// Gives the entry a row if the time has outrun the age, as in an outage. Between two rows, a restore can then take the age to

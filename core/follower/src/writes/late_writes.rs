@@ -30,13 +30,14 @@ fn limit_of(write: &LateWrite) -> Option<u64> {
     match *write {
         LateWrite::OfBlock(BlockWrite::Link { edit: LinkEdit::AddWith { keep, .. }, .. }) => keep,
         LateWrite::OfBlock(BlockWrite::Object { edit: ObjectEdit::PutWithTtl { ttl, .. }, .. }) => Some(ttl),
-        LateWrite::OfBlock(_) | LateWrite::Inverse(..) => None,
+        LateWrite::OfBlock(_) | LateWrite::Inverse(..) | LateWrite::Isolated => None,
     }
 }
 
 /// No shard records a write with a condition, or one that leaves it a choice.
 fn fields<'a>(write: &'a LateWrite, catalog: &'a Catalog) -> Option<Fields<'a>> {
     Some(match write {
+        LateWrite::Isolated => ("isolated", 0, "", 0, 0, b""),
         LateWrite::Inverse(list, id2) => ("inverse", list.id, catalog.name(list.kind)?, *id2, 0, b""),
         LateWrite::OfBlock(BlockWrite::Object { id, edit, .. }) => match edit {
             ObjectEdit::Put { kind, data, .. } | ObjectEdit::PutWithTtl { kind, data, .. } => {

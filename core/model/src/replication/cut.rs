@@ -35,6 +35,9 @@ pub enum LateWrite {
     OfBlock(BlockWrite),
     /// An inverse write has changed this list's link to this id, so no purge in the view will delete that link.
     Inverse(Key, Id),
+    /// The next write is one of an [isolated](crate::isolation) block that has held locks. Its inverse may be in a view already, and
+    /// a purge may have begun there since. It is new in format 13.
+    Isolated,
 }
 
 impl LateWrite {
@@ -42,7 +45,7 @@ impl LateWrite {
     pub fn size(&self) -> usize {
         match self {
             LateWrite::OfBlock(write) => write.access().cost.bytes,
-            LateWrite::Inverse(..) => WRITE_HEADER_BYTES,
+            LateWrite::Inverse(..) | LateWrite::Isolated => WRITE_HEADER_BYTES,
         }
     }
 }

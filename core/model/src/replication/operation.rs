@@ -183,7 +183,7 @@ pub enum AdminCommand {
     History,
     /// Is answered once all that the outbox holds has been delivered. The result is the entry's [time](crate::origin), so every
     /// block that the shard decided before then has reached all of its shards. One of those may have [parked](crate::isolation) a
-    /// write of it, and then answers with a time just before the block's. It is new in format 11.
+    /// write of it, and then keeps a further `Settle` waiting until it has made that. It is new in format 11.
     Settle,
 }
 

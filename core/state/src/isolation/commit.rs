@@ -32,8 +32,8 @@ impl Applier<'_> {
             return Ok(());
         };
         let (here, decider) = (self.prefix.shard, piece.roles.decider);
-        let (mut receipt, mut made, mut inverse_shards) =
-            (BlockReceipt::default(), Vec::new(), BTreeSet::new());
+        let (mut receipt, mut inverse_shards) = (BlockReceipt::default(), BTreeSet::new());
+        let is_late = self.is_before_cut(cut);
         self.mark(Mark::Isolated);
         // The locks stay meanwhile, so that no new object gets an id that the block names.
         for (index, edit) in self.edits_of(attempt) {
@@ -41,24 +41,19 @@ impl Applier<'_> {
                 Edit::Ordered(write) => {
                     inverse_shards.extend(write.shards(self.topology).1);
                     let reply = self.make_ordered(write.clone())?;
-                    made.extend(
-                        self.is_before_cut(cut)
-                            .then(|| self.as_made(write, reply.0))
-                            .flatten()
-                            .map(LateWrite::OfBlock),
+                    let made = is_late.then(|| self.as_made(write, reply.0)).flatten();
+                    late.extend(
+                        made.into_iter().flat_map(|write| [LateWrite::Isolated, LateWrite::OfBlock(write)]),
                     );
                     reply
                 }
                 Edit::Inverse(sides) => {
-                    made.extend(
-                        self.late_inverse(&sides.assignments).into_iter().filter(|_| self.is_before_cut(cut)),
-                    );
+                    late.extend(is_late.then(|| self.late_inverse(&sides.assignments)).into_iter().flatten());
                     self.make_inverse(sides)?
                 }
             };
             receipt.replies.insert(index, reply);
         }
-        late.append(&mut made);
         self.isolation.remove_pieces(attempt);
         let version = self.applied.watermark.version;
         // The decider's own commits take the same way.

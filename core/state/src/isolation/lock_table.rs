@@ -156,6 +156,16 @@ impl LockTable {
         self.candidates.pop_first()
     }
 
+    /// Must follow the claims that are read from rows. The order in which waiters are served must not depend on a restart.
+    pub fn forget_changes(&mut self) {
+        self.candidates.clear();
+        self.has_new_claims = false;
+    }
+
+    pub fn reconsider_all(&mut self) {
+        self.candidates.extend(self.claims.range(Claimant::FIRST_WAITER..).map(|(&waiter, _)| waiter));
+    }
+
     /// Whether a waiter must go on waiting.
     pub fn keeps_waiting(&self, waiter: Claimant) -> bool {
         self.is_in_way(waiter, &self.claims[&waiter])

@@ -4,9 +4,9 @@
 //! So writes of different links never wait for each other, and whatever concerns a whole list waits for all of them.
 
 use liana_model::access::{Action, Target};
-use liana_model::block::BlockWrite;
+use liana_model::block::{BlockPart, BlockWrite};
 use liana_model::cluster::Topology;
-use liana_model::command::{LinkEdit, Operation};
+use liana_model::command::{AdminCommand, LinkEdit, Operation};
 use liana_model::isolation::Share;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key, ShardId};
@@ -26,6 +26,8 @@ pub enum Resource {
     Pair(Id, Id),
     /// A [run](liana_model::pipeline), whose later writes must not overtake one that is parked.
     Run(u64),
+    /// The parked writes of committed blocks share this. A backup's `Settle` waits for them, since it says that its feed is complete.
+    ParkedParts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,7 +74,7 @@ impl<'a> Locks<'a> {
     }
 
     /// A block that takes several steps locks nothing until its pieces do.
-    pub fn and_operation(self, operation: &Operation) -> Self {
+    pub fn and_operation(mut self, operation: &Operation) -> Self {
         match operation {
             _ if operation.takes_locks(self.topology) => self,
             Operation::Block(block) | Operation::Isolated(block) => {
@@ -86,6 +88,10 @@ impl<'a> Locks<'a> {
                 .access()
                 .writes()
                 .fold(self, |locks, write| locks.and_target(write.target, write.action, false)),
+            Operation::AdminCommand { admin_command: AdminCommand::Settle, .. } => {
+                self.wanted.push((Resource::ParkedParts, Mode::Exclusive));
+                self
+            }
             Operation::Add { .. }
             | Operation::AddWithTtl { .. }
             | Operation::NewId
@@ -106,6 +112,11 @@ impl<'a> Locks<'a> {
         let is_of_whole_list = matches!(write, BlockWrite::Link { edit, .. } if concerns_whole_list(edit));
         let access = write.access();
         self.and_target(access.target, access.action, is_of_whole_list)
+    }
+
+    pub fn and_parked_part(mut self, part: &BlockPart) -> Self {
+        self.wanted.push((Resource::ParkedParts, Mode::Shared));
+        part.writes.iter().fold(self, |locks, (_, write)| locks.and_write(write))
     }
 
     pub fn and_share(mut self, share: &Share) -> Self {

@@ -96,12 +96,12 @@ impl Applier<'_> {
         self.isolation.has_locks() && self.isolation.locks.is_claimed(Resource::Item(Key::object(id)))
     }
 
-    /// For each parked write of a committed block, the time of its origin, and whether the present cut includes it.
-    pub fn parked_parts(&self) -> impl Iterator<Item = (Option<u64>, bool)> {
-        self.isolation.parked.values().filter_map(|parked| {
-            let Work::Part { origin, cut, .. } = parked.work else { return None };
-            Some((origin.map(|origin| origin.time_us), self.is_before_cut(cut)))
-        })
+    /// Whether the present cut includes a block of which a write is parked.
+    pub fn has_parked_late_write(&self) -> bool {
+        self.isolation
+            .parked
+            .values()
+            .any(|parked| matches!(parked.work, Work::Part { cut, .. } if self.is_before_cut(cut)))
     }
 
     pub(super) fn resume_if_free(&mut self, place: Place) -> Result<()> {

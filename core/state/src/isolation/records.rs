@@ -146,9 +146,7 @@ impl Work {
         match self {
             Work::Command(write, pipelining) => locks_of_command(write, *pipelining, none),
             Work::Relayed(write) => none.and_operation(&write.operation),
-            Work::Part { part, .. } => {
-                part.writes.iter().fold(none, |locks, (_, write)| locks.and_write(write))
-            }
+            Work::Part { part, .. } => none.and_parked_part(part),
             Work::Expiry(id) => none.and_purge(PurgeTarget { id: *id, kind: None }),
         }
     }
@@ -210,6 +208,7 @@ impl Isolation {
             all.tickets.extend(opened.once.map(|digest| (digest, ticket)));
             all.bytes += opened.bytes();
         }
+        all.locks.forget_changes();
         Ok(all)
     }
 

@@ -23,6 +23,10 @@ impl Applier<'_> {
         if age / PERIOD == age_before / PERIOD {
             return;
         }
+        // A recovery drops records outside any entry, and so frees waiters that no release has named.
+        if age / PATIENCE != age_before / PATIENCE {
+            self.isolation.locks.reconsider_all();
+        }
         let is_older = |since: Millis, limit| age.saturating_sub(since) >= limit;
         for place in
             self.isolation.parked.keys_where(|_, it| it.work.can_be_refused() && is_older(it.since, MAX_WAIT))

@@ -74,10 +74,11 @@ fn make(shard: &mut Shard, operation: &Operation) -> (bool, Vec<Change>) {
 fn every_edit_has_an_example() {
     use serde_reflection::{ContainerFormat, Tracer, TracerConfig};
     let mut tracer = Tracer::new(TracerConfig::default());
+    tracer.trace_simple_type::<Expected>().unwrap();
     tracer.trace_simple_type::<LinkEdit>().unwrap();
     tracer.trace_simple_type::<ObjectEdit>().unwrap();
     let examples = format!("{:?}", writes_to(1, 2));
-    for container in tracer.registry().unwrap().into_values() {
+    for (_, container) in tracer.registry().unwrap().into_iter().filter(|(name, _)| name.ends_with("Edit")) {
         let ContainerFormat::Enum(variants) = container else { continue };
         for name in variants.into_values().map(|variant| variant.name) {
             let has_example = [' ', '('].iter().any(|end| examples.contains(&format!("edit: {name}{end}")));

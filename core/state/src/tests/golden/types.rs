@@ -3,7 +3,7 @@
 use std::fmt::Write as _;
 
 use liana_model::command::{self, AdminCommand, Command, LinkEdit, ObjectEdit, Operation, Outcome, Refusal};
-use liana_model::{block, change, feed, feed_row, purge, query, recovery, scan, subscriptions};
+use liana_model::{block, change, feed, feed_row, isolation, purge, query, recovery, scan, subscriptions};
 use liana_protocol::peer::{self, raft};
 use serde_reflection::{ContainerFormat, Format, Named, Registry, Tracer, TracerConfig, VariantFormat};
 
@@ -25,6 +25,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         // Commands, which are both stored and sent.
         Command, Operation, AdminCommand, ObjectEdit, LinkEdit, block::BlockWrite,
         liana_model::once::EncodedOnce, command::OutboxPayload, command::OutboxNote, command::VersionRequest, liana_model::pipeline::Handling,
+        command::Expected, isolation::Verdict, isolation::Share, isolation::Step,
         // Records.
         EntryPayload, liana_log::Header, liana_store::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,

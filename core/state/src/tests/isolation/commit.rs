@@ -206,8 +206,11 @@ fn a_commit_is_late_for_a_cut_exactly_if_the_deciders_view_has_the_decision() {
         }
         let read = open_cut(&mut net, 0);
         net.settle();
-        let late =
-            block_of(is_decided_first.then(|| put(a, "a"))).0.into_iter().map(LateWrite::OfBlock).collect();
+        let late = block_of(is_decided_first.then(|| put(a, "a")))
+            .0
+            .into_iter()
+            .flat_map(|write| [LateWrite::Isolated, LateWrite::OfBlock(write)])
+            .collect();
         assert_eq!(admin(&mut net, 0, read), Outcome::LateWrites(late));
     }
 }

@@ -89,14 +89,13 @@ fn the_rest_of_a_run_waits_behind_its_parked_block() {
 fn a_backup_waits_for_a_parked_write_that_its_cut_or_its_moment_includes() {
     let (mut net, [a, _, c]) = with_lock();
     net.send(Operation::Block(block_of([put(c, "plain"), put(a, "plain")])));
-    let decided_us = net.shards[2].state.watermark().wall_us;
     net.deliver(2, 0);
     let read = open_cut(&mut net, 0);
     assert_eq!(admin(&mut net, 0, read), Outcome::Refused(Refusal::Overloaded));
-    assert!(
-        matches!(admin(&mut net, 0, AdminCommand::Settle), Outcome::Done(receipt) if receipt.result < decided_us)
-    );
+    let settle = net.send(Operation::AdminCommand { shard: 0, admin_command: AdminCommand::Settle });
+    assert!(net.waits(&settle));
     net.settle();
+    assert!(matches!(net.outcome(&settle), Outcome::Done(_)));
     let late = block_of([put(a, "plain")]).0.into_iter().map(LateWrite::OfBlock).collect();
     assert_eq!(admin(&mut net, 0, read), Outcome::LateWrites(late));
 }
@@ -173,10 +172,11 @@ fn a_block_finds_an_overdue_object_absent() {
 #[test]
 fn a_cap_waits_for_a_check_of_a_link_that_it_could_delete() {
     let mut net = Network::new();
-    let [a, b, _] = net.ids();
-    let tally = |id2, edit| Operation::Link { id1: a, kind: TALLY, id2, edit };
-    net.make(increment(a));
-    net.send(isolated([tally(0, LinkEdit::Check { exists: true }), put(b, "b")]));
+    let [a, b, c] = net.ids();
+    let tally = |id2, edit| Operation::Link { id1: c, kind: TALLY, id2, edit };
+    net.make(increment(c));
+    net.send(isolated([tally(0, LinkEdit::Check { exists: true }), put(a, "a"), put(b, "b")]));
+    net.deliver(0, 2);
     let add = |keep| tally(9, LinkEdit::AddWith { time: None, data: Bytes::new(), if_absent: false, keep });
     let [plain, capped] = [None, Some(1)].map(|keep| net.send(add(keep)));
     assert_eq!((net.waits(&plain), net.waits(&capped)), (false, true));
@@ -187,7 +187,7 @@ fn a_new_object_never_gets_an_id_that_a_block_has_found_absent() {
     let mut net = Network::new();
     let new_id = |outcome| if let Some(Outcome::Done(receipt)) = outcome { receipt.result } else { panic!() };
     let next = new_id(Network::new().make(Operation::NewId));
-    let far = net.ids_on(1).find(|&id| id > next).unwrap();
+    let far = (next..).find(|&id| net.topology.shard_of(id) == 1).unwrap();
     net.send(isolated([object(next, ObjectEdit::Check(Expected::Version(0))), put(far, "b")]));
     assert_ne!(new_id(net.make(Operation::Add { kind: "note".into(), data: Bytes::new() })), next);
 }

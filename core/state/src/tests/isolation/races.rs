@@ -23,6 +23,7 @@ fn random_write(rng: &mut StdRng, ids: &[Id], is_isolated: bool) -> Operation {
 fn race(seed: u64, has_timeouts: bool) {
     let (rng, mut net) = (&mut StdRng::seed_from_u64(seed), Network::new());
     let ids = Vec::from_iter(SHARDS.iter().flat_map(|&shard| net.ids_on(shard).take(2)));
+    // The first and the last have the counters, which a purge would reset.
     let (mut sent, mut counted) = (Vec::new(), Vec::new());
     for _ in 0..120 {
         let [from, to] = [(); 2].map(|()| *SHARDS.choose(rng).unwrap());
@@ -35,7 +36,7 @@ fn race(seed: u64, has_timeouts: bool) {
             }
             4 => sent.push(net.send(Operation::Block(block_of(writes)))),
             5 => sent.push(net.send(writes[0].clone())),
-            6 if rng.random() => sent.push(net.send(purge(*ids.choose(rng).unwrap()))),
+            6 if rng.random() => sent.push(net.send(purge(*ids[1..5].choose(rng).unwrap()))),
             7 if has_timeouts => net.pass(from, rng.random_range(0..PATIENCE)),
             8 | 9 => _ = net.trim(from, to),
             _ => _ = net.deliver_some(from, to, length),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::graph::Feed;
+use super::graph::{Feed, Graph};
 use super::units::{Told, Unit};
 use crate::history::Change;
 use crate::write::{Item, Key, Link};
@@ -37,21 +37,19 @@ impl<'a> Claims<'a> {
         self.makers.get(&(change.key.item(), change.version))
     }
 
-    /// Whether a purge or an expiry may have found the link, as its first `made` changes left it, whatever their places in the order.
+    /// Whether a purge may have found the link, as the graph has it, whatever their places in the order. So may one that the graph
+    /// has made before the link, if the versions say otherwise.
     ///
     /// If the search had to settle each such race, it would learn of a wrong guess only when the link was next used.
-    pub fn has_raced_with_purge(&self, feed: &Feed, link: Link, made: usize) -> bool {
-        let changes_of = |side| feed.changes(Key::Link(side)).get(made - 1..).unwrap_or_default();
-        let maker = link.sides().find_map(|side| self.maker(changes_of(side).first()?));
-        let set_during = maker.map_or(0..u64::MAX, Range::clone);
+    pub fn has_raced_with_purge(&self, feed: &Feed, graph: &Graph, link: Link) -> bool {
+        let last = |side| feed.made(graph, Key::Link(side)).last().copied();
+        let set_during =
+            link.sides().find_map(|side| self.maker(last(side)?)).map_or(0..u64::MAX, Range::clone);
         let overlaps = |purge: &&Unit| purge.sent < set_during.end && set_during.start < purge.ended;
         let has_lost_its_object = |side: Link| {
-            let [set, deleted, ..] = changes_of(side) else { return false };
-            let of_object = feed.changes(Key::Object(side.0));
-            let later = of_object[of_object.partition_point(|it| it.version < set.version)..].iter();
-            let mut deletes =
-                later.take_while(|it| it.version <= deleted.version).filter(|it| it.value.is_none());
-            deletes.any(|delete| !self.is_claimed(delete))
+            let of_object = feed.made(graph, Key::Object(side.0)).iter().rev();
+            let mut later = of_object.take_while(|it| last(side).is_some_and(|set| set.version < it.version));
+            later.any(|change| change.value.is_none() && !self.is_claimed(change))
         };
         self.purges.iter().filter(overlaps).any(|purge| purge.keys.has(Key::Link(link)))
             || link.sides().any(has_lost_its_object)

@@ -49,8 +49,9 @@ impl<'a> Feed<'a> {
         Feed(changes)
     }
 
-    pub fn changes(&self, key: Key) -> &[&'a Change] {
-        &self.0[key.index()]
+    /// The key's changes that the graph has.
+    pub fn made(&self, graph: &Graph, key: Key) -> &[&'a Change] {
+        &self.0[key.index()][..graph.made[key.index()] as usize]
     }
 
     /// The key's first change that the graph lacks.
@@ -62,10 +63,6 @@ impl<'a> Feed<'a> {
     pub fn oldest_missing(&self, graph: &Graph) -> Option<&'a Change> {
         let next = self.0.iter().zip(&graph.made).filter_map(|(changes, &made)| changes.get(made as usize));
         next.min_by_key(|change| change.version).copied()
-    }
-
-    fn last(&self, graph: &Graph, key: Key) -> Option<&'a Change> {
-        self.0[key.index()][..graph.made[key.index()] as usize].last().copied()
     }
 }
 
@@ -139,11 +136,6 @@ impl Graph {
         Graph { made: vec![0; Key::COUNT], doomed: Keys::default() }
     }
 
-    /// How many of the key's changes have been made.
-    pub fn made(&self, key: Key) -> usize {
-        self.made[key.index()] as usize
-    }
-
     /// Makes the writes on a draft.
     pub fn run<'a, 'b>(&'b self, feed: &'b Feed<'a>, writes: &[Write]) -> Result<Draft<'a, 'b>, Conflict> {
         let mut draft =
@@ -180,6 +172,15 @@ impl<'a> Draft<'a, '_> {
             }
             graph.made[key.index()] += 1;
         }
+        for (write, ack) in writes.iter().zip(acks.unwrap_or_default()) {
+            let &Write::Add { link: Link(id, kind, _), keep: Some(_), .. } = write else { continue };
+            let mut next = Link::all_in(id, kind).filter_map(|link| self.feed.next(&graph, Key::Link(link)));
+            if let Some(missed) =
+                next.find(|it| it.version == ack.version).filter(|_| write.changes_its_key(Some(ack)))
+            {
+                return Err(format!("its KEEP would not make {missed:?}"));
+            }
+        }
         let is_spared = |&key: &Key| matches!(key, Key::Link(_)) && self.feed.next(&graph, key).is_none();
         if self.doomed != self.graph.doomed
             && let Some(key) = self.doomed.iter().find(is_spared)
@@ -193,7 +194,9 @@ impl<'a> Draft<'a, '_> {
     fn find(&self, key: Key) -> Option<(&Value, u64)> {
         match self.changes.iter().rfind(|change| change.1 == key) {
             Some((.., value)) => Some((value.as_ref()?, NEW_VERSION)),
-            None => self.feed.last(self.graph, key).and_then(|it| Some((it.value.as_ref()?, it.version))),
+            None => {
+                self.feed.made(self.graph, key).last().and_then(|it| Some((it.value.as_ref()?, it.version)))
+            }
         }
     }
 

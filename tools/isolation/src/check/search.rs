@@ -111,14 +111,14 @@ impl<'a> Search<'a> {
         });
         let expiries: Vec<_> = expiring.map(|id| [Write::Purge { id }]).collect();
         let related = self.related_keys(state, &expiries);
-        let (mut steps, mut purges) = (Vec::new(), Vec::new());
+        let mut steps = Vec::new();
         // A purge does not care whether a doomed link has gone.
         let mut minded = if self.urgent(state).is_some() { Keys::default() } else { related };
         for &number in state.open.iter().filter(|&&unit| self.units[unit].keys.meets(&related)) {
             let unit = &self.units[number];
             let is_purge = unit.writes[0].is_purge();
             match self.take(state, number) {
-                Ok(step) if is_purge => purges.push(step),
+                Ok(step) if is_purge => steps.push(step),
                 Ok(step) if unit.told == Told::Nothing && step.changes.is_empty() => {}
                 Ok(step) if unit.told != Told::Nothing && self.can_go_first(state, number, &step) => {
                     return vec![step];
@@ -132,12 +132,10 @@ impl<'a> Search<'a> {
         }
         let deletes = minded.iter().filter_map(|key| self.purge_delete(state, key));
         steps.extend(deletes.filter_map(|delete| self.make(state, &[delete], Told::Nothing).ok()));
-        // Versions are near the times of their commits.
-        steps.sort_by_key(|step| step.changes.first().map_or(0, |change| change.version));
-        // If a purge is too late, that shows at once. If it is too early, that shows only when a link that it has missed is gone.
-        steps.extend(purges);
         let expiries = expiries.iter().filter(|expiry| Keys::of(&expiry[..]).meets(&related));
         steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
+        // Versions are near the times of their commits. Only a purge has a step with none.
+        steps.sort_by_key(|step| step.changes.first().map_or(u64::MAX, |change| change.version));
         steps
     }
 
@@ -182,18 +180,35 @@ impl<'a> Search<'a> {
 
     /// The delete that a purge could make of the link now. Only one of its sides gives that.
     fn purge_delete(&self, state: &State, key: Key) -> Option<Write> {
-        let (Key::Link(link), made @ 1..) = (key, state.graph.made(key)) else { return None };
+        let Key::Link(link) = key else { return None };
         let is_due = link.sides().all(|side| link <= side && self.is_deleted_next(state, Key::Link(side)))
-            && (state.graph.doomed.has(key) || self.claims.has_raced_with_purge(&self.feed, link, made));
+            && (state.graph.doomed.has(key)
+                || self.claims.has_raced_with_purge(&self.feed, &state.graph, link));
         is_due.then_some(Write::Unlink { link })
     }
 
     fn take(&self, state: &State, unit: usize) -> Result<Step<'_>, String> {
         let Unit { transaction, writes, told, .. } = self.units[unit];
-        let mut step = self.make(state, writes, told)?;
+        let mut step = self.make(state, writes, told).or_else(|reason| {
+            self.make(&self.with_races_reversed(state, writes).ok_or(reason)?, writes, told)
+        })?;
         // Nothing shows when a purge in doubt was made, so it may have several places.
         step.state.open.retain(|&other| other != unit || told == Told::Nothing && writes[0].is_purge());
         Ok(Step { state: self.admit(step.state), transaction: Some(transaction), ..step })
+    }
+
+    /// An increment starts from 0 if a purge has found its link. Where the two have raced, this gives the other outcome.
+    fn with_races_reversed(&self, state: &State, writes: &[Write]) -> Option<State> {
+        let mut reversed = None;
+        for write in writes {
+            if let &Write::Increment { link, .. } = write
+                && self.claims.has_raced_with_purge(&self.feed, &state.graph, link)
+            {
+                let doomed = &mut reversed.get_or_insert_with(|| state.clone()).graph.doomed;
+                doomed.set(Key::Link(link), !state.graph.doomed.has(Key::Link(link)));
+            }
+        }
+        reversed
     }
 
     fn make(&self, state: &State, writes: &[Write], told: Told) -> Result<Step<'_>, String> {
@@ -225,6 +240,10 @@ impl<'a> Search<'a> {
             text += &format!(
                 "\n  {transaction}, from {sent} to {ended}, is {writes:?} and got {told:?}: {reason}"
             );
+        }
+        for id in (0..MAX_IDS).filter(|&id| state.graph.doomed.has(Key::Object(id))) {
+            let reason = self.make(state, &[Write::Purge { id }], Told::Nothing).err();
+            text += &format!("\n  the expiry of {id}: {}", reason.unwrap_or("it fits".into()));
         }
         text
     }

@@ -112,30 +112,30 @@ impl<'a> Search<'a> {
         let expiries: Vec<_> = expiring.map(|id| [Write::Purge { id }]).collect();
         let related = self.related_keys(state, &expiries);
         let mut steps = Vec::new();
-        // A purge does not care whether a doomed link has gone.
-        let mut minded = if self.urgent(state).is_some() { Keys::default() } else { related };
+        // The keys of the units that a purge's delete might help.
+        let mut stuck = if self.urgent(state).is_some() { Keys::default() } else { related };
         for &number in state.open.iter().filter(|&&unit| self.units[unit].keys.meets(&related)) {
             let unit = &self.units[number];
-            let is_purge = unit.writes[0].is_purge();
-            match self.take(state, number) {
-                Ok(step) if is_purge => steps.push(step),
-                Ok(step) if unit.told == Told::Nothing && step.changes.is_empty() => {}
-                Ok(step) if unit.told != Told::Nothing && self.can_go_first(state, number, &step) => {
-                    return vec![step];
-                }
-                Ok(step) => steps.push(step),
-                Err(_) => {}
-            }
-            if !is_purge {
-                minded.add(&unit.keys);
+            match (self.take(state, number), unit.told) {
+                (step, _) if unit.writes[0].is_purge() => steps.extend(step),
+                (Ok(step), Told::Nothing) if !step.changes.is_empty() => steps.push(step),
+                (Err(_), _) | (_, Told::Nothing) => stuck.add(&unit.keys),
+                (Ok(step), _) if self.can_go_first(state, number, &step) => return vec![step],
+                (Ok(step), _) => steps.push(step),
             }
         }
-        let deletes = minded.iter().filter_map(|key| self.purge_delete(state, key));
-        steps.extend(deletes.filter_map(|delete| self.make(state, &[delete], Told::Nothing).ok()));
         let expiries = expiries.iter().filter(|expiry| Keys::of(&expiry[..]).meets(&related));
         steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
         // Versions are near the times of their commits. Only a purge has a step with none.
-        steps.sort_by_key(|step| step.changes.first().map_or(u64::MAX, |change| change.version));
+        let first_version = |step: &Step| step.changes.first().map_or(u64::MAX, |change| change.version);
+        steps.sort_by_key(first_version);
+        // If such a delete is too late, that shows at once. If it is too early, that may show only much later.
+        let deletes = stuck.iter().filter_map(|key| self.purge_delete(state, key));
+        let mut deletes =
+            Vec::from_iter(deletes.filter_map(|it| self.make(state, &[it], Told::Nothing).ok()));
+        let urgent = self.urgent(state).map_or(related, |urgent| urgent.keys);
+        deletes.sort_by_key(|step| (!urgent.has(step.changes[0].key), first_version(step)));
+        steps.extend(deletes);
         steps
     }
 

@@ -62,6 +62,13 @@ pub struct Contest {
     unpurged: Option<Vec<usize>>,
 }
 
+impl Reply {
+    /// Whether it is an error other than `CONFLICT`, after which a client should pause.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Reply::Error(text) if !text.starts_with("CONFLICT"))
+    }
+}
+
 impl Contender {
     /// A client whose connections are all to one region's followers.
     pub fn new(region: usize) -> Contender {
@@ -100,6 +107,11 @@ impl Contest {
     /// Lets the clients purge each id, and nothing more. A purge waits for every lock on its id, so this fails if one is left.
     pub fn purge_all(&mut self) {
         self.unpurged = Some((0..self.history.ids.len()).collect());
+    }
+
+    /// Whether the client has nothing left that it must send.
+    pub fn has_ended_for(&self, client: &Contender) -> bool {
+        self.unpurged.as_ref().is_some_and(Vec::is_empty) && !matches!(client.next, Next::Retry(_))
     }
 
     /// The client's next request, which it must send at once, or `None` if the contest has ended for it.

@@ -186,6 +186,17 @@ impl History {
     }
 }
 
+impl Summary {
+    /// Adds another contest's counts.
+    pub fn add(&mut self, other: Summary) {
+        self.acknowledged += other.acknowledged;
+        self.conflicts += other.conflicts;
+        self.refused += other.refused;
+        self.rejected += other.rejected;
+        self.unknown += other.unknown;
+    }
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let Summary { acknowledged, conflicts, refused, rejected, unknown } = self;

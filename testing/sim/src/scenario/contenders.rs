@@ -87,10 +87,7 @@ impl Contenders {
         let Some((ticket, connection, commands)) = client.waiting.take_if(has_ended) else { return };
         let replies: Vec<_> = commands.iter().map(|it| clients.kept_replies.remove(it).flatten()).collect();
         let replies: Option<Vec<_>> = replies.into_iter().map(|reply| reply.map(convert)).collect();
-        let is_refused = replies
-            .iter()
-            .flatten()
-            .any(|it| matches!(it, liana_isolation::Reply::Error(text) if !text.starts_with("CONFLICT")));
+        let is_refused = replies.iter().flatten().any(liana_isolation::Reply::is_refusal);
         self.contest.record(&mut client.contender, ticket, replies.as_deref());
         client.next_at = cluster.world.now()
             + self.random.skewed(self.longest_pause)

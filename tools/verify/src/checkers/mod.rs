@@ -14,6 +14,7 @@ mod feed;
 mod freshness;
 mod if_version;
 mod inverses;
+mod isolation;
 mod new_ids;
 mod no_going_back;
 mod once;
@@ -78,6 +79,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         answers::well_formed(history),
     ];
     verdicts.extend(answers::plans(history));
+    verdicts.extend(isolation::check(history));
     verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history, tolerances.round_trip));

@@ -1,4 +1,5 @@
-//! The history file. It holds JSON lines: first the setup, then the faults, the operations, the consumers and the purges.
+//! The history file. It holds JSON lines: first the setup, then the faults, the operations, the consumers, the purges and
+//! the contests.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -7,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
-use super::{Consumer, Fault, History, Operation, PurgeTrial, Setup};
+use super::{Consumer, ContestRecord, Fault, History, Operation, PurgeTrial, Setup};
 
 /// One line of the file. It is generic so that saving can borrow the values, while loading owns them.
 #[derive(Serialize, Deserialize)]
@@ -18,6 +19,7 @@ enum Line<S, F, O, C> {
     Operation(O),
     Consumer(C),
     Purge(PurgeTrial),
+    Contest(ContestRecord),
 }
 
 impl History {
@@ -35,6 +37,7 @@ impl History {
             .chain(operations)
             .chain(consumers)
             .chain(purges)
+            .chain(self.contests.iter().cloned().map(Line::Contest))
         {
             serde_json::to_writer(&mut file, &line)?;
             file.write_all(b"\n")?;
@@ -50,6 +53,7 @@ impl History {
         let mut operations = Vec::new();
         let mut consumers = Vec::new();
         let mut purges = Vec::new();
+        let mut contests = Vec::new();
         for (index, line) in BufReader::new(file).lines().enumerate() {
             let line: Line<Setup, Fault, Operation, Consumer> =
                 serde_json::from_str(&line?).with_context(|| {
@@ -58,6 +62,7 @@ impl History {
             match line {
                 Line::Setup(found) => setup = Some(found),
                 Line::Purge(trial) => purges.push(trial),
+                Line::Contest(contest) => contests.push(contest),
                 Line::Fault(fault) => faults.push(fault),
                 Line::Operation(operation) => operations.push(operation),
                 Line::Consumer(consumer) => consumers.push(consumer),
@@ -65,6 +70,6 @@ impl History {
         }
         let Some(setup) = setup else { bail!("{} has no setup line", path.display()) };
         operations.sort_by_key(|operation| operation.id);
-        Ok(Self { setup, faults, operations, consumers, purges })
+        Ok(Self { setup, faults, operations, consumers, purges, contests })
     }
 }

@@ -46,6 +46,17 @@ pub struct History {
     pub consumers: Vec<Consumer>,
     /// The purges, whose commands are not among the operations.
     pub purges: Vec<PurgeTrial>,
+    /// The same goes for the contests of isolated blocks.
+    pub contests: Vec<ContestRecord>,
+}
+
+/// One contest of isolated blocks.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ContestRecord {
+    /// What its clients sent and received, and its changes.
+    pub history: liana_isolation::History,
+    /// Whether every contest's ids could be purged afterwards, which waits for all their locks.
+    pub is_free: bool,
 }
 
 /// The facts about a run that are fixed before the load starts.

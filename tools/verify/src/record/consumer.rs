@@ -30,7 +30,7 @@ const CONVERGENCE_TIME: Duration = Duration::from_secs(1);
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
 
 /// A version and a sequence number.
-type Position = (u64, u64);
+pub type Position = (u64, u64);
 
 /// The running consumers.
 pub struct Consumers {
@@ -177,7 +177,7 @@ impl Reader {
 }
 
 /// The position at the end of each shard's feed.
-async fn ends(socket: &mut Socket, shards: usize) -> anyhow::Result<Vec<Position>> {
+pub async fn ends(socket: &mut Socket, shards: usize) -> anyhow::Result<Vec<Position>> {
     let commands: Vec<_> =
         (0..shards).map(|shard| args!["XINFO", "STREAM", format!("changes:{shard}")]).collect();
     socket.send(&commands).await;
@@ -193,7 +193,7 @@ async fn ends(socket: &mut Socket, shards: usize) -> anyhow::Result<Vec<Position
     Ok(ends)
 }
 
-fn parse_position(id: &str) -> Option<Position> {
+pub fn parse_position(id: &str) -> Option<Position> {
     let (version, sequence) = id.split_once('-')?;
     Some((version.parse().ok()?, sequence.parse().ok()?))
 }

@@ -7,13 +7,15 @@
 //! 3. Readers, writers and probes run at every follower, while the nemesis injects faults.
 //! 4. After the last fault has healed, [`read_back`] reads every written item at every follower.
 //!
-//! A few [consumers](consumer) read the change feed from the second phase to the end.
+//! A few [consumers](consumer) read the change feed from the second phase to the end. [Contests](contests) of isolated blocks run
+//! beside the third.
 
 mod block_writer;
 mod client;
 mod commands;
 mod connection;
 mod consumer;
+mod contests;
 mod discover;
 mod hedged;
 mod keys;
@@ -49,6 +51,7 @@ use crate::nemesis::{Nemesis, Scenario};
 use client::Client;
 use connection::{Connection, Request};
 use consumer::Consumers;
+use contests::Contests;
 use keys::Keys;
 use recent_writes::RecentWrites;
 use recorder::Recorder;
@@ -106,7 +109,7 @@ pub struct Options {
     #[arg(long, default_value_t = 1)]
     pub shards_per_leader: usize,
     /// Do not read the change feed. Its consumers read every application's changes, which is costly in a large
-    /// and busy cluster.
+    /// and busy cluster. The check of isolated blocks needs the feed, and is then left out.
     #[arg(long)]
     pub no_feed: bool,
 }
@@ -132,6 +135,14 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     write_initial_data(&recorder, keys, &mut rng).await;
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
+    let contests = if options.no_feed {
+        None
+    } else {
+        Some(
+            Contests::start(&recorder, &options.connect, keys, Duration::from_millis(2 * options.pause_ms))
+                .await?,
+        )
+    };
     let purger = tokio::spawn(purger::run(recorder.clone(), keys));
     eprintln!("sending load to {} followers for {} s", recorder.followers.len(), options.seconds);
     let (mut faults, nemesis_outcome) = run_nemesis(&recorder, options).await;
@@ -145,12 +156,16 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
         Some(consumers) => consumers.finish().await,
         None => Vec::new(),
     };
+    let contests = match contests {
+        Some(contests) => contests.finish(&options.connect).await?,
+        None => Vec::new(),
+    };
     faults.extend(removals::faults(&recorder).await);
 
     let mut operations = Vec::from_iter(std::mem::take(&mut *recorder.operations()));
     operations.sort_by_key(|operation| operation.id);
     Ok(Recording {
-        history: History { setup: recorder.setup.clone(), faults, operations, consumers, purges },
+        history: History { setup: recorder.setup.clone(), faults, operations, consumers, purges, contests },
         outcome,
     })
 }

@@ -127,7 +127,7 @@ impl Purger<'_> {
 }
 
 /// Returns the replies that arrive before the connection fails, if it does.
-async fn exchange(address: &str, commands: &[Command]) -> Vec<Value> {
+pub async fn exchange(address: &str, commands: &[Command]) -> Vec<Value> {
     let mut replies = Vec::new();
     let Ok(mut socket) = Socket::open(address).await else { return replies };
     socket.send(commands).await;

@@ -85,6 +85,7 @@ impl Story {
                 operations: Vec::new(),
                 consumers: Vec::new(),
                 purges: Vec::new(),
+                contests: Vec::new(),
             },
             now: 10 * SECOND,
         }

@@ -42,6 +42,7 @@ async fn report_on_one_read(reply_bytes: &str) -> Report {
         operations: recorder.operations().iter().cloned().collect(),
         consumers: Vec::new(),
         purges: Vec::new(),
+        contests: Vec::new(),
     };
     check(&history, Tolerances { clock_skew: 0, catch_up: 0, round_trip: 0 })
 }

@@ -47,6 +47,7 @@ struct Writer {
     items: Items,
     /// Each write gets a time and data of its own.
     serial: u64,
+    isolates: bool,
 }
 
 impl Items {
@@ -194,6 +195,9 @@ impl Writer {
         while !is_done() {
             let mut commands = self.next();
             commands[0] += &format!(" ONCE {}-{}", self.number, steps.len());
+            if self.isolates && self.random.bool() {
+                commands[0] += " ISOLATED";
+            }
             let sent = now();
             wait_for(&commands[0], || match &commands[..] {
                 [single] => db.try_call::<redis::Value>(single).ok(),
@@ -212,6 +216,16 @@ fn setting(name: &str, default: usize) -> usize {
 
 #[test]
 fn every_moment_is_restored_exactly_through_failovers_and_kills_of_the_backup() {
+    restore_moments(false);
+}
+
+/// The plain blocks' parts then wait for the locks on the counters.
+#[test]
+fn so_is_every_moment_if_half_of_the_blocks_are_isolated() {
+    restore_moments(true);
+}
+
+fn restore_moments(isolates: bool) {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--followers 1 --threads 1");
     let mut db = dev.client("a");
@@ -234,6 +248,7 @@ fn every_moment_is_restored_exactly_through_failovers_and_kills_of_the_backup() 
                 random: fastrand::Rng::with_seed(number),
                 items: Items::default(),
                 serial: 0,
+                isolates,
             };
             let db = dev.client(["a", "b", "c"][number as usize % 3]);
             let longest = TIMEOUT * setting("LIANA_FAULTS", 1) as u32;

@@ -107,7 +107,7 @@ impl Graph {
 }
 
 impl Episode {
-    fn play(db: &mut Client, first_id: u64, random: &mut Rng) -> Episode {
+    fn play(db: &mut Client, first_id: u64, option: &str, random: &mut Rng) -> Episode {
         let ids = [first_id, first_id + 1, first_id + 2];
         let links = links_between(ids);
         let link_write = |random: &mut Rng| {
@@ -137,14 +137,20 @@ impl Episode {
                 }
                 _ => vec![link_write(random)],
             };
-            commands.push(Episode::send(db, writes, number, &format!("{first_id}-{number}"), random));
+            commands.push(Episode::send(
+                db,
+                writes,
+                number,
+                &format!("ONCE {first_id}-{number}{option}"),
+                random,
+            ));
         }
         Episode { ids, commands }
     }
 
-    fn send(db: &mut Client, writes: Vec<Write>, number: usize, key: &str, random: &mut Rng) -> Command {
+    fn send(db: &mut Client, writes: Vec<Write>, number: usize, options: &str, random: &mut Rng) -> Command {
         let texts =
-            Vec::from_iter(writes.iter().map(|write| format!("{} ONCE {key}", write.text(number, random))));
+            Vec::from_iter(writes.iter().map(|write| format!("{} {options}", write.text(number, random))));
         let sent = Instant::now();
         let replies: Vec<Written> = match &texts[..] {
             [text] => vec![db.write_with_retries(text)],
@@ -231,6 +237,16 @@ fn back_up(env: &TestEnv, number: u64) -> (Instant, Instant) {
 
 #[test]
 fn a_backup_during_random_writes_holds_a_possible_graph() {
+    back_up_during_random_writes("");
+}
+
+#[test]
+fn so_does_one_during_isolated_blocks() {
+    back_up_during_random_writes(" ISOLATED");
+}
+
+/// Every write has the `option`.
+fn back_up_during_random_writes(option: &str) {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &REGIONS, 20, "--followers 1 --threads 1");
     KINDS.iter().for_each(|kind| dev.client("a").call::<()>(&format!("LINK.DEFINE {kind} INVERSE {kind}")));
@@ -239,7 +255,7 @@ fn a_backup_during_random_writes_holds_a_possible_graph() {
         let (began, mut random) = (Instant::now(), Rng::with_seed(client));
         let goes_on = |_: &u64| !done.load(Relaxed) && began.elapsed() < TIMEOUT;
         let first_ids = (client << 32..).step_by(3).take_while(goes_on);
-        Vec::from_iter(first_ids.map(|first_id| Episode::play(&mut db, first_id, &mut random)))
+        Vec::from_iter(first_ids.map(|first_id| Episode::play(&mut db, first_id, option, &mut random)))
     };
     let (cuts, episodes) = std::thread::scope(|scope| {
         let clients = (1..=CLIENTS).map(|client| (client, dev.client(REGIONS[client as usize % 3])));

@@ -10,6 +10,7 @@ mod backup_continuous;
 mod backup_coverage;
 mod backup_cut;
 mod backup_fixtures;
+mod backup_isolated;
 mod backup_moments;
 mod backup_races;
 mod backup_random;

@@ -195,6 +195,36 @@ fn a_recovery_lists_exactly_the_blocks_that_it_leaves_in_part() {
     assert!(output.contains("Blocks that are left in part: 3."), "{output}");
 }
 
+/// The shard of the first write opens an isolated block, and the other decides it.
+#[test]
+fn a_recovery_lists_exactly_the_isolated_blocks_that_it_leaves_in_part_and_frees_their_items() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
+    let put = |id: u64| format!("OBJ.PUT {id} note x ISOLATED");
+    let check = |id: u64| format!("OBJ.CHECK {id} ABSENT");
+    let write = |block: [String; 2]| {
+        eventually("the block is made", || dev.client("a").block::<redis::Value>(&block).is_ok())
+    };
+    write([put(kept[0]), put(lost[0])]);
+    write([put(lost[1]), put(kept[1])]);
+    replace_disks(&dev, &[&leader], take_disk_snapshot);
+    dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[10]));
+    write([put(kept[2]), put(lost[2])]);
+    write([put(lost[3]), put(kept[3])]);
+    write([check(lost[4]), put(kept[4])]);
+    write([check(kept[5]), put(lost[5])]);
+    write([put(lost[6]), check(kept[6])]);
+    write([put(kept[7]), check(lost[7])]);
+    lose_writes_since_snapshot(&env, &dev, &leader);
+
+    let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
+    let listed =
+        Vec::from_iter(output.lines().filter_map(|line| Some(line.split_once("lost on shard 1; kept: ")?.1)));
+    // The last has lost nothing, but no shard that survives can tell that its decider had no write.
+    assert_eq!(listed, [2, 3, 7].map(|it| format!("put {}", kept[it])), "{output}");
+    (0..8).for_each(|it| write([put(kept[it]), put(lost[it])]));
+}
+
 /// The lost shard orders some of the links, and has only the inverses of the others.
 #[test]
 fn a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back() {

@@ -38,6 +38,34 @@ fn a_write_whose_follower_dies_before_it_answers_gets_its_first_result_unless_a_
 }
 
 #[test]
+fn an_isolated_block_whose_follower_dies_before_it_answers_is_made_once() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let id = ids_of(&cluster, "a-follower-2").next().unwrap();
+    proxy.client().write_all((0..4).map(|next| format!("OBJ.DEL {}", id + next)));
+    cluster.fault("cut a-leader-1 a-follower-2");
+    // A second attempt of the block would fail its own check.
+    let likes = String::from_iter((1..=8).map(|post| format!("LINK.ADD {id} likes {post} LIMIT 8\n")));
+    let replies =
+        proxy.send(&format!("MULTI\nOBJ.CHECK {id} ABSENT\nOBJ.PUT {id} user new\n{likes}EXEC\nQUIT\n"));
+    let mut direct = cluster.client("a");
+    direct.await_data(id, "new");
+    cluster.fault("kill a-follower-2");
+
+    let lines = lines_until_closed(replies);
+    let headers = without_bulk_text(&lines);
+    let results = Vec::from_iter(headers.windows(2).filter(|pair| pair[0] == "*3").map(|pair| pair[1]));
+    assert_eq!(results, [[":0"].as_slice(), &[":1"; 9]].concat(), "{lines:?}");
+    assert_eq!(proxy.metric("retries_total"), 1);
+    let mut db = proxy.client();
+    assert_eq!(db.error_code(&format!("LINK.ADD {id} likes 9 LIMIT 8")), "CONFLICT");
+    assert_eq!(db.error_code(&format!("OBJ.CHECK {id} EXISTS")), "ERR");
+    let swap = [format!("LINK.DEL {id} likes 1"), format!("LINK.ADD {id} likes 9 LIMIT 8")];
+    db.block::<Vec<Written>>(swap).unwrap();
+    assert_eq!([1, 9].map(|post| db.call::<[u64; 2]>(&format!("LINK.COUNT {post} liked_by"))[1]), [0, 1]);
+}
+
+#[test]
 fn a_proxy_that_is_told_to_stop_answers_the_commands_that_it_has() {
     let env = TestEnv::new();
     let (cluster, mut proxy) = start(&env);

@@ -309,7 +309,9 @@ async fn read_shard(
             upload.send().await?;
         }
     }
-    redo.finish()?.into_iter().try_for_each(|(kind, row)| save(&mut output, &kind, row))?;
+    redo.finish(|id1, kind, id2| purged.is_inverse_doomed(id1, kind, id2))?
+        .into_iter()
+        .try_for_each(|(kind, row)| save(&mut output, &kind, row))?;
     match output {
         Output::Nowhere => {}
         Output::File(file) => OutputFile::finish(*file)?,

@@ -65,7 +65,7 @@ impl<'c> Redo<'c> {
                     let (old, new) = redo.sides_named_by(write)?;
                     redo.links.extend(old.into_iter().chain(new).map(|side| (side, None)));
                 }
-                "inverse" => {}
+                "inverse" | "isolated" => {}
                 other => bail!("the server has a late write of the unknown kind '{other}'"),
             }
         }
@@ -108,8 +108,12 @@ impl<'c> Redo<'c> {
     }
 
     /// Returns the rows that the late writes leave, each with its type.
-    pub fn finish(mut self) -> Result<Vec<(String, Row)>> {
+    ///
+    /// An isolated block may set a link's inverse first, and a purge may have found that. `is_purged` says so of a saved side.
+    pub fn finish(mut self, is_purged: impl Fn(Id, &str, Id) -> bool) -> Result<Vec<(String, Row)>> {
+        let mut is_next_isolated = false;
         for write in self.writes {
+            let is_isolated = std::mem::replace(&mut is_next_isolated, write.operation == "isolated");
             let object = self.objects.get_mut(&write.id);
             match (write.operation.as_str(), object) {
                 ("put", Some(object)) => {
@@ -120,7 +124,9 @@ impl<'c> Redo<'c> {
                 }
                 ("update", Some(Some((_, Row::Object { data, .. })))) => data.clone_from(&write.link.data),
                 ("del", Some(object)) => *object = None,
-                ("link" | "linknx" | "incr" | "decr" | "unlink" | "retype", _) => self.redo_link(write)?,
+                ("link" | "linknx" | "incr" | "decr" | "unlink" | "retype", _) => {
+                    self.redo_link(write, |(id1, id2, kind)| is_isolated && is_purged(id1, kind, id2))?
+                }
                 _ => {}
             }
         }
@@ -132,7 +138,7 @@ impl<'c> Redo<'c> {
         Ok(objects.chain(links).collect())
     }
 
-    fn redo_link(&mut self, write: &'c LateWrite) -> Result<()> {
+    fn redo_link(&mut self, write: &'c LateWrite, is_doomed: impl Fn(LinkKey) -> bool) -> Result<()> {
         let (old, new) = self.sides_named_by(write)?;
         if write.operation == "linknx" && new.iter().any(|side| self.links[side].is_some()) {
             return Ok(());
@@ -153,7 +159,7 @@ impl<'c> Redo<'c> {
             _ => found.map(|(link, _)| link),
         };
         if let Some(value) = value {
-            self.links.extend(new.into_iter().map(|side| (side, Some((value.clone(), false)))));
+            self.links.extend(new.into_iter().map(|side| (side, Some((value.clone(), is_doomed(side))))));
         }
         if let Some(keep) = write.limit {
             self.cap((write.id, &write.kind), keep);

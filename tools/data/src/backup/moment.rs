@@ -135,7 +135,11 @@ impl<'h> Moment<'h> {
                 offer(&kind, row, deadline, writes)?;
             }
         }
-        redo.finish()?.into_iter().try_for_each(|(kind, row)| visit(&kind, row))?;
+        let is_purged = |id1, kind: &str, id2| {
+            let kind = self.history.catalog.find(kind.as_bytes());
+            kind.is_some_and(|kind| self.purges.dooms_isolated(slice.shard, (id1, kind, id2)))
+        };
+        redo.finish(is_purged)?.into_iter().try_for_each(|(kind, row)| visit(&kind, row))?;
         Ok(guesses)
     }
 
@@ -148,9 +152,14 @@ impl<'h> Moment<'h> {
         slice.events(|event| {
             let (is_made, is_decided) =
                 (self.boundary.has_made(slice.shard, &event), self.boundary.has_decided(&event));
+            let (is_isolated, mut write) = (event.is_isolated, None);
             match event.what {
                 What::Change { ref change, ttl, version, .. } if is_made => {
-                    let writes = LinkWrites { last: Some((event.made, version)), ..LinkWrites::default() };
+                    let writes = LinkWrites {
+                        last: Some((event.made, version)),
+                        is_isolated: event.is_isolated,
+                        ..LinkWrites::default()
+                    };
                     let deadline = ttl.map(|ttl| ages.deadline_after(&event, ttl));
                     let is_new = !self.history.is_in_base(slice.shard, &event);
                     written.insert(
@@ -167,15 +176,18 @@ impl<'h> Moment<'h> {
                         }
                     });
                     if is_decided {
-                        late.extend(if is_redone { if_found.take() } else { self.late_change(change, ttl) });
+                        write = if is_redone { if_found.take() } else { self.late_change(change, ttl) };
                     }
                 }
-                What::Mark(Mark::Redo(write)) if !is_made && is_decided => {
-                    if_found = self.late_write(write);
-                    late.extend(if_found.take_if(|write| !matches!(&*write.operation, "update" | "retype")));
+                What::Mark(Mark::Redo(redone)) if !is_made && is_decided => {
+                    if_found = self.late_write(redone);
+                    write = if_found.take_if(|write| !matches!(&*write.operation, "update" | "retype"));
                 }
                 _ => {}
             }
+            late.extend(
+                write.is_some().then(LateWrite::isolated).filter(|_| is_isolated).into_iter().chain(write),
+            );
             Ok(())
         })?;
         Ok((written, late))

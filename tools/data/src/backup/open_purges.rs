@@ -1,7 +1,8 @@
 //! Tells which links of a [moment](super::moment) are *doomed*: a purge that had begun, and not ended, will delete them.
 //!
 //! A [purge](liana_model::purge) spares each link that its own shard sets after it has begun. If another shard orders the link, that
-//! happens when the inverse arrives, which may be after the moment.
+//! happens when the inverse arrives, which may be after the moment. An isolated block holds both lists from before its decision,
+//! so it counts as having set both sides by then.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -56,6 +57,8 @@ pub struct Doom {
 pub struct LinkWrites {
     /// The time and the version of the last write by the moment, if the changes have it.
     pub last: Option<(Time, Option<Version>)>,
+    /// That write was of an isolated block.
+    pub is_isolated: bool,
     pub later_adds: u64,
     pub has_later_delete: bool,
     /// Its next change is a delete that had been decided by the moment, as a purge's is.
@@ -107,7 +110,7 @@ impl OpenPurges {
                 },
                 What::Spared(list, id2) => {
                     for (_, purge) in open.range_mut((list.id, 0)..=(list.id, Version::MAX)) {
-                        if is_later {
+                        if is_later && !(event.is_isolated && boundary.has_decided(&event)) {
                             *purge.spared_later.entry((list.kind, id2)).or_default() += u64::from(has_causes);
                         } else {
                             purge.spared.insert((list.kind, id2));
@@ -145,11 +148,18 @@ impl OpenPurges {
         all
     }
 
+    /// Whether a purge will delete a link that an isolated block had decided to set.
+    pub fn dooms_isolated(&self, shard: Shard, link: (Id, LinkType, Id)) -> bool {
+        self.doom(shard, link, LinkWrites::default()).is_doomed
+    }
+
     /// The purge deletes the link, unless the inverse of the link's last write had yet to reach the purge's shard.
     fn doom_by(&self, purge: &OpenPurge, from: Shard, side: (TypeId, Id), writes: LinkWrites) -> Doom {
         let certain = |is_doomed| Doom { is_doomed, doubt: None };
         // The full backup has waited for the inverses of its own links.
-        let Some((time, version)) = writes.last.filter(|_| purge.shard != from) else { return certain(true) };
+        let Some((time, version)) = writes.last.filter(|_| purge.shard != from && !writes.is_isolated) else {
+            return certain(true);
+        };
         if let Some(version) = version.filter(|_| purge.has_versions) {
             return certain(self.on_their_way.get(&(from, purge.shard)).is_none_or(|&first| first > version));
         }

@@ -8,13 +8,19 @@ use liana_client::Id;
 use super::cut::Cut;
 use crate::cluster::{Cluster, ScannedList};
 
-/// For each list that is being purged, by its type and its id1, the sorted id2 of its doomed links.
 #[derive(Default)]
-pub struct PurgedLinks(HashMap<String, HashMap<Id, Vec<Id>>>);
+pub struct PurgedLinks {
+    /// For each list that is being purged, by its type and its id1, the sorted id2 of its doomed links.
+    lists: HashMap<String, HashMap<Id, Vec<Id>>>,
+    /// The name of each type's inverse.
+    inverses: HashMap<String, String>,
+}
 
 impl PurgedLinks {
     pub async fn read(cluster: &Cluster, cut: &Cut) -> Result<PurgedLinks> {
-        let mut purged = PurgedLinks::default();
+        let inverses =
+            cut.link_types.iter().filter_map(|kind| Some((kind.name.clone(), kind.inverse.clone()?)));
+        let mut purged = PurgedLinks { inverses: inverses.collect(), ..PurgedLinks::default() };
         let is_rough = cut.late_writes.is_empty();
         if is_rough {
             return Ok(purged);
@@ -33,7 +39,7 @@ impl PurgedLinks {
         for (kind, id1, ids) in
             cluster.for_each_shard(cluster.shards.clone(), read_shard).await?.into_iter().flatten()
         {
-            purged.0.entry(kind).or_default().entry(id1).or_default().extend(ids);
+            purged.lists.entry(kind).or_default().entry(id1).or_default().extend(ids);
         }
         for write in cut.late_writes.iter().flatten().filter(|write| write.operation == "inverse") {
             purged.remove(&write.kind, write.id, write.link.id2);
@@ -47,12 +53,20 @@ impl PurgedLinks {
             || list.kind.inverse.as_ref().is_some_and(|inverse| self.contains(inverse, id2, list.id))
     }
 
+    /// Whether a purge of the link's other list will delete it.
+    pub fn is_inverse_doomed(&self, id1: Id, kind: &str, id2: Id) -> bool {
+        self.inverses.get(kind).is_some_and(|inverse| self.contains(inverse, id2, id1))
+    }
+
     fn contains(&self, kind: &str, id1: Id, id2: Id) -> bool {
-        self.0.get(kind).and_then(|lists| lists.get(&id1)).is_some_and(|ids| ids.binary_search(&id2).is_ok())
+        self.lists
+            .get(kind)
+            .and_then(|lists| lists.get(&id1))
+            .is_some_and(|ids| ids.binary_search(&id2).is_ok())
     }
 
     fn remove(&mut self, kind: &str, id1: Id, id2: Id) {
-        if let Some(ids) = self.0.get_mut(kind).and_then(|lists| lists.get_mut(&id1))
+        if let Some(ids) = self.lists.get_mut(kind).and_then(|lists| lists.get_mut(&id1))
             && let Ok(place) = ids.binary_search(&id2)
         {
             ids.remove(place);

@@ -44,6 +44,8 @@ pub struct Event {
     /// How many of that pace's pauses had surely ended before it.
     pub pauses: usize,
     pub origin: Origin,
+    /// Whether it follows [`Mark::Isolated`], so that the two sides of a link are set in either order.
+    pub is_isolated: bool,
     pub what: What,
 }
 
@@ -145,6 +147,7 @@ pub fn decode(shard: Shard, mut run: &[u8], mut visit: impl FnMut(Event) -> Resu
     let mut own = Origin { shard, ..Origin::default() };
     let (mut cause, mut ttl, mut age) = (Cause::default(), None, None);
     let (mut version, mut last_version) = (None, 0u64);
+    let mut last_isolated = None;
     while !run.is_empty() {
         let record;
         (record, run) = postcard::take_from_bytes(run)?;
@@ -172,6 +175,10 @@ pub fn decode(shard: Shard, mut run: &[u8], mut visit: impl FnMut(Event) -> Resu
                 version = Some(last_version);
                 continue;
             }
+            Record::Mark(Mark::Isolated) => {
+                last_isolated = cause.origin;
+                What::Mark(Mark::Isolated)
+            }
             Record::Mark(mark) => What::Mark(mark),
             Record::Spared(list, id2) => What::Spared(list, id2),
             Record::Change(change) => {
@@ -185,6 +192,7 @@ pub fn decode(shard: Shard, mut run: &[u8], mut visit: impl FnMut(Event) -> Resu
             pace: 0,
             pauses: 0,
             origin: cause.origin.unwrap_or(own),
+            is_isolated: cause.origin.is_some() && cause.origin == last_isolated,
             what,
         })?;
     }

@@ -15,7 +15,8 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
-use liana_client::{Count, Error, Link, item};
+use liana_client::{Count, Error, Link, Session, item};
+use liana_model::cluster::Topology;
 
 use super::findings::Findings;
 use super::matcher::LinkPair;
@@ -69,6 +70,9 @@ pub async fn confirm_suspects(
                     findings.report_difference(format!("inverse differs: {}", describe(pair, &readings[0])))
                 }),
             }
+            let is_new = |(_, readings): &&(_, Vec<_>)| readings.len() == 1;
+            try_join_all(undecided.iter().filter(is_new).map(|(pair, _)| await_commit(cluster, pair)))
+                .await?;
             drain_outboxes(cluster, &undecided).await?;
         }
         // A repair's watches are on the link itself, so it needs no list to stand still.
@@ -185,6 +189,20 @@ async fn read_both_sides(cluster: &Cluster, undecided: &mut [(LinkPair, Vec<Read
         readings.push(sides.into());
     }
     Ok(())
+}
+
+/// An isolated block that a third shard has decided may reach the two sides at any times, and their own outboxes do not show it.
+/// But a check of the link waits for the block's lock, and the commit is then in the outbox to the other side.
+async fn await_commit(cluster: &Cluster, LinkPair([low, high]): &LinkPair) -> Result<()> {
+    // After a recovery, a shard may refuse to judge the other side.
+    let (ordering, other) =
+        if Topology::ordering_id_first(low.0, high.0).0 == low.0 { (low, high) } else { (high, low) };
+    let mut block = cluster.client.block();
+    block.push(cluster.client.check_link(ordering.0, &ordering.1, other.0, true));
+    match block.commit(&mut Session::default()).await {
+        Ok(_) | Err(Error::Conflict(_)) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 async fn drain_outboxes(cluster: &Cluster, undecided: &[(LinkPair, Vec<Reading>)]) -> Result<()> {

@@ -109,6 +109,14 @@ pub struct LateWrite {
     pub limit: Option<u64>,
 }
 
+impl LateWrite {
+    /// Precedes each write of an isolated block that has held locks.
+    pub fn isolated() -> LateWrite {
+        let link = Link { id2: 0, time: 0, data: Vec::new() };
+        LateWrite { operation: "isolated".into(), id: 0, kind: String::new(), link, limit: None }
+    }
+}
+
 impl Cluster {
     /// Asks the follower for the cluster's id and its number of shards.
     pub async fn new(client: Client) -> Result<Cluster> {

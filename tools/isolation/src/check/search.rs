@@ -7,7 +7,8 @@
 //!   say which links it has found.
 //! - A step that has no key in common with the urgent unit, even by way of others, can as well come after it.
 //!
-//! An expiry, and each delete that a purge makes in the background, is a step of its own that no client has sent.
+//! An expiry, and each delete that a purge makes in the background, has no client. The first is a step of its own, and
+//! the second is put off until some unit needs it.
 
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -79,7 +80,8 @@ pub fn find_order(history: &History) -> Result<Written, String> {
             (furthest, seen_at_progress) = ((depth, state), seen.len());
         }
     }
-    Err(format!("after {} steps, {}", furthest.0, search.explain(&furthest.1)))
+    let tried = if untried.is_empty() { "every order" } else { "many orders" };
+    Err(format!("of {tried}, the longest has {} steps, and then {}", furthest.0, search.explain(&furthest.1)))
 }
 
 impl<'a> Search<'a> {
@@ -112,31 +114,50 @@ impl<'a> Search<'a> {
         let expiries: Vec<_> = expiring.map(|id| [Write::Purge { id }]).collect();
         let related = self.related_keys(state, &expiries);
         let mut steps = Vec::new();
-        // The keys of the units that a purge's delete might help.
-        let mut stuck = if self.urgent(state).is_some() { Keys::default() } else { related };
+        let mut stuck = Vec::new();
         for &number in state.open.iter().filter(|&&unit| self.units[unit].keys.meets(&related)) {
             let unit = &self.units[number];
             match (self.take(state, number), unit.told) {
                 (step, _) if unit.writes[0].is_purge() => steps.extend(step),
                 (Ok(step), Told::Nothing) if !step.changes.is_empty() => steps.push(step),
-                (Err(_), _) | (_, Told::Nothing) => stuck.add(&unit.keys),
+                (Err(_), _) | (_, Told::Nothing) => stuck.push(number),
                 (Ok(step), _) if self.can_go_first(state, number, &step) => return vec![step],
                 (Ok(step), _) => steps.push(step),
             }
         }
         let expiries = expiries.iter().filter(|expiry| Keys::of(&expiry[..]).meets(&related));
         steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
-        // Versions are near the times of their commits. Only a purge has a step with none.
-        let first_version = |step: &Step| step.changes.first().map_or(u64::MAX, |change| change.version);
-        steps.sort_by_key(first_version);
-        // If such a delete is too late, that shows at once. If it is too early, that may show only much later.
-        let deletes = stuck.iter().filter_map(|key| self.purge_delete(state, key));
-        let mut deletes =
-            Vec::from_iter(deletes.filter_map(|it| self.make(state, &[it], Told::Nothing).ok()));
-        let urgent = self.urgent(state).map_or(related, |urgent| urgent.keys);
-        deletes.sort_by_key(|step| (!urgent.has(step.changes[0].key), first_version(step)));
-        steps.extend(deletes);
+        steps.extend(stuck.into_iter().filter_map(|unit| self.take_after_deletes(state, unit)));
+        // Versions are near the times of their commits.
+        steps.sort_by_key(|step| step.changes.first().map_or(u64::MAX, |change| change.version));
+        if self.urgent(state).is_none()
+            && let links @ [_, ..] = &self.fading(state, related)[..]
+        {
+            steps.push(Step { state: self.without(state, links), transaction: None, changes: Vec::new() });
+        }
         steps
+    }
+
+    /// Takes the unit after the fewest deletes of purges that let it fit. One too many would show only much later.
+    fn take_after_deletes(&self, state: &State, number: usize) -> Option<Step<'_>> {
+        let unit = &self.units[number];
+        let mut deletes = self.fading(state, unit.keys);
+        let mut kept = Keys::default();
+        kept.add_links(deletes.iter().filter_map(|delete| unit.link_that_outlasts_it(delete)));
+        // The order of the deletes counts on the side that the unit names.
+        deletes.retain(|delete| !kept.has(delete.key) && unit.names_id_of(delete.key));
+        let take = |deletes: &[&Change]| {
+            let step = self.take(&self.without(state, deletes), number).ok();
+            step.filter(|step| unit.told != Told::Nothing || !step.changes.is_empty())
+        };
+        let mut step = take(Some(&deletes).filter(|it| !it.is_empty())?)?;
+        for place in (0..deletes.len()).rev() {
+            let fewer = [&deletes[..place], &deletes[place + 1..]].concat();
+            if let Some(better) = take(&fewer) {
+                (step, deletes) = (better, fewer);
+            }
+        }
+        Some(step)
     }
 
     /// The urgent unit's keys, and those of every step that shares a key with it, even by way of others.
@@ -178,13 +199,26 @@ impl<'a> Search<'a> {
             .is_some_and(|next| next.value.is_none() && !self.claims.is_claimed(next))
     }
 
-    /// The delete that a purge could make of the link now. Only one of its sides gives that.
-    fn purge_delete(&self, state: &State, key: Key) -> Option<Write> {
-        let Key::Link(link) = key else { return None };
-        let is_due = link.sides().all(|side| link <= side && self.is_deleted_next(state, Key::Link(side)))
-            && (state.graph.doomed.has(key)
-                || self.claims.has_raced_with_purge(&self.feed, &state.graph, link));
-        is_due.then_some(Write::Unlink { link })
+    /// The deletes of these links that a purge could make now, the oldest first. Each side of a link has its own.
+    fn fading(&self, state: &State, keys: Keys) -> Vec<&'a Change> {
+        let is_fading = |&key: &Key| {
+            let Key::Link(link) = key else { return false };
+            link.sides().all(|side| self.is_deleted_next(state, Key::Link(side)))
+                && (state.graph.doomed.has(key)
+                    || self.claims.has_raced_with_purge(&self.feed, &state.graph, link))
+        };
+        let mut deletes =
+            Vec::from_iter(keys.iter().filter(is_fading).filter_map(|key| self.feed.next(&state.graph, key)));
+        deletes.sort_by_key(|delete| delete.version);
+        deletes
+    }
+
+    fn without(&self, state: &State, deletes: &[&Change]) -> State {
+        let links = deletes
+            .iter()
+            .filter_map(|delete| if let Key::Link(link) = delete.key { Some(link) } else { None });
+        let writes = Vec::from_iter(links.map(|link| Write::Unlink { link }));
+        self.make(state, &writes, Told::Nothing).map_or_else(|_| state.clone(), |step| step.state)
     }
 
     fn take(&self, state: &State, unit: usize) -> Result<Step<'_>, String> {

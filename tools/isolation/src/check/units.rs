@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 
 use super::graph::Keys;
-use crate::history::{Ack, History, Outcome};
-use crate::write::Write;
+use crate::history::{Ack, Change, History, Outcome};
+use crate::write::{Key, Link, Write};
 
 /// What takes one place in the order: an isolated block, a single write, or one write of a plain block.
 #[derive(Clone, Copy)]
@@ -63,6 +63,37 @@ pub fn of(history: &History) -> Vec<Unit<'_>> {
         }
     }
     units
+}
+
+impl Unit<'_> {
+    /// Whether one of its writes has the link's `id1` as its own.
+    pub fn names_id_of(&self, key: Key) -> bool {
+        let mut named = self.writes.iter().filter_map(Write::key);
+        named.any(|named| matches!((named, key), (Key::Link(ours), Key::Link(link)) if ours.0 == link.0))
+    }
+
+    /// The link of a purge's delete, if the unit may need it to be still there.
+    pub fn link_that_outlasts_it(&self, delete: &Change) -> Option<Link> {
+        let Key::Link(link) = delete.key else { return None };
+        let is_named = |write: &Write| link.sides().any(|side| write.key() == Some(Key::Link(side)));
+        let needs_it = |(place, write): (usize, &Write)| {
+            let is_of_list = write.key().map(Key::item) == Some(delete.key.item());
+            match (write, self.told) {
+                (&Write::CheckLink { exists, .. }, told) => {
+                    is_named(write) && exists == (told != Told::Conflict)
+                }
+                (&Write::Add { if_absent, keep, .. }, Told::Acknowledged(acks)) => {
+                    let Ack { result, version } = acks[place];
+                    (is_named(write) && if_absent && result == 0)
+                        || (is_of_list && keep.is_some() && version < delete.version)
+                }
+                _ => false,
+            }
+        };
+        // Any other link can only help to fill a list.
+        let may_fill_list = self.told == Told::Conflict && !self.writes.iter().any(is_named);
+        (may_fill_list || self.writes.iter().enumerate().any(needs_it)).then_some(link)
+    }
 }
 
 fn surely_changed(writes: &[Write], told: Told) -> Keys {

@@ -14,7 +14,7 @@ use crate::backup::{count, restored_copy};
 use crate::backup_continuous::{await_covered, now, restored_at, rfc3339, start_backup};
 use crate::harness::{Client, DevCluster, TIMEOUT, TestEnv, editing_proxy, eventually};
 
-/// Three regions with a shard each, which commits without the others. Of a block's shards, the first write's opens it, and the
+/// Three regions with a shard each, which commits without the others. The shard that orders a block's link opens it, and the
 /// lowest of the others decides it.
 struct Scene<'a> {
     dev: DevCluster<'a>,
@@ -136,9 +136,8 @@ fn so_does_a_full_backup() {
 fn a_moment_has_a_link_that_a_block_had_decided_to_add_to_a_list_which_was_being_cleared() {
     let env = TestEnv::new();
     let scene = Scene::new(&env, 400);
-    let (post, receipt) = (scene.ids[1][0], scene.ids[2][0]);
-    let user = scene.ordering(0, post);
-    let old_fan = scene.ordering(2, post);
+    let (post, receipt) = (scene.ids[1][0], scene.ids[0][0]);
+    let [old_fan, user] = [0, 2].map(|shard| scene.ordering(shard, post));
     let [mut a, mut b] = ["a", "b"].map(|region| scene.dev.client(region));
     b.write_all([format!("OBJ.PUT {post} post hello"), format!("LINK.ADD {old_fan} likes {post}")]);
     let _backup = start_backup(&env, "");
@@ -146,7 +145,7 @@ fn a_moment_has_a_link_that_a_block_had_decided_to_add_to_a_list_which_was_being
     let block =
         format!("MULTI\r\nOBJ.PUT {receipt} receipt liked ISOLATED\r\nLINK.ADD {user} likes {post}\r\nEXEC");
     let _block = scene.send("c", &[block]);
-    eventually("the block is decided", || count(&mut a, user, "likes") == 1);
+    eventually("the block is decided", || a.data(receipt).is_some());
     let moment = now();
     await_covered(&env, "place", moment);
     drop(scene);

@@ -195,7 +195,7 @@ fn a_recovery_lists_exactly_the_blocks_that_it_leaves_in_part() {
     assert!(output.contains("Blocks that are left in part: 3."), "{output}");
 }
 
-/// The shard of the first write opens an isolated block, and the other decides it.
+/// The shard of an isolated block's lowest id opens it, and the other decides it.
 #[test]
 fn a_recovery_lists_exactly_the_isolated_blocks_that_it_leaves_in_part_and_frees_their_items() {
     let env = TestEnv::new();
@@ -220,8 +220,9 @@ fn a_recovery_lists_exactly_the_isolated_blocks_that_it_leaves_in_part_and_frees
     let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
     let listed =
         Vec::from_iter(output.lines().filter_map(|line| Some(line.split_once("lost on shard 1; kept: ")?.1)));
-    // The last has lost nothing, but no shard that survives can tell that its decider had no write.
-    assert_eq!(listed, [2, 3, 7].map(|it| format!("put {}", kept[it])), "{output}");
+    // No shard that survives can tell that a lost decider had only a check.
+    let expected = [2, 3, 4, 7].into_iter().filter(|&it| it < 4 || kept[it] < lost[it]);
+    assert_eq!(listed, Vec::from_iter(expected.map(|it| format!("put {}", kept[it]))), "{output}");
     (0..8).for_each(|it| write([put(kept[it]), put(lost[it])]));
 }
 

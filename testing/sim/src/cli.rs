@@ -22,7 +22,7 @@ pub struct Args {
     /// Run only the trials of automatic repair, which otherwise follow one seed in 50
     #[arg(long, conflicts_with = "damage")]
     controller: bool,
-    /// Run only the contests of isolated blocks, which otherwise follow one seed in 5
+    /// Run only the contests of isolated blocks, which otherwise follow one seed in 10
     #[arg(long, conflicts_with_all = ["damage", "controller"])]
     isolation: bool,
     /// Print every message, command and fault
@@ -86,17 +86,7 @@ fn run_seeds(args: &Args, progress: &Mutex<Progress>) {
     } else if args.controller {
         simulate_upkeep
     } else if args.isolation {
-        |seed, trace| {
-            simulate_isolation(
-                seed,
-                trace,
-                match std::env::var("MIX").as_deref() {
-                    Ok("plain") => Mix::Plain,
-                    Ok("lie") => Mix::PlainJudgedAsIsolated,
-                    _ => Mix::Isolated,
-                },
-            )
-        }
+        |seed, trace| simulate_isolation(seed, trace, Mix::Isolated)
     } else {
         simulate
     };

@@ -31,6 +31,8 @@ const THROTTLING_ONE_IN: u64 = 20;
 const ABSENT_LEADER_ONE_IN: u64 = 10;
 /// One seed in this many goes on to a run of [`bulk_load`].
 const BULK_LOAD_ONE_IN: u64 = 20;
+/// One seed in this many goes on to a run of [`isolation`].
+const ISOLATION_ONE_IN: u64 = 10;
 /// One seed in this many goes on to a run of [`upkeep`].
 const UPKEEP_ONE_IN: u64 = 50;
 /// One of those in this many goes on to a run of [`slow_machines`].
@@ -54,6 +56,9 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
     }
     if seed.is_multiple_of(THROTTLING_ONE_IN) {
         totals.add(Totals { runs: 0, ..run_with_setup(seed, trace, throttling::setup, throttling::run)? });
+    }
+    if seed % ISOLATION_ONE_IN == 7 {
+        totals.add(Totals { runs: 0, ..simulate_isolation(seed, trace, Mix::Isolated)? });
     }
     if seed % UPKEEP_ONE_IN == 3 {
         totals.add(Totals { runs: 0, ..simulate_upkeep(seed, trace)? });

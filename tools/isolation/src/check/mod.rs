@@ -40,7 +40,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
         let changes = changes.get(&read.item).map_or(&[][..], Vec::as_slice);
         check_read(read, changes, &written).map_err(Violation::WrongRead)?;
     }
-    check_pipelines(history, &written).map_err(Violation::PipelineOrder)
+    check_pipelines(history).map_err(Violation::PipelineOrder)
 }
 
 fn check_retries(history: &History) -> Result<(), String> {
@@ -89,17 +89,15 @@ fn check_read(read: &Read, changes: &[&Change], written: &Written) -> Result<(),
 }
 
 /// The order of a retried transaction proves nothing, because an attempt on another connection may have taken effect.
-fn check_pipelines(history: &History, written: &Written) -> Result<(), String> {
+fn check_pipelines(history: &History) -> Result<(), String> {
     let mut last = BTreeMap::new();
     for (number, transaction) in history.transactions.iter().enumerate() {
         let [attempt] = &transaction.attempts[..] else { continue };
         let Outcome::Acknowledged(acks) = &attempt.outcome else { continue };
-        for (key, ack) in transaction.writes.iter().zip(acks).filter_map(|(it, ack)| Some((it.key()?, ack))) {
-            // Otherwise the write has changed nothing, or is not the block's last of that item.
-            if written.get(&(number, key.item())) == Some(&ack.version)
-                && ack.result > 0
-                && let Some((earlier, version)) =
-                    last.insert((attempt.connection, key), (number, ack.version))
+        let changing =
+            transaction.writes.iter().zip(acks).filter(|(write, ack)| write.changes_its_key(Some(ack)));
+        for (key, ack) in changing.filter_map(|(write, ack)| Some((write.key()?, ack))) {
+            if let Some((earlier, version)) = last.insert((attempt.connection, key), (number, ack.version))
                 && version > ack.version
             {
                 return Err(format!("transaction {number} overtook transaction {earlier} at {key:?}"));

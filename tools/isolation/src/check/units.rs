@@ -75,24 +75,31 @@ impl Unit<'_> {
     /// The link of a purge's delete, if the unit may need it to be still there.
     pub fn link_that_outlasts_it(&self, delete: &Change) -> Option<Link> {
         let Key::Link(link) = delete.key else { return None };
-        let is_named = |write: &Write| link.sides().any(|side| write.key() == Some(Key::Link(side)));
-        let needs_it = |(place, write): (usize, &Write)| {
-            let is_of_list = write.key().map(Key::item) == Some(delete.key.item());
-            match (write, self.told) {
-                (&Write::CheckLink { exists, .. }, told) => {
-                    is_named(write) && exists == (told != Told::Conflict)
-                }
-                (&Write::Add { if_absent, keep, .. }, Told::Acknowledged(acks)) => {
-                    let Ack { result, version } = acks[place];
-                    (is_named(write) && if_absent && result == 0)
-                        || (is_of_list && keep.is_some() && version < delete.version)
-                }
-                _ => false,
-            }
+        let ack =
+            |place: usize| if let Told::Acknowledged(acks) = self.told { Some(acks[place]) } else { None };
+        let is_named = |write: &Write| {
+            let target = if let &Write::Retype { link: Link(id1, _, id2), to } = write {
+                Some(Link(id1, to, id2))
+            } else {
+                None
+            };
+            link.sides().any(|side| write.key() == Some(Key::Link(side)) || target == Some(side))
         };
-        // Any other link can only help to fill a list.
-        let may_fill_list = self.told == Told::Conflict && !self.writes.iter().any(is_named);
-        (may_fill_list || self.writes.iter().enumerate().any(needs_it)).then_some(link)
+        // The later writes see what the first has done.
+        let is_found =
+            match self.writes.iter().position(is_named).map(|place| (&self.writes[place], ack(place))) {
+                Some((&Write::CheckLink { exists, .. }, _)) => exists == (self.told != Told::Conflict),
+                Some((Write::Add { if_absent: true, .. }, Some(ack))) => ack.result == 0,
+                Some(_) => false,
+                // It can only help to fill a list.
+                None => self.told == Told::Conflict,
+            };
+        let is_counted = |(place, write): (usize, &Write)| {
+            matches!(write, &Write::Add { link, keep: Some(_), .. } if Key::Link(link).item() == delete.key.item())
+                && ack(place)
+                    .is_some_and(|ack| write.changes_its_key(Some(&ack)) && ack.version < delete.version)
+        };
+        (is_found || self.writes.iter().enumerate().any(is_counted)).then_some(link)
     }
 }
 

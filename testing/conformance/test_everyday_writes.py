@@ -160,7 +160,7 @@ def test_a_check_sees_the_earlier_writes_of_its_block(db):
     assert results(block(db, *writes, *checks)) == [50, 1, 1, 0, 1, 1, 1, 0, 0, 0]
 
 
-def test_a_check_of_a_link_with_an_inverse_admits_only_checks_of_that_pair(db):
+def test_a_check_of_a_link_with_an_inverse_goes_with_any_other_condition(db):
     a = db.write("OBJ.NEWID")[0]
     b, c = (db.write("OBJ.NEWID", "NEAR", a)[0] for _ in range(2))
     check = ("LINK.CHECK", a, FOLLOWS, b, "ABSENT")
@@ -170,7 +170,7 @@ def test_a_check_of_a_link_with_an_inverse_admits_only_checks_of_that_pair(db):
         ("LINK.CHECK", a, LIKES, b, "ABSENT"),
         ("OBJ.DEL", a, "IFVERSION", 0),
     ]:
-        assert block(db, check, other) == block(db, other, check) == "EXECABORT"
+        assert results(block(db, check, other)) == results(block(db, other, check)) == [0, 0]
 
 
 def test_bad_input_changes_nothing(db):

@@ -14,6 +14,7 @@ from editors import Editors
 from everyday import Everyday
 from load_readers import LoadReaders
 from moments import Archivist
+from transactions import Transactions
 from wire import BROKEN, code, connect, now
 
 FANS = range(400, 600)
@@ -25,7 +26,7 @@ def position(text):
     return int(version), int(count or 0)
 
 
-class Steady(Workload, Everyday, LoadReaders, Archivist, Editors):
+class Steady(Workload, Everyday, Transactions, LoadReaders, Archivist, Editors):
     def __init__(self, folder, phase, plan, stop, cluster):
         super().__init__(folder, f"steady{phase}", plan["seed"], plan, stop)
         self.cluster, self.new_ids = cluster, itertools.count(FIRST_NEW_ID * (phase + 1))

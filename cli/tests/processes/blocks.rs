@@ -114,7 +114,7 @@ fn a_refused_or_invalid_block_changes_nothing_and_leaves_the_connection_usable()
     ] {
         assert_eq!(error_of(db, [put, bad]), "EXECABORT", "{bad}");
     }
-    assert_eq!(error_of(db, [&format!("{put} IFVERSION 0"), "OBJ.MERGE 1 {}"]), "EXECABORT");
+    assert_eq!(error_of(db, [&format!("{put} IFVERSION 0"), "OBJ.MERGE 1 {}"]), "ERR");
     let error = db.block::<Value>([put, put, "OBJ.PURGE 1", "OBJ.GET 1"]).unwrap_err().to_string();
     assert!(error.contains("its command 3, 'OBJ.PURGE'"), "{error}");
     assert_eq!(error_of(db, vec![put; 1001]), "EXECABORT");

@@ -44,6 +44,11 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.INCR id type id n write",
     "LINK.CHECK id type id EXISTS write",
     "LINK.CHECK id type id ABSENT write",
+    "OBJ.CHECK id EXISTS write",
+    "OBJ.CHECK id ABSENT write",
+    "OBJ.CHECK id VERSION n write",
+    "LINK.ADD id type id LIMIT n write",
+    "LINK.ADD id type id NX LIMIT 2 write",
     "OBJ.PUT id type data TTL n write",
     "OBJ.ADD type data TTL n write",
     "LINK.DEL id type id write",
@@ -165,7 +170,7 @@ const READ_OPTIONS: &[&str] = &[
     "FRESH MAXAGE n SESSION token",
 ];
 const WRITE_OPTIONS: &[&str] =
-    &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token"];
+    &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token", "ISOLATED"];
 const JSON: &[&str] =
     &["{}", "null", "[1,2]", r#"{"a":1e400}"#, r#"{"a":{"b":null},"a":2}"#, r#"{"\ud800":1}"#];
 
@@ -206,8 +211,12 @@ pub fn block(random: &mut SmallRng, topology: &Topology) -> Vec<Words> {
         GRAPH_COMMANDS.iter().copied().filter(|template| template.ends_with(options)).collect();
     let length =
         if random.random_ratio(1, 100) { random.random_range(990..1010) } else { random.random_range(0..6) };
-    // A long block of every kind of write would always have a bad command, or conditions on two shards.
-    let templates = if length > 6 { vec!["LINK.ADD id l n"] } else { templates };
+    // A long block of every kind of write would always have a bad command.
+    let templates = if length > 6 {
+        vec![pick(random, &["LINK.ADD id l n", "LINK.ADD id l n ISOLATED"])]
+    } else {
+        templates
+    };
     let mut commands = vec![vec![b"MULTI".to_vec()]];
     commands.extend((0..length).map(|_| command(random, &templates, topology)));
     commands.push(vec![b"EXEC".to_vec()]);

@@ -26,6 +26,7 @@ from checks import (
     purges,
     repairs,
     sidecars,
+    transactions,
     writes,
 )
 
@@ -84,6 +85,7 @@ SELECTIONS = {
     "tools": Selection(WITH_TOOLS, INCIDENTAL + SPEED),
     "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),
     "everyday": Selection([*checks_in(conditions), judge.nodes_and_tools_work], []),
+    "transactions": Selection([*checks_in(transactions), judge.nodes_and_tools_work], []),
     "cells": Selection(checks_in(repairs), GENERAL),
     "balance": Selection([*checks_in(balancing), repairs.a_leader_that_stays_away_is_replaced], GENERAL),
     "power": Selection([*checks_in(excuses), balancing.upto_shows_the_writes_up_to_its_version], GENERAL),

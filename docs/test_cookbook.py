@@ -46,3 +46,19 @@ print(index.search("unbroken"))
 """
     code = "\n".join([*examples(INTRODUCTION, "python"), recipe, trial])
     assert output_of(sys.executable, "-c", code, folder=tmp_path) == "[291]\n"
+
+
+def test_names_that_crowd_one_shard_stay_taken_and_can_be_changed(tmp_path):
+    recipe, _, with_crowded_ids = examples(RECIPES["Unique handles"], "python")
+    trial = """
+person = session.new_id()
+crowded = lambda *name: name_ids(*name)[-1]
+session.put_object(crowded("names", person), "names", json.dumps({"of": person, "handle": "Ines"}))
+session.put_object(crowded("handle", "Ines"), "claim", json.dumps({"name": "ines", "person": person}))
+print(find_person(session, "handle", "INES") == person, sign_up(session, "ines", "ines@example.com"))
+print(set_names(session, person, handle="Inès"), find_person(session, "handle", "inès") == person)
+print(session.read(query.obj(crowded("names", person)), query.obj(crowded("handle", "Ines"))))
+print(bool(sign_up(session, "ines", "ines@example.com")))
+"""
+    code = "\n".join([*examples(INTRODUCTION, "python"), recipe, with_crowded_ids, trial])
+    assert output_of(sys.executable, "-c", code, folder=tmp_path) == "True None\nTrue True\n(None, None)\nTrue\n"

@@ -162,7 +162,7 @@ class Session(
 
 
 class Block(BaseBlock):
-    """Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`."""
+    """Up to 1,000 writes, on any shards, of which all take effect or none. Nothing is sent until `commit`."""
 
     async def commit(self, *, once: str | None = None, timeout: float | None = None) -> list[WriteResult]:
         results: list[WriteResult] = await self._commit(once, timeout)

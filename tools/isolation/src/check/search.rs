@@ -119,7 +119,11 @@ impl<'a> Search<'a> {
             let unit = &self.units[number];
             match (self.take(state, number), unit.told) {
                 (step, _) if unit.writes[0].is_purge() => steps.extend(step),
-                (Ok(step), Told::Nothing) if !step.changes.is_empty() => steps.push(step),
+                // No reply says whether it has found a link that a purge was about to delete.
+                (Ok(step), Told::Nothing) if !step.changes.is_empty() => {
+                    steps.push(step);
+                    stuck.push(number);
+                }
                 (Err(_), _) | (_, Told::Nothing) => stuck.push(number),
                 (Ok(step), _) if self.can_go_first(state, number, &step) => return vec![step],
                 (Ok(step), _) => steps.push(step),
@@ -153,7 +157,8 @@ impl<'a> Search<'a> {
         let mut step = take(Some(&deletes).filter(|it| !it.is_empty())?)?;
         for place in (0..deletes.len()).rev() {
             let fewer = [&deletes[..place], &deletes[place + 1..]].concat();
-            if let Some(better) = take(&fewer) {
+            let does_as_much = |it: &Step| unit.told != Told::Nothing || it.changes.len() >= step.changes.len();
+            if let Some(better) = take(&fewer).filter(does_as_much) {
                 (step, deletes) = (better, fewer);
             }
         }

@@ -18,7 +18,7 @@ LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
-.PHONY: profile dist test-dist bench bench-fleet bench-disk bench-deep bench-stalls bench-noisy
+.PHONY: profile dist test-dist bench bench-fleet bench-disk bench-deep bench-stalls bench-noisy bench-taobench
 .PHONY: step-compile step-profile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
 .PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
 
@@ -186,6 +186,9 @@ bench-stalls: build ## Render feeds while machines stall, starve, die or are ove
 
 bench-noisy: build ## Render feeds through real clients while busy hosts starve several nodes, or one shard is hot
 	@python3 -B benchmarks/python/noisy.py
+
+bench-taobench: build ## Run TAOBench's workloads, with their conditions and transactions
+	@benchmarks/taobench.sh
 
 measure-%: build ## Run one measurement of benchmarks/measure:
 	@benchmarks/measure/$*.sh

@@ -1,44 +1,14 @@
 """Times blocks against single writes from each region of a cluster. Usage: blocks.py CLUSTER_FILE ROUNDS"""
 
-import random
-import socket
 import statistics
 import sys
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
+from resp import Connection, new_id
+
 READERS = 500
-
-
-class Connection:
-    def __init__(self, address):
-        host, port = address.rsplit(":", 1)
-        connection = socket.create_connection((host, int(port)))
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.stream = connection.makefile("rwb")
-
-    def pipeline(self, commands):
-        self.stream.write("".join(f"{command}\r\n" for command in commands).encode())
-        self.stream.flush()
-        return [self.reply() for _ in commands]
-
-    def reply(self):
-        line = self.stream.readline().decode().rstrip()
-        match line[0]:
-            case "*":
-                return [self.reply() for _ in range(int(line[1:]))]
-            case ":":
-                return int(line[1:])
-            case "$":
-                return self.stream.read(int(line[1:]) + 2)[:-2].decode()
-            case "+":
-                return line[1:]
-        raise RuntimeError(line)
-
-
-def new_id():
-    return random.randrange(1 << 40)
 
 
 def writes_of_each_kind(db):

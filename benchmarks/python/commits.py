@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from blocks import Connection, new_id
+from resp import Connection, new_id
 
 WRITERS_PER_REGION = 8
 

@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# In five regions: how long isolated blocks take against plain ones, and what contention does to them.
+#
+#   TRIALS   any of waits, busy-list, follows and transfers    all
+#   LENGTH   of the first two, in seconds                      30
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+. scripts/lib/server.sh
+
+start_server dev --dir "$scratch/dev" --port "${PORT:-8000}" --followers 1 --threads 1 --shards 20 >/dev/null
+python3 benchmarks/python/transactions.py "$scratch/dev/cluster.toml" ${TRIALS:-}

@@ -1,0 +1,168 @@
+"""The trials of transactions.sh. Usage: transactions.py CLUSTER_FILE [TRIAL...]"""
+
+import os
+import random
+import sys
+import time
+import tomllib
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from resp import Connection, Refusal, block, new_id, new_id_on
+
+SHARDS = 20
+LENGTH = float(os.environ.get("LENGTH", 30))
+CLIENTS_PER_REGION = 10
+PASSING_ERRORS = ("UNAVAILABLE", "UNKNOWN", "OVERLOADED")
+
+T = TypeVar("T")
+Kinds = dict[str, Callable[[], list[str]]]
+
+
+def from_every_region(followers: list[str], client: Callable[[Connection], T]) -> list[T]:
+    connections = [Connection(address) for address in followers * CLIENTS_PER_REGION]
+    with ThreadPoolExecutor(len(connections)) as pool:
+        return list(pool.map(client, connections))
+
+
+def time_each_kind(followers: list[str], kinds: Kinds) -> None:
+    """Any error ends the measurement."""
+
+    def client(db: Connection) -> list[tuple[str, float]]:
+        times, end = [], time.monotonic() + LENGTH
+        while time.monotonic() < end:
+            kind = random.choice(list(kinds))
+            commands, began = kinds[kind](), time.monotonic()
+            assert db.pipeline(commands)[-1][-1][0] == 1
+            times.append((kind, 1000 * (time.monotonic() - began)))
+        return times
+
+    by_kind = defaultdict(list)
+    for times in from_every_region(followers, client):
+        for kind, took in times:
+            by_kind[kind].append(took)
+    for kind in kinds:
+        ranked = sorted(by_kind[kind])
+        p50, p99, mean = ranked[len(ranked) // 2], ranked[len(ranked) * 99 // 100], sum(ranked) / len(ranked)
+        print(f"{kind}: mean {mean:.0f} ms, p50 {p50:.0f}, p99 {p99:.0f}, in {len(ranked)} blocks")
+
+
+def waits(followers: list[str]) -> None:
+    """The ids are random, so they lie in every region."""
+
+    def objects_on(count: int, option: str) -> list[str]:
+        shards = random.sample(range(SHARDS), count)
+        first, second = new_id_on(shards[0], SHARDS), new_id_on(shards[-1], SHARDS)
+        return block(f"OBJ.PUT {first} post a ONCE {new_id()} {option}", f"OBJ.PUT {second} post b")
+
+    def pair(option: str) -> list[str]:
+        one, other = new_id(), new_id()
+        return block(f"LINK.CHECK {one} blocks {other} ABSENT {option}", f"LINK.ADD {one} follows {other}")
+
+    kinds: Kinds = {
+        "two shards, plain": lambda: objects_on(2, ""),
+        "two shards, isolated": lambda: objects_on(2, "ISOLATED"),
+        "one shard, plain": lambda: objects_on(1, ""),
+        "one shard, isolated": lambda: objects_on(1, "ISOLATED"),
+        "one pair, plain": lambda: pair(""),
+        "one pair, isolated": lambda: pair("ISOLATED"),
+    }
+    time_each_kind(followers, kinds)
+
+
+def busy_list(followers: list[str]) -> None:
+    """The lists are all on one shard, so only the contention differs."""
+    busy = new_id_on(0, SHARDS)
+
+    def comment_on(post: int) -> list[str]:
+        comment = new_id()
+        return block(f"OBJ.PUT {comment} comment hi ISOLATED", f"LINK.ADD {post} comments {comment}")
+
+    kinds: Kinds = {
+        "a link to a list of its own": lambda: comment_on(new_id_on(0, SHARDS)),
+        "a link to one busy list": lambda: comment_on(busy),
+    }
+    time_each_kind(followers, kinds)
+
+
+def follows(followers: list[str]) -> None:
+    for address in followers:
+        db, fan = Connection(address), new_id()
+        blocks = [
+            block(
+                f"LINK.CHECK {fan} blocked_by {star} ABSENT",
+                f"LINK.ADD {fan} follows {star}",
+                f"LINK.INCR {fan} tally 0 1",
+            )
+            for star in [new_id() for _ in range(50)]
+        ]
+        began = time.monotonic()
+        made = sum(not isinstance(reply, Refusal) for reply in db.attempt(blocks))
+        took = time.monotonic() - began
+        counted = db.pipeline([f"LINK.GET {fan} tally 0 FRESH"])[0][2][0][1]
+        print(f"fifty pipelined follows: {made} made and {counted} counted, in {took:.1f} s")
+
+
+def decided(db: Connection, commands: list[str]) -> tuple[Any, int]:
+    """Retries a block until it is made or refused. Returns the reply and the number of attempts."""
+    attempts = 1
+    while isinstance(reply := db.attempt([commands])[0], Refusal) and reply.code in PASSING_ERRORS:
+        attempts += 1
+    return reply, attempts
+
+
+def transfers(followers: list[str]) -> None:
+    """Each client moves 1 between two shards whose homes differ, once by increments and once by versions."""
+    db = Connection(followers[0])
+    payer, payee = new_id_on(0, SHARDS), new_id_on(SHARDS // 2 + 1, SHARDS)
+    db.pipeline(
+        [f"OBJ.PUT {payer} account 1000", f"OBJ.PUT {payee} account 0", f"LINK.INCR {payer} tally 0 1000"]
+    )
+
+    def by_increments(db: Connection) -> int:
+        writes = f"LINK.INCR {payer} tally 0 -1 ISOLATED ONCE {new_id()}", f"LINK.INCR {payee} tally 0 1"
+        reply, attempts = decided(db, block(*writes))
+        assert reply[0][0] + reply[1][0] == 1000, reply
+        return attempts
+
+    def by_versions(db: Connection) -> int:
+        attempts = 0
+        while True:
+            (version, _, has), (other_version, _, other_has) = db.pipeline(
+                [f"READ OBJ {payer} OBJ {payee} FRESH"]
+            )[0]
+            pay = f"OBJ.UPDATE {payer} {int(has) - 1} IFVERSION {version} ISOLATED ONCE {new_id()}"
+            receive = f"OBJ.UPDATE {payee} {int(other_has) + 1} IFVERSION {other_version}"
+            reply, more = decided(db, block(pay, receive))
+            attempts += more
+            if not isinstance(reply, Refusal):
+                return attempts
+            assert reply.code == "CONFLICT", reply
+
+    for name, transfer in ("increments", by_increments), ("versions", by_versions):
+        began = time.monotonic()
+        attempts = from_every_region(followers, transfer)
+        took = time.monotonic() - began
+        print(
+            f"{len(attempts)} transfers by {name}: all made in {took:.1f} s, in up to {max(attempts)} tries"
+        )
+    left, received, counter = db.pipeline([f"READ OBJ {payer} OBJ {payee} LINK {payee} tally 0 FRESH"])[0]
+    assert 1000 - int(left[2]) == int(received[2]) == counter[2][0][1] == len(attempts)
+
+
+TRIALS = {"waits": waits, "busy-list": busy_list, "follows": follows, "transfers": transfers}
+
+
+def main() -> None:
+    with open(sys.argv[1], "rb") as file:
+        followers = [node["client"] for node in tomllib.load(file)["node"] if "client" in node]
+    types = ["comments", "tally", "follows INVERSE followed_by", "blocks INVERSE blocked_by"]
+    Connection(followers[0]).pipeline([f"LINK.DEFINE {words}" for words in types])
+    time.sleep(2)
+    for trial in sys.argv[2:] or TRIALS:
+        TRIALS[trial](followers)
+
+
+main()

@@ -140,6 +140,7 @@ pub fn of_cluster<'a>(
         let found = shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard.to_string());
         lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
     }
+    lines.extend(of_old_locks(shards));
     lines.extend(of_nodes(unhealthy_nodes));
     lines
 }
@@ -179,6 +180,18 @@ fn of_closed_shards(shards: &[ShardStatus]) -> Option<String> {
             "{}: closed to clients for a bulk load or a restore; if that command has gone, the cluster ends \
              the load after 30 s, or at once with `liana import --end-bulk`",
             name_shards(&closed)
+        )
+    })
+}
+
+fn of_old_locks(shards: &[ShardStatus]) -> Option<String> {
+    let (locked, deciders): (Vec<_>, BTreeSet<_>) =
+        shards.iter().filter_map(|status| Some((status.shard, status.awaited_decider?))).unzip();
+    (!locked.is_empty()).then(|| {
+        format!(
+            "{}: isolated blocks have held locks for over 5 s, and writes to their items are refused until {} can be reached",
+            name_shards(&locked),
+            name_shards(&Vec::from_iter(deciders))
         )
     })
 }

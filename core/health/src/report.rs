@@ -209,6 +209,9 @@ pub struct ReplicaReport {
     pub has_left: bool,
     /// The replica's [lag](crate::LagMeter).
     pub lag_ms: Millis,
+    /// If the replica is the primary, and an isolated block has held a lock there for over 5 s, the shard that must decide it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited_decider: Option<ShardId>,
     /// Present if the replica is the primary, and the shard has unfinished purges.
     pub purges: Option<PurgeReport>,
 }

@@ -30,6 +30,9 @@ pub struct ShardStatus {
     pub awaits_voters: bool,
     /// Whether the primary says that a bulk load or a restore has closed the shard to clients.
     pub closed_for_load: bool,
+    /// If an isolated block has held a lock on the shard for over 5 s, the shard that must decide it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub awaited_decider: Option<ShardId>,
     /// How many replicas may answer reads.
     pub answering: usize,
     /// The unfinished purges, if the primary has any.
@@ -85,6 +88,7 @@ pub fn from_reports(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
                 *term = replica.primary_term;
                 shard.awaits_voters = replica.awaits_voters;
                 shard.closed_for_load = replica.is_closed_for_load;
+                shard.awaited_decider = replica.awaited_decider;
                 shard.purges = replica.purges.clone();
                 shard.primary = Some(member.name.clone());
                 shard.primary_region = Some(member.region.clone());

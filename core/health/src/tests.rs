@@ -11,6 +11,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
         let http = format!("{name}:1");
         let primary_term = (region == "east").then_some(1);
         let replica = ReplicaReport {
+            awaited_decider: None,
             purges: None,
             shard: 0,
             home: "east".into(),

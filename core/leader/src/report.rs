@@ -2,9 +2,12 @@
 
 use liana_health::{Condition, LagMeter, PurgeReport, ReplicaReport};
 use liana_model::cluster::Topology;
-use liana_model::{NodeId, Now};
+use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Health;
 use liana_store::Replica;
+
+/// Every command is answered sooner, so such a lock has cost some client its write.
+const OLD_LOCK: Millis = 5000;
 
 /// One worker's counters and gauges, or the sum of several workers'. Counters run from the start of the process.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,6 +32,10 @@ pub struct Stats {
     pub replicas_primary: usize,
     /// How many of those a bulk load or a restore has closed to clients.
     pub shards_closed_for_load: usize,
+    /// How many pieces of isolated blocks, parked writes and decisions those have.
+    pub blocks_held: usize,
+    /// How many of those have had a lock for longer than any client waits.
+    pub shards_with_old_locks: usize,
     /// How many replicas refuse to serve, because their shard is lost.
     pub replicas_lost: usize,
     /// How many replicas are being sent their shard again.
@@ -65,6 +72,8 @@ impl Stats {
         if replica.is_primary() {
             self.replicas_primary += 1;
             self.shards_closed_for_load += usize::from(replica.is_closed_for_load());
+            self.blocks_held += replica.held_blocks();
+            self.shards_with_old_locks += usize::from(awaited_decider(replica).is_some());
             if let Some(purges) = purges_of(replica) {
                 self.purges += purges.unfinished;
                 self.purge_links_left += purges.links_left;
@@ -98,6 +107,8 @@ impl std::iter::Sum for Stats {
             replicas_left: total.replicas_left + worker.replicas_left,
             replicas_primary: total.replicas_primary + worker.replicas_primary,
             shards_closed_for_load: total.shards_closed_for_load + worker.shards_closed_for_load,
+            blocks_held: total.blocks_held + worker.blocks_held,
+            shards_with_old_locks: total.shards_with_old_locks + worker.shards_with_old_locks,
             replicas_lost: total.replicas_lost + worker.replicas_lost,
             replicas_rebuilding: total.replicas_rebuilding + worker.replicas_rebuilding,
             copies_quarantined: total.copies_quarantined + worker.copies_quarantined,
@@ -145,6 +156,7 @@ pub fn of_replica(
         is_leaving: !topology.group(shard).has(me),
         has_left: has_left(replica, (me, topology), now),
         lag_ms: lag_meter.lag(&replica.watermark(), now),
+        awaited_decider: awaited_decider(replica),
         purges: if replica.is_primary() { purges_of(replica) } else { None },
     }
 }
@@ -156,6 +168,12 @@ fn voters_of(replica: &Replica, topology: &Topology) -> Vec<Vec<String>> {
     };
     let sets = [&replica.members().voters, &replica.members().outgoing];
     sets.into_iter().filter(|set| !set.is_empty()).map(|set| set.iter().map(name).collect()).collect()
+}
+
+/// The shard that must decide the block of the primary's oldest lock, if that is old.
+fn awaited_decider(replica: &Replica) -> Option<ShardId> {
+    let (age, decider) = replica.is_primary().then(|| replica.oldest_lock())??;
+    (age > OLD_LOCK).then_some(decider)
 }
 
 fn purges_of(replica: &Replica) -> Option<PurgeReport> {

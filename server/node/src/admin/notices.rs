@@ -110,6 +110,7 @@ mod tests {
     #[test]
     fn the_nodes_of_a_new_cluster_ask_for_a_bootstrap() {
         let replica = ReplicaReport {
+            awaited_decider: None,
             purges: None,
             shard: 0,
             home: "a".into(),

@@ -144,6 +144,7 @@ mod tests {
             is_leaving: false,
             has_left: false,
             lag_ms: 0,
+            awaited_decider: None,
             purges: None,
         };
         let intact = Report { replicas: config.shards().map(replica).collect(), ..Report::default() };

@@ -172,6 +172,8 @@ impl<'a> Supervisor<'a> {
         metrics.replicas.set(stats.replicas as i64);
         metrics.replicas_current.set(stats.replicas_current as i64);
         metrics.replicas_primary.set(stats.replicas_primary as i64);
+        metrics.blocks_held.set(stats.blocks_held as i64);
+        metrics.shards_with_old_locks.set(stats.shards_with_old_locks as i64);
         metrics.shards_closed_for_load.set(stats.shards_closed_for_load as i64);
         metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
         metrics.snapshots_sending.set(stats.snapshots_sending as i64);

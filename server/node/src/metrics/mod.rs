@@ -52,6 +52,8 @@ pub struct Metrics {
     pub replicas_current: IntGauge,
     pub replicas_primary: IntGauge,
     pub shards_closed_for_load: IntGauge,
+    pub blocks_held: IntGauge,
+    pub shards_with_old_locks: IntGauge,
     pub disk_failed: IntGauge,
     pub snapshots_installed: IntCounter,
     pub snapshots_sending: IntGauge,
@@ -134,6 +136,14 @@ impl Metrics {
                 "Replicas that have recently confirmed that they lack no committed write",
             ),
             replicas_primary: gauge("liana_replicas_primary", "Replicas that are their shard's primary"),
+            blocks_held: gauge(
+                "liana_isolation_records",
+                "Pieces of isolated blocks, writes that wait for them, and decisions, on this leader's primaries",
+            ),
+            shards_with_old_locks: gauge(
+                "liana_shards_with_old_locks",
+                "Primaries on this leader where an isolated block has held a lock for over 5 s",
+            ),
             shards_closed_for_load: gauge(
                 "liana_shards_closed_for_load",
                 "This leader's primaries that a bulk load or a restore has closed to clients",

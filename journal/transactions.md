@@ -1,6 +1,6 @@
 # Isolated blocks and atomic reads: the design, and its model
 
-**The server does not have these yet.** [The model](../testing/model-check/src/transactions/mod.rs) is their specification, and its essays give the protocol.
+[The model](../testing/model-check/src/transactions/mod.rs) is the specification, and its essays give the protocol. [Building the commit](isolated-blocks.md) has what the server added. **It has no atomic reads yet.**
 
 ## The problem
 

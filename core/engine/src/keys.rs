@@ -20,6 +20,7 @@
 //!               shard copy ClusterConfig "w" name                a fence's number
 //!               shard copy ClusterConfig "x" deadline id         the size of an object that expires
 //!               shard copy ClusterConfig "y"                     the latest bulk load
+//!               shard copy ClusterConfig "z"                     for how long locks have stopped the shard's age
 //!               shard copy ClusterConfig "z" kind hash           a record of an isolated block, or a parked write
 //!               shard copy OutboxCursor  source
 //!               shard copy Outbox        destination sequence    an inverse write
@@ -304,6 +305,11 @@ impl CopyPrefix {
 
 /// The records of [isolated blocks](liana_model::isolation).
 impl CopyPrefix {
+    /// For how long locks have stopped the shard's age.
+    pub fn stopped_age(self) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[b"z"])
+    }
+
     pub fn isolation_records(self, kind: u8) -> Range<RawKey> {
         with_prefix(self.table_key(Table::ClusterConfig, &[b"z", &[kind]]))
     }

@@ -52,15 +52,17 @@ pub(super) struct Applier<'a> {
 
 impl Applier<'_> {
     /// The version follows the proposer's wall clock, but rises with every entry even if that clock has gone back.
-    pub fn advance_clocks(&mut self, payload: &EntryPayload) {
+    pub fn advance_clocks(&mut self, payload: &EntryPayload) -> Result<()> {
         let before = self.applied.watermark;
-        let elapsed = if self.load.stops_age(self.applied.format) { 0 } else { payload.elapsed };
+        let elapsed =
+            if self.load.stops_age(self.applied.format) { 0 } else { self.time_to_age(payload.elapsed)? };
         self.applied.watermark = Watermark {
             version: payload.wall_us.max(before.version.saturating_add(1)),
             wall_us: payload.wall_us,
             age: before.age.saturating_add(elapsed),
         };
         self.expire_once_keys(before.age);
+        Ok(())
     }
 
     pub fn execute(&mut self, command: Command) -> Result<CommandResult> {

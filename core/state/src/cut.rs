@@ -138,7 +138,6 @@ impl Applier<'_> {
 
     /// Whether the present cut includes a block that was decided when its decider's latest cut had this number.
     pub fn is_before_cut(&self, number: u64) -> bool {
-        fail::fail_point!("isolation-commit-is-never-late", |_| false);
         self.cut.recording.is_some() && number < self.cut.number
     }
 

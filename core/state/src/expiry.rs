@@ -10,7 +10,7 @@ use liana_model::expiry::{self, Expiry};
 use liana_model::format::Format;
 use liana_model::object::Object;
 use liana_model::purge::PurgeTarget;
-use liana_model::{Id, Key, Millis};
+use liana_model::{Id, Key, Millis, Watermark};
 
 use super::applier::Applier;
 use super::{AgeRecord, AppliedState, StateMachine};
@@ -193,13 +193,14 @@ impl Applier<'_> {
 
     /// Makes an expiry that has waited for a lock. The block may have put the object again.
     pub fn expire_if_due(&mut self, id: Id) -> Result<()> {
-        let age = self.applied.watermark.age;
-        match self.deadline_of(id)?.filter(|&deadline| deadline < age) {
-            Some(deadline) if expiry::is_overdue(deadline, age) || self.admit_multi_shard_write() => {
-                self.purge_expired(id)
-            }
-            _ => Ok(()),
-        }
+        let is_due = self.deadline_of(id)?.is_some_and(|deadline| deadline < self.applied.watermark.age);
+        if is_due { self.purge_expired(id) } else { Ok(()) }
+    }
+
+    pub fn may_have_overdue_at(&self, age: Millis) -> bool {
+        let applied =
+            AppliedState { watermark: Watermark { age, ..self.applied.watermark }, ..*self.applied };
+        may_have_overdue(&applied, *self.earliest_deadline, *self.latest_deadline)
     }
 
     fn purge_expired(&mut self, id: Id) -> Result<()> {
@@ -216,7 +217,7 @@ impl Applier<'_> {
         Ok(self.deadline_of(id)? == Some(deadline))
     }
 
-    fn deadline_of(&self, id: Id) -> Result<Option<Millis>> {
+    pub fn deadline_of(&self, id: Id) -> Result<Option<Millis>> {
         Ok(self.object_head(id)?.and_then(|head| head.deadline))
     }
 }

@@ -364,8 +364,9 @@ impl StateMachine {
             let mut digests = self.lookahead.take_digests(position).into_iter();
             let mut applier = self.applier(topology, batch, changes);
             let clocks_before = (applier.time_us(), applier.applied.watermark.age);
+            let lock_clock_before = applier.lock_clock();
             applier.advance_time(&payload);
-            applier.advance_clocks(&payload);
+            applier.advance_clocks(&payload)?;
             applier.begin_or_expire_cut(begun_cut);
             applier.begin_feed_entries(payload.feed_retention);
             applier.mark_if_age_stood_still(clocks_before);
@@ -374,7 +375,7 @@ impl StateMachine {
                 results.push(applier.execute(command)?);
             }
             applier.prepared_digest = None;
-            applier.serve_queue(clocks_before.1)?;
+            applier.serve_queue(lock_clock_before)?;
             applier.end_feed_entries();
         }
         // This row is in the same batch as the data, so that a crash keeps both or neither.

@@ -235,7 +235,7 @@ impl Applier<'_> {
         mut part: BlockPart,
         late: Option<&mut Vec<LateWrite>>,
     ) -> Result<PendingBlock> {
-        let parked = self.park_locked_writes(&mut part, late.is_some())?;
+        let parked = self.park_locked_writes(&mut part, late.is_some());
         let mut pending = match late {
             Some(late) => self.apply_late_part(part, late)?,
             None => self.apply_block_part(part)?,

@@ -1,7 +1,8 @@
 //! Objects with a `TTL`, which are purged when it has passed.
 //!
 //! A *deadline* is an age of the object's shard. The age is a sum of monotonic times, so no wall clock can bring a deadline
-//! closer. It stands still while the shard has no primary.
+//! closer. It stands still while the shard has no primary, or an [isolated block](crate::isolation) holds an object that
+//! would otherwise be overdue.
 //!
 //! The primary finds the deadlines that have passed, and proposes them. Every replica checks
 //! each again, since a put may have come in between, and then does what `OBJ.PURGE` does. So caches and the change feed see

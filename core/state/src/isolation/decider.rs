@@ -56,10 +56,10 @@ impl Applier<'_> {
 
     /// Aborts an attempt that has an open record. A refusal that lacks some votes does not count.
     pub(super) fn abort(&mut self, attempt: Attempt, verdict: Verdict) {
+        let now = self.lock_clock();
         let decision = self.isolation.decisions.edit(attempt).expect("the attempt is open");
         let verdict = if decision.verdict == Verdict::Lost { Verdict::Lost } else { verdict };
-        (decision.is_aborted, decision.verdict, decision.since) =
-            (true, verdict.clone(), self.applied.watermark.age);
+        (decision.is_aborted, decision.verdict, decision.since) = (true, verdict.clone(), now);
         for shard in decision.roles.shards.clone() {
             self.send_step(shard, Step::Abort(attempt, verdict.clone()));
         }
@@ -74,7 +74,7 @@ impl Applier<'_> {
             }
             Some(_) => {}
             None => {
-                let (verdict, since) = (Verdict::Accept, self.applied.watermark.age);
+                let (verdict, since) = (Verdict::Accept, self.lock_clock());
                 let decision = Decision { roles, votes: 0, judgments: 0, verdict, is_aborted: false, since };
                 self.isolation.decisions.insert(attempt, decision);
             }

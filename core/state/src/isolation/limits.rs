@@ -37,7 +37,6 @@ impl Applier<'_> {
         if !self.isolation.has_locks() {
             return Ok(());
         }
-        fail::fail_point!("isolation-limit-forgets-peak", |_| Ok(()));
         for list in inverse.assignments.iter().filter(|it| it.value.is_none()).map(|it| it.list) {
             for id in Vec::from_iter(self.isolation.locks.holders((Resource::Item(list), Mode::Shared))) {
                 let length = self.list_length(list)?;

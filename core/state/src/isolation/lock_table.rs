@@ -32,7 +32,7 @@ pub struct PieceId {
 /// Names a parked write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Place {
-    /// An expiry goes first, since readers may have seen its object absent.
+    /// An expiry goes first, since its object may be stopping the shard's age.
     Expiry(Id),
     Arrival(Ticket),
 }
@@ -187,6 +187,20 @@ impl LockTable {
     /// The pieces that hold a rival of the lock.
     pub fn holders(&self, lock: Lock) -> impl Iterator<Item = PieceId> {
         self.rivals(lock, Claimant::FIRST_HOLDER..Claimant::FIRST_WAITER).filter_map(piece_of)
+    }
+
+    /// The ids whose expiry would have to wait.
+    pub fn held_ids(&self) -> BTreeSet<Id> {
+        let held = self.claims.range(..Claimant::FIRST_WAITER).flat_map(|(_, locks)| locks);
+        let id_of = |&(resource, _): &Lock| match resource {
+            Resource::Item(key) => Some(key.id),
+            Resource::Lists(_)
+            | Resource::Link(..)
+            | Resource::Pair(..)
+            | Resource::Run(_)
+            | Resource::ParkedParts => None,
+        };
+        held.filter_map(id_of).collect()
     }
 
     /// The attempts for whose locks an older block waits, directly or behind parked writes. It may name them again.

@@ -68,7 +68,10 @@ impl<'a> Locks<'a> {
     }
 
     pub fn and_run(mut self, run: u64) -> Self {
-        fail::fail_point!("isolation-run-overtakes-parked-write", |_| self);
+        fail::fail_point!("isolation-run-overtakes-parked-write", |_| Locks {
+            wanted: self.wanted.clone(),
+            ..self
+        });
         self.wanted.push((Resource::Run(run), Mode::Exclusive));
         self
     }
@@ -136,7 +139,7 @@ impl<'a> Locks<'a> {
 
     pub fn and_purge(mut self, target: PurgeTarget) -> Self {
         self.wanted.push((Resource::Item(target.key()), Mode::Exclusive));
-        fail::fail_point!("isolation-purge-ignores-marks", |_| self);
+        fail::fail_point!("isolation-purge-ignores-marks", |_| Locks { wanted: self.wanted.clone(), ..self });
         self.wanted.extend(target.kind.is_none().then_some((Resource::Lists(target.id), Mode::Exclusive)));
         self
     }

@@ -5,7 +5,7 @@
 //! - [`parking`]: the writes of no such block that meet a lock.
 //! - [`opener`], [`participant`], [`decider`], [`commit`]: the roles. [`sides`] works out a piece's inverses.
 //! - [`limits`]: judges a `LIMIT` on a list with an inverse. [`unconfirmed`] finds the inverses that it must wait for.
-//! - [`timers`]: ends every wait.
+//! - [`timers`]: ends every wait. [`clock`] keeps a locked object from expiring.
 //!
 //! An entry's commands only join the queue, or leave it. The queue is served after the last of them, until nothing more can move. So
 //! between entries, all that is in memory follows from the rows. A shard that has no record pays one test for each write.
@@ -13,6 +13,7 @@
 // A new kind of write must not get a silent default.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+mod clock;
 mod commit;
 mod decider;
 mod limits;
@@ -65,17 +66,17 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// Must follow the commands of every entry, before which the shard had this age.
+    /// Must follow the commands of every entry, before which the lock clock had this time.
     #[inline]
-    pub fn serve_queue(&mut self, age_before: Millis) -> Result<()> {
-        if self.isolation.is_untouched() { Ok(()) } else { self.serve_busy_queue(age_before) }
+    pub fn serve_queue(&mut self, clock_before: Millis) -> Result<()> {
+        if self.isolation.is_untouched() { Ok(()) } else { self.serve_busy_queue(clock_before) }
     }
 
-    fn serve_busy_queue(&mut self, age_before: Millis) -> Result<()> {
+    fn serve_busy_queue(&mut self, clock_before: Millis) -> Result<()> {
         // Nothing may change an item while a load checks or ingests its own.
         let phase = self.load.status.phase;
         if !(phase.is_closed() && phase > Phase::Closed) {
-            self.run_timers(age_before);
+            self.run_timers(clock_before);
         }
         if std::mem::take(&mut self.isolation.has_trimmed_outbox) {
             self.send_delayed_votes()?;

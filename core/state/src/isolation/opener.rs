@@ -29,7 +29,7 @@ impl Applier<'_> {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         self.date_links(&mut block);
-        let (ticket, since) = (self.next_version(), self.applied.watermark.age);
+        let (ticket, since) = (self.next_version(), self.lock_clock());
         let attempt = Attempt { opened_us: self.time_us(), opener: self.prefix.shard, ticket, number: 0 };
         let shards = block.shards(self.topology).len();
         self.begin_attempt(Opened {
@@ -93,7 +93,7 @@ impl Applier<'_> {
     pub(super) fn end_attempt(&mut self, attempt: Attempt, verdict: Verdict) {
         let is_current = |opened: &&Opened| opened.attempt == attempt && opened.block.is_some();
         let Some(opened) = self.isolation.opened.get(&attempt.ticket).filter(is_current) else { return };
-        let has_time = self.applied.watermark.age.saturating_sub(opened.since) < MAX_WAIT;
+        let has_time = self.lock_clock().saturating_sub(opened.since) < MAX_WAIT;
         let outcome = match verdict {
             Verdict::TryAgain if has_time => {
                 let opened = self.isolation.remove_opened(attempt.ticket).expect("it has just been found");

@@ -6,7 +6,7 @@
 use liana_engine::Result;
 use liana_model::access::{Action, Target};
 use liana_model::block::{BlockPart, WriteIndex};
-use liana_model::command::{Operation, Outcome, Refusal, Write};
+use liana_model::command::{Outcome, Refusal, Write};
 use liana_model::isolation::Ticket;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::PurgeTarget;
@@ -24,7 +24,6 @@ impl Applier<'_> {
     #[inline]
     pub fn write_or_park(&mut self, write: Write, pipelining: Option<Pipelining>) -> Result<CommandResult> {
         if self.isolation.has_locks() {
-            self.expire_overdue_of(&write.operation, pipelining)?;
             let locks = locks_of_command(&write, pipelining, self.no_locks());
             if self.meets_lock(&locks) {
                 return Ok(self.park_or_refuse(Work::Command(write, pipelining)));
@@ -36,7 +35,6 @@ impl Applier<'_> {
     /// Executes a relayed write, unless it must wait. A relayed block has more than one result, so it is refused instead.
     pub fn apply_or_park_relayed(&mut self, write: Write) -> Result<PendingBlock> {
         if self.isolation.has_locks() {
-            self.expire_overdue_of(&write.operation, None)?;
             let locks = self.no_locks().and_operation(&write.operation);
             if self.meets_lock(&locks) {
                 let is_block = write.operation.block().is_some();
@@ -52,14 +50,13 @@ impl Applier<'_> {
         &mut self,
         part: &mut BlockPart,
         is_late: bool,
-    ) -> Result<Vec<(WriteIndex, CommandResult)>> {
+    ) -> Vec<(WriteIndex, CommandResult)> {
         let mut parked = Vec::new();
         if !self.isolation.has_locks() {
-            return Ok(parked);
+            return parked;
         }
-        fail::fail_point!("isolation-part-ignores-locks", |_| Ok(Vec::new()));
+        fail::fail_point!("isolation-part-ignores-locks", |_| Vec::new());
         for (index, write) in std::mem::take(&mut part.writes) {
-            self.expire_overdue(write.access().target)?;
             if self.meets_lock(&self.no_locks().and_write(&write)) {
                 let part = BlockPart { writes: vec![(index, write)], ..*part };
                 let cut = self.cut_number().saturating_sub(is_late.into());
@@ -68,7 +65,7 @@ impl Applier<'_> {
                 part.writes.push((index, write));
             }
         }
-        Ok(parked)
+        parked
     }
 
     /// Parks the object's expiry if a block holds it or one of its lists, and returns whether it did.
@@ -105,17 +102,12 @@ impl Applier<'_> {
     }
 
     pub(super) fn resume_if_free(&mut self, place: Place) -> Result<()> {
-        let targets = match &self.isolation.parked[&place].work {
-            Work::Command(write, pipelining) => targets_of(&write.operation, *pipelining).collect(),
-            Work::Relayed(write) => targets_of(&write.operation, None).collect(),
-            Work::Part { part, .. } => part.writes.iter().map(|(_, write)| write.access().target).collect(),
-            Work::Expiry(_) => Vec::new(),
-        };
-        if self.must_wait(Claimant::Parked(place), targets)? {
+        if self.isolation.locks.keeps_waiting(Claimant::Parked(place)) {
             return Ok(());
         }
         let work = self.isolation.remove_parked(place).expect("the work has just been read");
-        let is_relayed = matches!(work, Work::Command(_, pipelining) if is_only_relayed(pipelining));
+        let is_relayed =
+            matches!(work, Work::Command(_, Some(Pipelining { handling: Handling::Relayed { .. }, .. })));
         let result = match work {
             Work::Expiry(id) => return self.expire_if_due(id),
             Work::Command(write, _) if self.is_write_refused_by_load(&write) => {
@@ -142,22 +134,9 @@ impl Applier<'_> {
         Ok(())
     }
 
-    /// An object may have become overdue while the waiter waited. Its expiry then goes first, and may have to wait too.
-    pub(super) fn must_wait(&mut self, waiter: Claimant, targets: Vec<Target>) -> Result<bool> {
-        if self.isolation.locks.keeps_waiting(waiter) {
-            return Ok(true);
-        }
-        targets.into_iter().try_for_each(|target| self.expire_overdue(target))?;
-        Ok(self.isolation.locks.keeps_waiting(waiter))
-    }
-
     /// Gives a waiting command its outcome.
     pub(super) fn answer_ticket(&mut self, ticket: Ticket, outcome: Outcome) {
         self.isolation.sequels.resumed.push(Resumed { ticket, result: outcome.into(), is_relayed: false });
-    }
-
-    fn expire_overdue_of(&mut self, operation: &Operation, pipelining: Option<Pipelining>) -> Result<()> {
-        targets_of(operation, pipelining).try_for_each(|target| self.expire_overdue(target))
     }
 
     fn meets_lock(&self, locks: &Locks) -> bool {
@@ -176,17 +155,9 @@ impl Applier<'_> {
     }
 
     fn park_at(&mut self, place: Place, work: Work) {
-        let parked = Parked { work, since: self.applied.watermark.age };
+        let parked = Parked { work, since: self.lock_clock() };
         self.isolation.add_parked(place, parked, self.no_locks());
     }
-}
-
-fn is_only_relayed(pipelining: Option<Pipelining>) -> bool {
-    pipelining.is_some_and(|it| matches!(it.handling, Handling::Relayed { .. }))
-}
-
-fn targets_of(operation: &Operation, pipelining: Option<Pipelining>) -> impl Iterator<Item = Target> {
-    operation.access().writes().filter(move |_| !is_only_relayed(pipelining)).map(|write| write.target)
 }
 
 /// The follower does not send the write again, so the rest of its run may go ahead.

@@ -29,11 +29,7 @@ impl Applier<'_> {
         }
         let locks = self.no_locks().and_share(&share);
         if self.isolation.has_room_for_piece(&locks) {
-            self.isolation.add_piece(
-                id,
-                Piece { roles, share, since: self.applied.watermark.age, hold: None },
-                locks,
-            );
+            self.isolation.add_piece(id, Piece { roles, share, since: self.lock_clock(), hold: None }, locks);
         } else {
             self.send_step(roles.decider, Step::Cancel { attempt, roles, has_voted: false });
         }
@@ -57,7 +53,7 @@ impl Applier<'_> {
         if self.isolation.locks.keeps_waiting(Claimant::Waiting(id)) {
             return Ok(());
         }
-        let (targets, writes) = match &self.isolation.pieces[&id].share {
+        let (targets, writes): (Vec<_>, _) = match &self.isolation.pieces[&id].share {
             Share::Writes(writes) => {
                 (writes.iter().map(|(_, write)| write.access().target).collect(), Some(writes.clone()))
             }
@@ -66,9 +62,7 @@ impl Applier<'_> {
                 None,
             ),
         };
-        if self.must_wait(Claimant::Waiting(id), targets)? {
-            return Ok(());
-        }
+        targets.into_iter().try_for_each(|target| self.expire_overdue(target))?;
         let inverse_shards =
             writes.iter().flatten().filter_map(|(_, write)| write.shards(self.topology).1).collect();
         let effects = self.work_out(writes.unwrap_or_default())?;
@@ -196,6 +190,7 @@ impl Applier<'_> {
         let has_voted =
             held.iter().flat_map(|id| &self.isolation.pieces[id].hold).all(|hold| hold.vote == Vote::Sent);
         let sequence = self.send_step(roles.decider, Step::Cancel { attempt, roles, has_voted });
+        let now = self.lock_clock();
         for id in held {
             let hold = self
                 .isolation
@@ -203,7 +198,7 @@ impl Applier<'_> {
                 .edit(id)
                 .and_then(|piece| piece.hold.as_mut())
                 .expect("the piece has its locks");
-            hold.asked = Some((self.applied.watermark.age, sequence.unwrap_or(0)));
+            hold.asked = Some((now, sequence.unwrap_or(0)));
             if hold.vote != Vote::Sent {
                 hold.vote = Vote::Withheld;
             }

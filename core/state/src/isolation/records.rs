@@ -36,6 +36,8 @@ pub struct Isolation {
     pub(super) tickets: Map<Digest, Ticket>,
     /// About how much memory the records take.
     pub(super) bytes: usize,
+    /// For how long locks have [stopped](super::clock) the shard's age. The records' times count that too.
+    pub(super) stopped: Millis,
     pub(super) unconfirmed: UnconfirmedInverses,
     /// What the shard has sent itself in this entry.
     pub(super) own_steps: VecDeque<Step>,
@@ -49,7 +51,7 @@ pub(super) struct Piece {
     pub roles: Roles,
     /// Once the conditions have held, each merge is an update.
     pub share: Share,
-    /// The shard's age when the piece came. For the opener's own, it is when the block did.
+    /// When the piece came. For the opener's own, it is when the block did.
     pub since: Millis,
     pub hold: Option<Hold>,
 }
@@ -79,7 +81,7 @@ pub(super) enum Vote {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Parked {
     pub work: Work,
-    /// The shard's age when it came.
+    /// When it came.
     pub since: Millis,
 }
 
@@ -107,7 +109,7 @@ pub(super) struct Decision {
     pub verdict: Verdict,
     /// The record is kept only so that a late piece is released before its timeout.
     pub is_aborted: bool,
-    /// The shard's age when the record was made, or aborted.
+    /// When the record was made, or aborted.
     pub since: Millis,
 }
 
@@ -117,7 +119,7 @@ pub(super) struct Opened {
     /// The latest attempt.
     pub attempt: Attempt,
     pub once: Option<Digest>,
-    /// The shard's age when the block came.
+    /// When the block came.
     pub since: Millis,
     /// `None` once the block is known to be committed.
     pub block: Option<Block>,
@@ -193,6 +195,7 @@ impl Isolation {
             parked: Table::read(engine, prefix)?,
             decisions: Table::read(engine, prefix)?,
             opened: Table::read(engine, prefix)?,
+            stopped: crate::load(engine, &prefix.stopped_age())?.unwrap_or(0),
             ..Isolation::default()
         };
         let none = || Locks::new(topology, prefix.shard);
@@ -321,8 +324,9 @@ impl StateMachine {
 
     /// For how long the oldest lock has been held, and the shard that must decide its block.
     pub fn oldest_lock(&self) -> Option<(Millis, liana_model::ShardId)> {
+        let now = self.applied.watermark.age.saturating_add(self.isolation.stopped);
         let held = self.isolation.pieces.values().filter(|piece| piece.hold.is_some());
-        held.map(|piece| (self.applied.watermark.age.saturating_sub(piece.since), piece.roles.decider)).max()
+        held.map(|piece| (now.saturating_sub(piece.since), piece.roles.decider)).max()
     }
 
     /// The lost history may have gone on with any record, so a new one must repeat nothing that another shard could have seen.
@@ -332,10 +336,12 @@ impl StateMachine {
     pub(crate) fn give_up_undecided_blocks(&mut self, may_be_stale: bool, batch: &mut WriteBatch) {
         let all = &mut self.isolation;
         for id in all.pieces.keys_where(|_, _| true) {
-            match all.pieces.edit(id).and_then(|piece| piece.hold.as_mut()) {
-                // The question has been renumbered with the outbox, or lost.
-                Some(hold) => (hold.vote, hold.asked) = (Vote::Sent, None),
-                None => _ = all.remove_piece(id),
+            match all.pieces.edit(id) {
+                // Any question has been renumbered with the outbox, or lost. The shard's age may have gone back.
+                Some(Piece { hold: Some(hold), since, .. }) => {
+                    (hold.vote, hold.asked, *since) = (Vote::Sent, None, 0)
+                }
+                _ => _ = all.remove_piece(id),
             }
         }
         for place in all.parked.keys_where(|_, parked| may_be_stale || parked.work.can_be_refused()) {

@@ -1,4 +1,4 @@
-//! Ends every wait, by the shard's age. The primary of a shard that has records proposes an entry at each heartbeat.
+//! Ends every wait, by the [lock clock](super::clock). The primary of a shard that has records proposes an entry at each heartbeat.
 //!
 //! Only a lock can outlast these timers, and only while its decider cannot be reached.
 
@@ -18,16 +18,16 @@ const PERIOD: Millis = 100;
 const REPLY_EXPIRY: Millis = 10_000;
 
 impl Applier<'_> {
-    pub(super) fn run_timers(&mut self, age_before: Millis) {
-        let age = self.applied.watermark.age;
-        if age / PERIOD == age_before / PERIOD {
+    pub(super) fn run_timers(&mut self, before: Millis) {
+        let now = self.lock_clock();
+        if now / PERIOD == before / PERIOD {
             return;
         }
         // A recovery drops records outside any entry, and so frees waiters that no release has named.
-        if age / PATIENCE != age_before / PATIENCE {
+        if now / PATIENCE != before / PATIENCE {
             self.isolation.locks.reconsider_all();
         }
-        let is_older = |since: Millis, limit| age.saturating_sub(since) >= limit;
+        let is_older = |since: Millis, limit| now.saturating_sub(since) >= limit;
         for place in
             self.isolation.parked.keys_where(|_, it| it.work.can_be_refused() && is_older(it.since, MAX_WAIT))
         {
@@ -55,14 +55,15 @@ impl Applier<'_> {
                 self.abort(attempt, Verdict::TryAgain);
             }
         }
-        // A receipt that is so late has been lost in a recovery, or is of use only to a retry.
+        // A receipt that is so late has been lost in a recovery, or is of use only to a retry. One that lacks it gets `UNKNOWN`.
         let lifetime = |has_key| if has_key { ONCE_KEY_PERIOD } else { REPLY_EXPIRY };
         for ticket in self
             .isolation
             .opened
             .keys_where(|_, it| it.block.is_none() && is_older(it.since, lifetime(it.once.is_some())))
         {
-            self.close_block(ticket, Outcome::Unknown);
+            let opened = self.isolation.remove_opened(ticket).expect("the key has just been found");
+            self.save_block_receipt(opened.once, &opened.receipt);
         }
     }
 
@@ -81,7 +82,7 @@ impl Applier<'_> {
         fail::fail_point!("isolation-holder-never-asks", |_| false);
         let Some(hold) = &piece.hold else { return false };
         let (since, sequence) = hold.asked.unwrap_or((piece.since, 0));
-        self.applied.watermark.age.saturating_sub(since) >= PATIENCE
+        self.lock_clock().saturating_sub(since) >= PATIENCE
             && !is_unconfirmed(self.backlogs, piece.roles.decider, sequence)
     }
 }

@@ -17,14 +17,16 @@
 //!   5. Each shard applies all that the block does there, in one entry, and passes the commit on behind its `Prepare`.
 //! ```
 //!
-//! The *opener* is the shard of the first write, and remembers the `ONCE` key. The *decider* is another shard if there is
-//! one. Messages to oneself take no entry, so a block takes one commit on one shard, and three in turn on two.
+//! The *opener* is the shard of the first write, and remembers the `ONCE` key. The *decider* is that of a limited list, or else
+//! another shard if there is one. Messages to oneself take no entry, so a block takes one commit on one shard, and three in turn on two.
 //!
 //! Nothing is turned away: whatever meets a lock waits in [the shard's queue](locks). A block that keeps an older one waiting
 //! is cancelled at its decider, which is wound-wait.
 //!
 //! An inverse write of no block passes every lock, so it can change a count that a `LIMIT` has read. Limits are therefore
 //! judged last, when all locks are held. That takes a further round only for a list that is not on the decider.
+//!
+//! An opener refuses a block by itself if a check fails there that has seen no link with an inverse elsewhere.
 //!
 //! A block of one pair of ids, without a limit, locks nothing. It is made as a single write is.
 //!

@@ -159,15 +159,15 @@ impl Block {
         self.writes.iter().filter_map(|write| write.limited_list()).map(shard_of).collect()
     }
 
-    /// The shard to which the follower sends it.
+    /// The shard to which the follower sends it. The server chooses one of those that order a write, and any will do.
     pub fn opener(&self) -> ShardId {
         self.writes[0].shards().0
     }
 
     /// The shard that collects the votes. A limit that lies there needs no round of its own.
     pub fn decider(&self) -> ShardId {
-        let mut candidates = self.limiting_shards().into_iter().chain(self.shards());
-        candidates.find(|&shard| shard != self.opener()).unwrap_or(self.opener())
+        let others = self.shards().into_iter().filter(|&shard| shard != self.opener());
+        self.limiting_shards().into_iter().chain(others).next().unwrap_or(self.opener())
     }
 
     /// Whether it is an isolated block that one entry of one shard can decide with no lock.

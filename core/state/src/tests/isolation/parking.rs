@@ -158,6 +158,22 @@ fn an_expiry_waits_for_the_block_and_is_cancelled_by_its_put() {
 }
 
 #[test]
+fn the_shards_age_stops_before_a_held_object_is_overdue_and_the_locks_timers_do_not() {
+    let mut net = Network::new();
+    let [a, b, _] = net.ids();
+    net.make(object(
+        a,
+        ObjectEdit::PutWithTtl { kind: "story".into(), data: "old".into(), keep_type: false, ttl: 10 },
+    ));
+    net.send(isolated([exists(a), put(b, "b")]));
+    net.pass(0, 10 * PATIENCE);
+    assert_eq!((net.shards[0].state.watermark().age, net.undelivered(0, 1).len()), (10 + OVERDUE_AFTER, 3));
+    assert_eq!(net.data(a).unwrap(), "old");
+    net.assert_nothing_is_held();
+    assert_eq!((net.data(a), net.data(b)), (None, Some("b".into())));
+}
+
+#[test]
 fn a_block_finds_an_overdue_object_absent() {
     let mut net = Network::new();
     let [a, b, _] = net.ids();

@@ -16,6 +16,11 @@ impl Entry<'_> {
         for place in 0..self.shard().queue.pieces.len() {
             let piece = self.shard().queue.pieces[place];
             if piece.hold.is_none() && !self.locks().keeps_waiting(piece) {
+                if self.is_refused_by_opener(piece) {
+                    self.cluster.record.is_refused[piece.attempt.block] = true;
+                    self.release(piece.attempt);
+                    return self.grant_locks();
+                }
                 let writes = piece.writes(self.scenario, self.here).any(|(_, it)| !it.items().is_empty());
                 let since = if writes { self.take_version() } else { 0 };
                 self.shard().queue.pieces[place].hold = Some(Hold { since, ..Hold::default() });
@@ -23,6 +28,14 @@ impl Entry<'_> {
                 self.vote_if_ready(place);
             }
         }
+    }
+
+    /// Whether it is the opener's own piece, and its first check that fails names nothing with an inverse on another shard.
+    fn is_refused_by_opener(&self, piece: Piece) -> bool {
+        let opener = self.scenario.blocks[piece.attempt.block].opener();
+        let failed = self.failed_check(piece.writes(self.scenario, self.here));
+        (opener, piece.ordered_by) == (self.here, self.here)
+            && failed.is_some_and(|check| check.shards().1 == self.here)
     }
 
     /// The opener asks only once it has its own locks, so blocks with one opener queue there and never wound each other.
@@ -47,7 +60,7 @@ impl Entry<'_> {
             return;
         };
         self.shard().queue.pieces[place].hold = Some(Hold { has_voted: true, ..hold });
-        let verdict = if self.fails_check(piece.writes(self.scenario, self.here)) {
+        let verdict = if self.failed_check(piece.writes(self.scenario, self.here)).is_some() {
             Verdict::Refuse
         } else if self.scenario.has(Rule::LimitsAreJudgedLast) {
             Verdict::Accept

@@ -37,13 +37,13 @@ impl Entry<'_> {
         }
     }
 
-    /// Whether a check fails, if each sees the earlier writes.
-    pub(super) fn fails_check(&self, mut writes: impl Iterator<Item = (WriteId, Write)>) -> bool {
+    /// The first check that fails, if each sees the earlier writes.
+    pub(super) fn failed_check(&self, mut writes: impl Iterator<Item = (WriteId, Write)>) -> Option<Write> {
         let mut scratch = self.cluster.graph.clone();
-        writes.any(|(name, write)| {
+        writes.find_map(|(name, write)| {
             let fails = write.shards().0 == self.here && scratch.fails_check(write);
             scratch.make(name, write, Some(self.here));
-            fails
+            fails.then_some(write)
         })
     }
 
@@ -52,7 +52,7 @@ impl Entry<'_> {
         match work {
             Parked::Write(_) => self.make_side(work, None),
             Parked::PairBlock(block) => {
-                is_refused = self.fails_check(self.scenario.writes_of(block));
+                is_refused = self.failed_check(self.scenario.writes_of(block)).is_some();
                 let record = &mut self.cluster.record;
                 record.is_refused[block] = is_refused;
                 record.commits[block] += u8::from(!is_refused);

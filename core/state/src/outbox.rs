@@ -189,6 +189,7 @@ impl Applier<'_> {
                     }
                 }
                 match write.payload {
+                    OutboxPayload::PurgeDelete(delete) if self.parks_purge_delete(delete) => {}
                     OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
                     OutboxPayload::Inverse(inverse) => {
                         cursor.source_version = cursor.source_version.max(inverse.source_version);

@@ -145,7 +145,7 @@ impl Applier<'_> {
     }
 
     /// Deletes the link if it is older than the purge. Returns true if another pass must look at it, because another shard
-    /// has been asked to delete it, or it is locked.
+    /// has been asked to delete it, or its delete is parked.
     fn purge_link(&mut self, link @ (id1, kind, id2): LinkId, purge: Version) -> Result<bool> {
         *self.cost += COST_PER_LINK;
         let version = self.link_version(Key::list(id1, kind.id), id2)?;
@@ -155,7 +155,7 @@ impl Applier<'_> {
         }
         let (ordering_shard, inverse_shard) = self.topology.shards_for_link(id1, kind, id2);
         if ordering_shard == self.prefix.shard {
-            if self.is_link_locked(link) {
+            if self.parks_purge_delete(PurgeDelete { id1, kind, id2, newest_version: purge }) {
                 return Ok(true);
             }
             self.delete_both_sides(link, inverse_shard)?;
@@ -174,6 +174,21 @@ impl Applier<'_> {
         }
     }
 
+    /// Makes a delete that has met a lock. One of this shard's own purges has its version as the newest.
+    pub fn resume_purge_delete(&mut self, delete: PurgeDelete) -> Result<()> {
+        let PurgeDelete { id1, kind, id2, newest_version } = delete;
+        if !self.is_local(id1) {
+            return self.apply_purge_delete(delete);
+        }
+        if self
+            .link_version(Key::list(id1, kind.id), id2)?
+            .is_some_and(|it| !is_newer_than_purge(it, newest_version))
+        {
+            self.delete_both_sides((id1, kind, id2), self.topology.shards_for_link(id1, kind, id2).1)?;
+        }
+        Ok(())
+    }
+
     /// Executes a delete that another shard's purge has sent here, because this shard orders the link.
     pub fn apply_purge_delete(&mut self, delete: PurgeDelete) -> Result<()> {
         let PurgeDelete { id1, kind, id2, newest_version } = delete;
@@ -184,10 +199,6 @@ impl Applier<'_> {
         };
         let Some(inverse @ 1..) = kind.inverse else { return Ok(()) };
         if ordering_shard != self.prefix.shard || !self.is_local(id2) || kind.id == 0 {
-            return Ok(());
-        }
-        // The sender's next pass asks again.
-        if self.is_link_locked((id1, kind, id2)) {
             return Ok(());
         }
         let version = self.link_version(Key::list(id2, inverse), id1)?;

@@ -8,7 +8,7 @@ use liana_model::block::{BlockPart, BlockWrite};
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, LinkEdit, Operation};
 use liana_model::isolation::Share;
-use liana_model::purge::PurgeTarget;
+use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
@@ -144,7 +144,11 @@ impl<'a> Locks<'a> {
         self
     }
 
-    pub fn and_target(mut self, target: Target, action: Action, is_of_whole_list: bool) -> Self {
+    pub fn and_purge_delete(self, PurgeDelete { id1, kind, id2, .. }: PurgeDelete) -> Self {
+        self.and_target(Target::Link { id1, kind, id2, new_kind: None }, Action::Delete, false)
+    }
+
+    fn and_target(mut self, target: Target, action: Action, is_of_whole_list: bool) -> Self {
         let is_check = action == Action::Nothing;
         if is_check && !checks_lock() {
             return self;

@@ -4,20 +4,21 @@
 //! frees it may be the next row.
 
 use liana_engine::Result;
-use liana_model::access::{Action, Target};
 use liana_model::block::{BlockPart, WriteIndex};
 use liana_model::command::{Outcome, Refusal, Write};
 use liana_model::isolation::Ticket;
 use liana_model::pipeline::{Handling, Pipelining};
-use liana_model::purge::PurgeTarget;
+use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key};
 
 use super::lock_table::{Claimant, Place};
 use super::locks::{Locks, Resource};
 use super::records::{Parked, Work, locks_of_command};
 use crate::applier::Applier;
-use crate::assignments::LinkId;
 use crate::entry::{CommandResult, PendingBlock, Resumed};
+
+/// A purge parks no delete on a shard that has parked this much. A locked list may have millions of links.
+const ROOM_FOR_PURGES: usize = 4096;
 
 impl Applier<'_> {
     /// Executes a follower's write, unless it must wait.
@@ -79,12 +80,15 @@ impl Applier<'_> {
         must_wait
     }
 
-    /// Whether a purge must leave the link to its next pass.
-    pub fn is_link_locked(&self, (id1, kind, id2): LinkId) -> bool {
+    /// Returns whether the delete meets a lock. It is then parked, or else left to the purge's next pass.
+    pub fn parks_purge_delete(&mut self, delete: PurgeDelete) -> bool {
         fail::fail_point!("isolation-purge-deletes-locked-link", |_| false);
-        let target = Target::Link { id1, kind, id2, new_kind: None };
-        self.isolation.has_locks()
-            && self.meets_lock(&self.no_locks().and_target(target, Action::Delete, false))
+        let must_wait =
+            self.isolation.has_locks() && self.meets_lock(&self.no_locks().and_purge_delete(delete));
+        if must_wait && self.isolation.parked.len() < ROOM_FOR_PURGES {
+            self.park(Work::PurgeDelete(delete, self.origin()));
+        }
+        must_wait
     }
 
     /// Whether a block or a parked write names the object, whose id must then not be handed out.
@@ -110,6 +114,12 @@ impl Applier<'_> {
             matches!(work, Work::Command(_, Some(Pipelining { handling: Handling::Relayed { .. }, .. })));
         let result = match work {
             Work::Expiry(id) => return self.expire_if_due(id),
+            Work::PurgeDelete(delete, origin) => {
+                self.set_origin(origin);
+                self.resume_purge_delete(delete)?;
+                self.set_origin(None);
+                return Ok(());
+            }
             Work::Command(write, _) if self.is_write_refused_by_load(&write) => {
                 Outcome::Refused(Refusal::Loading).into()
             }

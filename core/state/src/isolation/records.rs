@@ -10,7 +10,7 @@ use liana_model::command::{Digest, Write};
 use liana_model::isolation::{Attempt, Roles, Share, Step, Ticket, Verdict};
 use liana_model::origin::Origin;
 use liana_model::pipeline::{Handling, Pipelining};
-use liana_model::purge::PurgeTarget;
+use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key, Map, Millis};
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,7 @@ pub(super) enum Work {
         cut: u64,
     },
     Expiry(Id),
+    PurgeDelete(PurgeDelete, Option<Origin>),
 }
 
 /// An attempt that this shard decides.
@@ -149,6 +150,7 @@ impl Work {
             Work::Command(write, pipelining) => locks_of_command(write, *pipelining, none),
             Work::Relayed(write) => none.and_operation(&write.operation),
             Work::Part { part, .. } => none.and_parked_part(part),
+            Work::PurgeDelete(delete, _) => none.and_purge_delete(*delete),
             Work::Expiry(id) => none.and_purge(PurgeTarget { id: *id, kind: None }),
         }
     }
@@ -164,7 +166,7 @@ impl Work {
             Work::Part { part, .. } => {
                 part.writes.iter().map(|(_, write)| write.access().cost.footprint()).sum()
             }
-            Work::Expiry(_) => 0,
+            Work::Expiry(_) | Work::PurgeDelete(..) => 0,
         }
     }
 }

@@ -7,6 +7,7 @@ use liana_model::{Id, NodeId};
 use liana_sim::clients::Reply;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
+use liana_store::engine::MemoryEngine;
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -146,7 +147,7 @@ fn whenever_a_leader_loses_its_disk_in_the_commit_the_retry_leaves_the_block_mad
         let block = String::from_iter(ids.map(|id| format!("LINK.INCR {id} tally 0 1 ISOLATED ONCE key;")));
         let mut attempt = send(&mut cluster, &block)?;
         cluster.run_for(delay * MS)?;
-        cluster.world.destroy(region.leader);
+        cluster.world.swap_disk(region.leader, MemoryEngine::default());
         for _ in 0..5 {
             if cluster.reply(attempt)?.code().is_some() {
                 cluster.run_for(SECOND)?;

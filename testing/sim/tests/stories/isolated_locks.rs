@@ -2,13 +2,10 @@
 
 use liana_model::Id;
 use liana_sim::clients::CommandId;
-use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 use crate::isolated_fixtures::*;
-
-/// A purge that has left a link waits ten seconds before it tries that again.
-const PURGE_TIME: Micros = 12 * SECOND;
 
 /// Sends a block that has these writes, and that also puts the far id.
 fn hold(cluster: &mut Cluster, writes: &str, far: Id) -> Checked<CommandId> {
@@ -88,7 +85,7 @@ fn a_purge_waits_for_a_block_that_adds_to_its_list_and_deletes_that_link() -> Ch
     let block = hold(&mut cluster, &format!("OBJ.PUT {a} note block; LINK.ADD {post} tally 1"), c)?;
     let purge = send(&mut cluster, &format!("OBJ.PURGE {post}"))?;
     release(&mut cluster, &[block, purge])?;
-    cluster.run_for(PURGE_TIME)?;
+    cluster.run_for(SECOND)?;
     assert_eq!(count(&mut cluster, post, "tally")?, 0);
     Ok(())
 }
@@ -104,7 +101,7 @@ fn a_clear_that_has_begun_leaves_a_checked_link_until_the_block_has_ended() -> C
     cluster.run_for(SECOND)?;
     assert_eq!(count(&mut cluster, a, "tally")?, 1);
     release(&mut cluster, &[block])?;
-    cluster.run_for(PURGE_TIME)?;
+    cluster.run_for(SECOND)?;
     assert_eq!(count(&mut cluster, a, "tally")?, 0);
     Ok(())
 }
@@ -122,7 +119,7 @@ fn a_blocks_last_piece_passes_the_purge_that_waits_for_its_first() -> Checked {
     )?;
     let purge = send(&mut cluster, &format!("OBJ.PURGE {a}"))?;
     release(&mut cluster, &[block, purge])?;
-    cluster.run_for(PURGE_TIME)?;
+    cluster.run_for(SECOND)?;
     assert_eq!((count(&mut cluster, a, "follows")?, count(&mut cluster, far, "followed_by")?), (0, 0));
     Ok(())
 }

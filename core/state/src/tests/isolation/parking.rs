@@ -121,7 +121,7 @@ fn a_purge_deletes_the_link_that_an_earlier_block_adds_under_a_check_and_refuses
 }
 
 #[test]
-fn a_purge_leaves_a_link_that_a_block_has_checked_to_its_next_pass() {
+fn a_purges_delete_waits_for_a_block_that_has_checked_its_link() {
     for ordering in [0, 1] {
         let mut net = Network::new();
         let [a, _, c] = net.ids();
@@ -132,8 +132,6 @@ fn a_purge_leaves_a_link_that_a_block_has_checked_to_its_next_pass() {
         step_of_purge(&mut net, a, b);
         net.settle_among(&[0, 1]);
         assert_eq!(net.links(a, FOLLOWS.id).len(), 1);
-        net.settle();
-        step_of_purge(&mut net, a, b);
         net.assert_nothing_is_held();
         assert_eq!((net.links(a, FOLLOWS.id), net.links(b, FOLLOWED_BY)), (vec![], vec![]));
     }

@@ -27,7 +27,10 @@ impl Applier<'_> {
             _ if write.lacks_key_hash(self.applied.format) => Outcome::Refused(Refusal::Overloaded).into(),
             Handling::Own => self.write(write)?,
             Handling::Delegated => self.write_passed_on(write)?,
-            Handling::Relayed { .. } if self.has_expired(&write) => Outcome::Refused(Refusal::Expired).into(),
+            Handling::InLine | Handling::Relayed { .. } if self.has_expired(&write) => {
+                Outcome::Refused(Refusal::Expired).into()
+            }
+            Handling::InLine => self.open_in_line(write),
             Handling::Relayed { to, expires } => {
                 let payload = OutboxPayload::Relayed(Box::new(Write { expires, ..write }));
                 let parts = vec![(to, self.push_to_outbox(to, payload))];

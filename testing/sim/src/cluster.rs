@@ -57,6 +57,7 @@ impl Cluster {
     /// replicas need only agree with each other.
     pub fn stop_modelling(&mut self) {
         self.model.is_off = true;
+        self.world.allow_lines();
     }
 
     /// Starts every node, bootstraps the shards, waits until the cluster is healthy, and defines the link

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use liana_model::ShardId;
+use liana_model::access::Target;
 
 /// The session submits a chain's writes without waiting for their replies, and the queue of `via` keeps their order.
 #[derive(Clone)]
@@ -11,12 +12,14 @@ pub(crate) struct Chain {
     /// Rises with each chain that the session begins.
     pub id: u64,
     pub via: ShardId,
+    /// If the chain is a [line](liana_model::pipeline), what each of its blocks writes. No other write may join it.
+    pub line: Option<Target>,
     is_dissolved: Arc<AtomicBool>,
 }
 
 impl Chain {
     pub fn new(id: u64, via: ShardId) -> Chain {
-        Chain { id, via, is_dissolved: Arc::default() }
+        Chain { id, via, line: None, is_dissolved: Arc::default() }
     }
 
     /// One of the writes must leave for another shard, and the rest would overtake it. So from now on, the queue returns each

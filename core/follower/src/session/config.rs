@@ -20,6 +20,9 @@ pub struct SessionConfig {
     pub is_cluster_port: bool,
     /// The process is a standalone server, which no node may join.
     pub is_standalone: bool,
+    /// No plain block is sent in a [line](liana_model::pipeline), where it would take locks. Only the simulator sets this, while it
+    /// checks the logs against a model that has no locks.
+    pub forms_no_lines: bool,
     /// The host by which the client reaches this process, unless that is loopback. It replaces loopback in the process's
     /// own addresses.
     pub announced_host: Option<String>,

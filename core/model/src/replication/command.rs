@@ -17,7 +17,7 @@ pub use super::outbox::{
 pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal, Report, ReportedOutcome};
 use crate::expiry::Expiry;
 use crate::format::Format;
-use crate::pipeline::Pipelining;
+use crate::pipeline::{Handling, Pipelining};
 use crate::purge::PurgeStep;
 use crate::{Millis, ShardId, TypeId};
 
@@ -119,6 +119,9 @@ impl Command {
         };
         if let Command::Delivery { writes, .. } = self {
             return writes.iter().map(of_row).fold(Format::FIRST, Format::max);
+        }
+        if matches!(self, Command::Pipelined(_, Pipelining { handling: Handling::InLine, .. })) {
+            return Format::EXACT;
         }
         self.as_write().map_or(Format::FIRST, |write| write.operation.format())
     }

@@ -21,6 +21,13 @@
 //! Every attempt of a block with a `ONCE` key must be decided by one shard. So the follower first asks the block's own
 //! coordinator to [record the delegate](crate::once::Placement) under the key. A retry that comes there is told of the
 //! delegate, and goes there. A follower of an earlier release relays it there instead, if it is in a chain.
+//!
+//! # Lines
+//!
+//! A block with conditions cannot be delegated, so a pipeline of them that all write one item would take a round trip for each. The
+//! follower sends a long one to that item's shard instead, as a *line*. That shard commits each as an [isolated](crate::isolation)
+//! block which it both opens and decides. It asks for their other locks at once, so only the item's own lock is taken in turn, and that
+//! needs no message. A block with a key must go where its retries will, and so joins no line.
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +69,8 @@ pub enum Handling {
         /// As [`Write::expires`](crate::command::Write::expires), by the age of that shard.
         expires: Millis,
     },
+    /// It opens the block behind the earlier ones of its line. It is new in format 13.
+    InLine,
 }
 
 impl Run {
@@ -95,6 +104,11 @@ impl Block {
     pub fn can_be_delegated(&self) -> bool {
         !self.0.iter().any(|write| write.is_conditional())
     }
+
+    /// A merge may be turned away for its cost, and a limit is best judged by its own shard.
+    pub fn can_be_in_line(&self) -> bool {
+        !self.0.iter().any(|write| write.is_merge() || write.judged_list().is_some())
+    }
 }
 
 impl Handling {
@@ -105,6 +119,9 @@ impl Handling {
         match self {
             Handling::Own => true,
             Handling::Delegated => is_block && operation.can_be_relayed() && holds_ids(shard),
+            Handling::InLine => operation.block().is_some_and(|block| {
+                block.can_be_in_line() && block.0.iter().any(|write| write.shards(topology).0 == shard)
+            }),
             Handling::Relayed { to, .. } => {
                 operation.can_be_relayed()
                     && to != shard

@@ -4,17 +4,18 @@
 
 use liana_engine::Result;
 use liana_model::block::{Block, BlockReceipt, BlockWrite};
-use liana_model::command::{Digest, LinkEdit, Outcome, Refusal};
+use liana_model::command::{Digest, LinkEdit, Operation, Outcome, Refusal, Write};
+use liana_model::format::Format;
 use liana_model::isolation::{Attempt, MAX_WAIT, Share, Step, Ticket, Verdict};
 
 use super::lock_table::PieceId;
-use super::records::{Opened, Piece};
+use super::records::{Opened, Piece, Way};
 use crate::applier::Applier;
-use crate::entry::CommandResult;
+use crate::entry::{CommandResult, Resumed};
 
 impl Applier<'_> {
-    /// Executes [`Operation::Isolated`](liana_model::command::Operation::Isolated).
-    pub fn open_block(&mut self, mut block: Block, once: Option<Digest>) -> Result<CommandResult> {
+    /// Executes [`Operation::Isolated`].
+    pub fn open_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
         if !self.is_well_formed(&block) {
             return Ok(Outcome::Invalid("the block is malformed".into()).into());
         }
@@ -24,23 +25,54 @@ impl Applier<'_> {
         if let Some(first) = once.map(|digest| self.first_attempt(digest)).transpose()?.flatten() {
             return Ok(first);
         }
+        Ok(self.open(block, once, Way::Ordinary))
+    }
+
+    /// Executes a block that has [`Handling::InLine`](liana_model::pipeline::Handling::InLine).
+    pub fn open_in_line(&mut self, Write { operation, once, .. }: Write) -> CommandResult {
+        let is_isolated = matches!(operation, Operation::Isolated(_));
+        let is_own = |write: &BlockWrite| write.shards(self.topology).0 == self.prefix.shard;
+        let is_valid = |block: &&Block| {
+            once.is_none() && self.is_well_formed(block) && self.applied.format >= Format::EXACT
+        };
+        let Some(block) = operation.block().filter(is_valid) else {
+            return Outcome::Invalid("the block is malformed".into()).into();
+        };
+        let takes_one_step = block.0.iter().all(is_own) && !operation.takes_locks(self.topology);
+        self.open(
+            block.clone(),
+            None,
+            if takes_one_step { Way::InOneStep { is_isolated } } else { Way::Eager },
+        )
+    }
+
+    fn open(&mut self, mut block: Block, once: Option<Digest>, way: Way) -> CommandResult {
         let own_locks = block.0.iter().fold(self.no_locks(), |locks, write| locks.and_write(write));
         if !self.isolation.has_room_for_piece(&own_locks) || !self.admit_multi_shard_write() {
-            return Ok(Outcome::Refused(Refusal::Overloaded).into());
+            return Outcome::Refused(Refusal::Overloaded).into();
         }
         self.date_links(&mut block);
         let (ticket, since) = (self.next_version(), self.lock_clock());
-        let attempt = Attempt { opened_us: self.time_us(), opener: self.prefix.shard, ticket, number: 0 };
+        let attempt =
+            Attempt { opened_us: self.time_of_opening(way), opener: self.prefix.shard, ticket, number: 0 };
         let shards = block.shards(self.topology).len();
         self.begin_attempt(Opened {
             attempt,
             once,
             since,
             block: Some(block),
+            way,
             shards,
             receipt: BlockReceipt::default(),
         });
-        Ok(CommandResult::Deferred(ticket))
+        CommandResult::Deferred(ticket)
+    }
+
+    /// A line keeps its order by its blocks' ages, so those must rise even if the clock has gone back.
+    fn time_of_opening(&self, way: Way) -> u64 {
+        let last_in_line = || self.isolation.opened.values().rfind(|opened| opened.way != Way::Ordinary);
+        let last = (way != Way::Ordinary).then(last_in_line).flatten();
+        self.time_us().max(last.map_or(0, |last| last.attempt.opened_us))
     }
 
     fn first_attempt(&self, digest: Digest) -> Result<Option<CommandResult>> {
@@ -64,18 +96,46 @@ impl Applier<'_> {
         }
     }
 
-    /// The other shards are asked only once the opener has its locks. So blocks with one opener queue there, and wound nobody.
     fn begin_attempt(&mut self, opened: Opened) {
         let (here, block) = (self.prefix.shard, opened.block.as_ref().expect("the block is undecided"));
         let own = (0..).zip(&block.0).filter(|(_, write)| write.shards(self.topology).0 == here);
         let share = Share::Writes(own.map(|(index, write)| (index, write.clone())).collect());
         let locks = self.no_locks().and_share(&share);
-        let piece = Piece { roles: block.roles(here, self.topology), share, since: opened.since, hold: None };
-        self.isolation.add_piece(PieceId { attempt: opened.attempt, ordered_by: here }, piece, locks);
+        let (id, way) = (PieceId { attempt: opened.attempt, ordered_by: here }, opened.way);
+        let mut roles = block.roles(here, self.topology);
+        if way == Way::Eager {
+            roles.decider = here;
+        }
+        self.isolation.add_piece(id, Piece { roles, share, since: opened.since, hold: None }, locks);
         self.isolation.add_opened(opened);
+        if way == Way::Eager {
+            self.prepare_other_shards(id);
+        }
     }
 
-    /// Must be called when the opener's own piece has its locks.
+    /// How the piece's block is committed, if the piece is its opener's own.
+    pub(super) fn way_of_own(&self, PieceId { attempt, ordered_by }: PieceId) -> Option<Way> {
+        let is_own = (attempt.opener, ordered_by) == (self.prefix.shard, self.prefix.shard);
+        self.isolation.opened.get(&attempt.ticket).filter(|_| is_own).map(|opened| opened.way)
+    }
+
+    /// Makes a block of a line whose turn has come, and which needs no vote.
+    pub(super) fn make_in_one_step(&mut self, id: PieceId, is_isolated: bool) -> Result<()> {
+        let ticket = id.attempt.ticket;
+        self.isolation.remove_piece(id);
+        let block = self.isolation.remove_opened(ticket).and_then(|opened| opened.block).unwrap_or_default();
+        let result = match self.load.status.phase.is_closed() {
+            true => Outcome::Refused(Refusal::Loading).into(),
+            false if is_isolated => self.decide_in_one_step(block, None)?,
+            false => self.decide_block(block, None)?,
+        };
+        // The rest of its line has been opened, so the follower must not send it again.
+        let is_turned_away = matches!(result, CommandResult::Final(Outcome::Refused(Refusal::Overloaded)));
+        let result = if is_turned_away { Outcome::Refused(Refusal::Locked).into() } else { result };
+        self.isolation.sequels.resumed.push(Resumed { ticket, result, is_relayed: false });
+        Ok(())
+    }
+
     pub(super) fn prepare_other_shards(&mut self, id: PieceId) {
         let (attempt, roles) = (id.attempt, self.isolation.pieces[&id].roles.clone());
         let block = self.isolation.opened.get(&attempt.ticket).and_then(|opened| opened.block.clone());

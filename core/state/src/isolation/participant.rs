@@ -11,7 +11,7 @@ use liana_model::isolation::{Attempt, LinkSides, Roles, Share, Step, Verdict};
 use liana_model::pipeline::Rejection;
 
 use super::lock_table::{Claimant, PieceId};
-use super::records::{Hold, Piece, Vote};
+use super::records::{Hold, Piece, Vote, Way};
 use crate::applier::Applier;
 use crate::conditions::Checked;
 
@@ -53,6 +53,10 @@ impl Applier<'_> {
         if self.isolation.locks.keeps_waiting(Claimant::Waiting(id)) {
             return Ok(());
         }
+        let way = self.way_of_own(id);
+        if let Some(Way::InOneStep { is_isolated }) = way {
+            return self.make_in_one_step(id, is_isolated);
+        }
         let (targets, writes): (Vec<_>, _) = match &self.isolation.pieces[&id].share {
             Share::Writes(writes) => {
                 (writes.iter().map(|(_, write)| write.access().target).collect(), Some(writes.clone()))
@@ -66,9 +70,9 @@ impl Applier<'_> {
         let inverse_shards =
             writes.iter().flatten().filter_map(|(_, write)| write.shards(self.topology).1).collect();
         let effects = self.work_out(writes.unwrap_or_default())?;
-        let is_openers = id.attempt.opener == self.prefix.shard && id.ordered_by == self.prefix.shard;
+        let is_first = way == Some(Way::Ordinary);
         let (verdict, accepted, sides) = match effects {
-            Err(verdict) if is_openers && self.is_known_here_alone(id, &verdict) => {
+            Err(verdict) if is_first && self.is_known_here_alone(id, &verdict) => {
                 self.isolation.remove_piece(id);
                 let rejection = if let Verdict::Refuse(it) = verdict {
                     it
@@ -82,7 +86,7 @@ impl Applier<'_> {
             Ok((writes, sides)) => (Verdict::Accept, Some(writes), sides),
         };
         self.hold(id, verdict, accepted);
-        if is_openers {
+        if is_first {
             self.prepare_other_shards(id);
         }
         self.prepare_inverses(id, inverse_shards, sides);

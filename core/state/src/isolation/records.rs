@@ -124,10 +124,22 @@ pub(super) struct Opened {
     pub since: Millis,
     /// `None` once the block is known to be committed.
     pub block: Option<Block>,
+    pub way: Way,
     /// On how many shards it lies.
     pub shards: usize,
     /// What those have reported so far.
     pub receipt: BlockReceipt,
+}
+
+/// How an opened block is committed.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Way {
+    /// The other shards are asked only once the opener has its locks. So blocks with one opener queue there, and wound nobody.
+    Ordinary,
+    /// It is in a [line](liana_model::pipeline). The other shards are asked at once, and the opener decides.
+    Eager,
+    /// It is in a line, and this shard orders all of its writes. At its turn, it is made as if it had just come.
+    InOneStep { is_isolated: bool },
 }
 
 impl Piece {
@@ -171,14 +183,16 @@ impl Work {
     }
 }
 
-/// A write that the shard only relays needs nothing but its turn.
+/// A write that the shard only relays, or puts in line, needs nothing but its turn.
 pub(super) fn locks_of_command<'a>(
     write: &Write,
     pipelining: Option<Pipelining>,
     none: Locks<'a>,
 ) -> Locks<'a> {
     match pipelining {
-        Some(Pipelining { run, handling: Handling::Relayed { .. } }) => none.and_run(run.id),
+        Some(Pipelining { run, handling: Handling::Relayed { .. } | Handling::InLine }) => {
+            none.and_run(run.id)
+        }
         Some(Pipelining { run, .. }) => none.and_run(run.id).and_operation(&write.operation),
         None => none.and_operation(&write.operation),
     }

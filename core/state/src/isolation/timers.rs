@@ -7,7 +7,7 @@ use liana_model::command::{Outcome, Refusal};
 use liana_model::isolation::{MAX_WAIT, PATIENCE, Step, Verdict};
 
 use super::lock_table::{PieceId, Place};
-use super::records::Piece;
+use super::records::{Piece, Way};
 use super::unconfirmed::is_unconfirmed;
 use crate::applier::Applier;
 use crate::once_periods::ONCE_KEY_PERIOD;
@@ -64,13 +64,14 @@ impl Applier<'_> {
         {
             let opened = self.isolation.remove_opened(ticket).expect("the key has just been found");
             self.save_block_receipt(opened.once, &opened.receipt);
+            self.answer_ticket(ticket, Outcome::Unknown);
         }
     }
 
-    /// The piece will never vote, so its attempt cannot be committed. No other shard has heard of the opener's own.
-    fn give_up_waiting(&mut self, id @ PieceId { attempt, ordered_by }: PieceId) {
+    /// The piece will never vote, so its attempt cannot be committed. If it is the first, no other shard has heard of it.
+    fn give_up_waiting(&mut self, id @ PieceId { attempt, .. }: PieceId) {
         let Some(Piece { roles, .. }) = self.isolation.remove_piece(id) else { return };
-        if (attempt.opener, ordered_by) == (self.prefix.shard, self.prefix.shard) {
+        if self.way_of_own(id).is_some_and(|way| way != Way::Eager) {
             self.close_block(attempt.ticket, Outcome::Refused(Refusal::Locked));
         } else {
             self.send_step(roles.decider, Step::Cancel { attempt, roles, has_voted: false });

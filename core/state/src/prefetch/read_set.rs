@@ -128,7 +128,7 @@ impl ReadSet<'_> {
             self.add_once(&run.digest());
         }
         match handling {
-            Handling::Own => self.add_write(write),
+            Handling::Own | Handling::InLine => self.add_write(write),
             Handling::Delegated => self.add_passed_on(write),
             Handling::Relayed { .. } => None,
         }

@@ -56,6 +56,8 @@ pub struct WriteId(u8);
 pub struct Block {
     /// A plain block has no conditions here, and only a plain one has a purge.
     pub is_isolated: bool,
+    /// It is in a line, so its opener decides it, and asks the other shards before it has its own locks.
+    pub is_eager: bool,
     /// The writes, in order.
     pub writes: Vec<Write>,
 }
@@ -166,7 +168,7 @@ impl Block {
 
     /// The shard that collects the votes. A limit that lies there needs no round of its own.
     pub fn decider(&self) -> ShardId {
-        let others = self.shards().into_iter().filter(|&shard| shard != self.opener());
+        let others = self.shards().into_iter().filter(|&shard| shard != self.opener() && !self.is_eager);
         self.limiting_shards().into_iter().chain(others).next().unwrap_or(self.opener())
     }
 
@@ -174,6 +176,10 @@ impl Block {
     pub fn is_of_one_pair(&self) -> bool {
         let pair = self.writes[0].pair();
         let is_of_pair = |write: &Write| write.pair() == pair && write.limited_list().is_none();
-        self.is_isolated && self.shards().len() == 2 && pair.is_some() && self.writes.iter().all(is_of_pair)
+        self.is_isolated
+            && !self.is_eager
+            && self.shards().len() == 2
+            && pair.is_some()
+            && self.writes.iter().all(is_of_pair)
     }
 }

@@ -51,11 +51,11 @@ pub struct Explored {
 }
 
 fn isolated(writes: &[Write]) -> Block {
-    Block { is_isolated: true, writes: writes.to_vec() }
+    Block { is_isolated: true, is_eager: false, writes: writes.to_vec() }
 }
 
 fn plain(writes: &[Write]) -> Block {
-    Block { is_isolated: false, writes: writes.to_vec() }
+    Block { is_isolated: false, is_eager: false, writes: writes.to_vec() }
 }
 
 fn limited(pair: Pair, list: Id, limit: u8) -> Write {
@@ -211,5 +211,8 @@ fn random_block(rng: &mut StdRng, pairs: &[Pair], has_purges: bool) -> Block {
             _ => limited(pair, if rng.random() { pair.0 } else { pair.1 }, rng.random_range(1..=2)),
         }
     };
-    Block { is_isolated, writes: (0..length).map(write).collect() }
+    let writes: Vec<_> = (0..length).map(write).collect();
+    let is_eager =
+        is_isolated && writes.iter().all(|write| write.limited_list().is_none()) && rng.random_bool(0.3);
+    Block { is_isolated, is_eager, writes }
 }

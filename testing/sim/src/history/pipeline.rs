@@ -36,6 +36,7 @@ impl Model {
                             && self.write_unless_placed(shard, operation, write.once)?
                     }
                 },
+                Handling::InLine => unreachable!("the model has no locks"),
                 Handling::Delegated => self.write_passed_on(shard, write, false)?,
                 Handling::Relayed { to, expires } => {
                     self.enqueue(shard, to, Pending::Relayed(Write { expires, ..write }));

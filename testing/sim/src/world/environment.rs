@@ -100,6 +100,8 @@ pub struct Environment {
     pub duplicates_proposals: bool,
     pub waives_outsiders: bool,
     pub has_nearby_proxies: bool,
+    /// The reference model follows the logs, so no plain block may take locks.
+    pub is_modelled: bool,
     /// If this is set, it collects each delivered message, as `(sender, receiver, message)`.
     pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The nodes from which cluster configs are being withheld, each with the waiting configs and their
@@ -126,6 +128,7 @@ impl Environment {
             duplicates_proposals: false,
             waives_outsiders: false,
             has_nearby_proxies: false,
+            is_modelled: true,
             captured: None,
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),

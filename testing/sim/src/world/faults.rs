@@ -182,6 +182,11 @@ impl World {
         self.environment.has_nearby_proxies = true;
     }
 
+    /// Lets the connections that are made from now on form lines, as the server's do.
+    pub fn allow_lines(&mut self) {
+        self.environment.is_modelled = false;
+    }
+
     /// Lets restarted voters elect a primary although other nodes are out of reach. Real ones do so if the operator starts
     /// empty nodes under those names, or if their config does not have those nodes.
     pub fn waive_outsiders(&mut self) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use liana_follower::{
     Answer, ClientId, Dispatcher, Input, NodeView, Output, Partition, PartitionJob, PartitionLayout, Session,
-    Settings, Shared, Status, ThreadState,
+    SessionConfig, Settings, Shared, Status, ThreadState,
 };
 use liana_model::cluster::Topology;
 use liana_model::{Millis, NodeId, Now};
@@ -121,7 +121,7 @@ impl FollowerProcess {
         for answer in std::mem::take(&mut self.answers_in_transit) {
             self.deliver(answer);
         }
-        self.read();
+        self.read(environment.is_modelled);
         for job in self.thread_states[0].jobs.drain(..).chain(jobs) {
             self.threads[self.shared.partition_for(&job)].jobs.push(job);
         }
@@ -202,9 +202,11 @@ impl FollowerProcess {
     }
 
     /// Gives the sessions their input. A session that has paused leaves its bytes in the socket, where they are dated.
-    fn read(&mut self) {
+    fn read(&mut self, forms_no_lines: bool) {
         self.input.retain_mut(|(client, bytes, seen_at)| {
-            let session = self.sessions.entry(*client).or_insert_with(|| Session::new(*client));
+            let config = || Arc::new(SessionConfig { forms_no_lines, ..SessionConfig::default() });
+            let session =
+                self.sessions.entry(*client).or_insert_with(|| Session::with_config(*client, config()));
             let thread_state = &mut self.thread_states[thread_of(*client)];
             let sent_at = *seen_at.get_or_insert(thread_state.now.steady);
             let wanted = session.wants_input();

@@ -197,3 +197,38 @@ fn before_the_upgrade_is_finalised_each_way_to_isolate_a_block_says_so() -> Chec
     assert_eq!(call(&mut cluster, &format!("OBJ.PUT {a} note x ISOLATED"))?.code(), None);
     Ok(())
 }
+
+/// Every seventh is blocked, and the last are unfollowed by the same pipeline.
+#[test]
+fn three_hundred_pipelined_follows_that_raise_one_counter_are_made_in_their_order() -> Checked {
+    let mut setup = three_regions();
+    setup.spec.shards = 6;
+    setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = 80.0);
+    let (mut cluster, [_, user, _]) = start(setup)?;
+    call(
+        &mut cluster,
+        &String::from_iter((1000..1300).step_by(7).map(|other| format!("LINK.ADD {other} follows {user};"))),
+    )?;
+    let client = cluster.connect(HOME.follower);
+    let follow = |other| {
+        format!(
+            "LINK.CHECK {user} followed_by {other} ABSENT; LINK.ADD {user} follows {other}; LINK.INCR {user} tally 0 1"
+        )
+    };
+    let follows = Vec::from_iter((1000..1300).map(|other| send_on(&mut cluster, client, &follow(other))));
+    let unfollows =
+        [1298, 1299].map(|other| send_on(&mut cluster, client, &format!("LINK.DEL {user} follows {other}")));
+    let mut made = 0;
+    for (place, command) in follows.into_iter().enumerate() {
+        let reply = cluster.reply(command)?;
+        assert_eq!(reply.code(), (place % 7 == 0).then_some("CONFLICT"), "block {place}: {reply:?}");
+        made += u64::from(reply.code().is_none());
+        assert!(
+            reply.parts().get(2).is_none_or(|increment| number(&increment.parts()[0]) == made),
+            "block {place}: {reply:?}"
+        );
+    }
+    succeed(&mut cluster, unfollows)?;
+    assert_eq!((tally(&mut cluster, user)?, count(&mut cluster, user, "follows")?), (made, made - 2));
+    assert_nothing_is_held(&mut cluster)
+}

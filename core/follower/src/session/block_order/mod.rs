@@ -5,7 +5,8 @@
 //! earlier write, or be overtaken by a later one.
 //!
 //! Writes that enter the same log cannot, because that log and its outbox keep their order. So dependent writes are
-//! [sent along one path](mod@reroute), as a [`Chain`]. A pipeline then takes a few round trips, and not a few for each write.
+//! [sent along one path](mod@reroute), as a [`Chain`]. A pipeline then takes a few round trips, and not a few for each write. Blocks that
+//! have conditions on different shards can form a [line](mod@line).
 //!
 //! One rule keeps the order. **A write is *held* until each of its [predecessors](queues) has been answered, or has started in
 //! the write's own chain.** Plain writes count as one chain. The [choice of chains](plan) affects only how long writes wait.
@@ -13,6 +14,7 @@
 //! Nothing else waits, since a client library shares one connection among many users. Liana's own clients order each session's
 //! writes themselves, and send `CLIENT UNORDERED`, after which no write comes here.
 
+mod line;
 mod pace;
 mod plan;
 mod queues;
@@ -44,6 +46,8 @@ pub(super) struct BlockOrder {
     waiters: BTreeSet<(ReplyId, ReplyId)>,
     last_chain_id: u64,
     pace: Pace,
+    /// See [`SessionConfig::forms_no_lines`](crate::SessionConfig::forms_no_lines).
+    forms_no_lines: bool,
 }
 
 /// A write that has been held, and may now go to its partition.
@@ -107,6 +111,10 @@ struct Held {
 type Candidates = BTreeMap<ReplyId, bool>;
 
 impl BlockOrder {
+    pub fn new(forms_no_lines: bool) -> BlockOrder {
+        BlockOrder { forms_no_lines, ..BlockOrder::default() }
+    }
+
     /// About how much memory this takes, without the held jobs.
     #[inline]
     pub fn bytes(&self) -> usize {

@@ -27,6 +27,9 @@ impl BlockOrder {
         cluster: &Cluster,
     ) -> Option<Chain> {
         restore(job, cluster.topology);
+        if let Some(line) = self.line_up(job, earlier, cluster) {
+            return Some(line);
+        }
         let places = &self.writes[&job.reply_id].places;
         let kind = places.kind;
         let writes = || earlier.iter().map(|predecessor| &self.writes[&predecessor.reply_id]);
@@ -74,7 +77,7 @@ impl BlockOrder {
         (kind != WriteKind::Single).then(|| job.first_log(cluster.topology))?.map(|via| self.new_chain(via))
     }
 
-    fn new_chain(&mut self, via: ShardId) -> Chain {
+    pub(super) fn new_chain(&mut self, via: ShardId) -> Chain {
         self.last_chain_id += 1;
         Chain::new(self.last_chain_id, via)
     }
@@ -86,6 +89,7 @@ impl BlockOrder {
     }
 }
 
+/// The write's chain, if any kind of write may join that.
 fn live_chain(write: &UnansweredWrite) -> Option<&Chain> {
-    write.chain.as_ref().filter(|chain| !chain.is_dissolved())
+    write.chain.as_ref().filter(|chain| !chain.is_dissolved() && chain.line.is_none())
 }

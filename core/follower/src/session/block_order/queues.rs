@@ -127,6 +127,13 @@ impl Queues {
         found
     }
 
+    /// Whether at least that many writes of the object or link come before this one.
+    pub fn has_before(&self, group: OrderGroup, target: Target, reply_id: ReplyId, count: usize) -> bool {
+        target.subjects().any(|subject| {
+            before(&self.all, (group, Item::Subject(subject), reply_id)).take(count).count() == count
+        })
+    }
+
     pub fn follows_block_or_purge(&self, places: &Places) -> bool {
         places.iter().any(|place| before(&self.exclusive, place).next().is_some())
     }

@@ -9,6 +9,7 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::command::OutboxWrite;
 use liana_model::isolation::Ticket;
 use liana_model::object::Object;
+use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::{Version, expiry};
 
 use super::*;
@@ -119,6 +120,14 @@ impl Network {
         let shard = self.topology.shards_for(&operation).map_or(0, |(shard, _)| shard);
         let once = key.map(|key| once_of([key; 16]));
         self.send_to(shard, Command::Write(Write { operation, once, expires: Millis::MAX }))
+    }
+
+    pub fn send_in_line(&mut self, shard: ShardId, operation: Operation) -> Sent {
+        let pipelining = Pipelining { run: Run { id: 1, is_first: true }, handling: Handling::InLine };
+        self.send_to(
+            shard,
+            Command::Pipelined(Write { operation, once: None, expires: Millis::MAX }, pipelining),
+        )
     }
 
     pub fn send(&mut self, operation: Operation) -> Sent {

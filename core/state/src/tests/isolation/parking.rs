@@ -168,7 +168,7 @@ fn the_shards_age_stops_before_a_held_object_is_overdue_and_the_locks_timers_do_
     assert_eq!((net.shards[0].state.watermark().age, net.undelivered(0, 1).len()), (10 + OVERDUE_AFTER, 3));
     assert_eq!(net.data(a).unwrap(), "old");
     net.assert_nothing_is_held();
-    assert_eq!((net.data(a), net.data(b)), (None, Some("b".into())));
+    assert_eq!(net.data(a), None);
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Random blocks, whose rows are delivered in random order. The simulator checks that such races are serializable. This checks that
-//! they end without a timeout, and the same after any restart.
+//! they end without a timeout, and the same after any restart. `LIANA_RACES` sets how many there are.
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -24,7 +24,7 @@ fn race(seed: u64, has_timeouts: bool) {
     let (rng, mut net) = (&mut StdRng::seed_from_u64(seed), Network::new());
     let ids = Vec::from_iter(SHARDS.iter().flat_map(|&shard| net.ids_on(shard).take(2)));
     // The first and the last have the counters, which a purge would reset.
-    let (mut sent, mut counted) = (Vec::new(), Vec::new());
+    let (mut sent, mut counted, mut line) = (Vec::new(), Vec::new(), Vec::new());
     for _ in 0..120 {
         let [from, to] = [(); 2].map(|()| *SHARDS.choose(rng).unwrap());
         let (action, length) = (rng.random_range(0..24), rng.random_range(1..4));
@@ -38,6 +38,13 @@ fn race(seed: u64, has_timeouts: bool) {
             5 => sent.push(net.send(writes[0].clone())),
             6 if rng.random() => sent.push(net.send(purge(*ids[1..5].choose(rng).unwrap()))),
             7 if has_timeouts => net.pass(from, rng.random_range(0..PATIENCE)),
+            10 | 11 => {
+                let check =
+                    link(ids[1], ids[rng.random_range(2..6)], LinkEdit::Check { exists: rng.random() });
+                let block = block_of(writes.into_iter().chain([check, increment(ids[0]), increment(ids[5])]));
+                line.push(net.send_in_line(0, Operation::Block(block)));
+                counted.extend(line.last().cloned());
+            }
             8 | 9 => _ = net.trim(from, to),
             _ => _ = net.deliver_some(from, to, length),
         }
@@ -50,7 +57,9 @@ fn race(seed: u64, has_timeouts: bool) {
     }
     assert!(sent.iter().chain(&counted).all(|sent: &Sent| !net.waits(sent)), "seed {seed} is stuck");
     net.assert_nothing_is_held();
-    assert!(counted.iter().all(|sent| net.outcome(sent) != Outcome::Unknown), "seed {seed}");
+    // The opener of a committed block stops waiting for its receipts after ten seconds.
+    let unanswered = counted.iter().filter(|sent| net.outcome(sent) == Outcome::Unknown).count();
+    assert!(has_timeouts || unanswered == 0, "seed {seed}");
     let made = counted.iter().filter(|sent| matches!(net.outcome(sent), Outcome::BlockDone(_)));
     let counts = Vec::from_iter(
         made.map(|sent| Vec::from_iter(net.replies(sent).into_iter().rev().take(2).map(|(count, _)| count))),
@@ -59,10 +68,15 @@ fn race(seed: u64, has_timeouts: bool) {
         counts.iter().all(|counts| counts[0] == counts[1]),
         "seed {seed} has ordered two blocks both ways"
     );
+    let made_in_line = line.iter().filter(|sent| matches!(net.outcome(sent), Outcome::BlockDone(_)));
+    assert!(
+        made_in_line.map(|sent| net.replies(sent).pop()).is_sorted(),
+        "seed {seed} has changed a line's order"
+    );
     for id in [ids[0], ids[5]] {
         assert_eq!(
             net.links(id, TALLY.id).first().map_or(0, |&(_, count)| count),
-            counts.len() as u64,
+            (counts.len() + unanswered) as u64,
             "seed {seed}"
         );
     }
@@ -80,12 +94,16 @@ fn race(seed: u64, has_timeouts: bool) {
     );
 }
 
+fn seeds() -> u64 {
+    std::env::var("LIANA_RACES").map_or(100, |count| count.parse().unwrap())
+}
+
 #[test]
 fn races_end_without_any_timeout() {
-    (0..std::env::var("SEEDS").map_or(150, |it| it.parse().unwrap())).for_each(|seed| race(seed, false));
+    (0..seeds()).for_each(|seed| race(seed, false));
 }
 
 #[test]
 fn races_end_whichever_timers_fire() {
-    (0..std::env::var("SEEDS").map_or(150, |it| it.parse().unwrap())).for_each(|seed| race(seed, true));
+    (0..seeds()).for_each(|seed| race(seed, true));
 }

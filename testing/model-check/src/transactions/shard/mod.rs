@@ -135,6 +135,9 @@ impl Entry<'_> {
         } else if !self.shard().opened.contains_key(&block) || !scenario.has(Rule::RetriesJoin) {
             self.shard().opened.insert(block, attempt);
             self.enqueue(attempt, self.here);
+            if scenario.blocks[block].is_eager {
+                self.prepare_ordering_shards(attempt);
+            }
         }
     }
 

@@ -32,9 +32,10 @@ impl Entry<'_> {
 
     /// Whether it is the opener's own piece, and its first check that fails names nothing with an inverse on another shard.
     fn is_refused_by_opener(&self, piece: Piece) -> bool {
-        let opener = self.scenario.blocks[piece.attempt.block].opener();
+        let block = &self.scenario.blocks[piece.attempt.block];
         let failed = self.failed_check(piece.writes(self.scenario, self.here));
-        (opener, piece.ordered_by) == (self.here, self.here)
+        !block.is_eager
+            && (block.opener(), piece.ordered_by) == (self.here, self.here)
             && failed.is_some_and(|check| check.shards().1 == self.here)
     }
 
@@ -44,7 +45,16 @@ impl Entry<'_> {
         let is_chained = self.scenario.has(Rule::PrepareFollowsInverses);
         for (ordered_by, shard) in block.pieces() {
             let sender = if ordered_by != shard && is_chained { ordered_by } else { block.opener() };
-            if (holder, sender) == (here, here) && (ordered_by, shard) != (here, here) {
+            let is_asked = block.is_eager && ordered_by == shard;
+            if (holder, sender) == (here, here) && (ordered_by, shard) != (here, here) && !is_asked {
+                self.send(shard, Command::Prepare { attempt, ordered_by });
+            }
+        }
+    }
+
+    pub(super) fn prepare_ordering_shards(&mut self, attempt: Attempt) {
+        for (ordered_by, shard) in self.scenario.blocks[attempt.block].pieces() {
+            if ordered_by == shard && shard != self.here {
                 self.send(shard, Command::Prepare { attempt, ordered_by });
             }
         }

@@ -40,12 +40,7 @@ impl Applier<'_> {
         for list in inverse.assignments.iter().filter(|it| it.value.is_none()).map(|it| it.list) {
             for id in Vec::from_iter(self.isolation.locks.holders((Resource::Item(list), Mode::Shared))) {
                 let length = self.list_length(list)?;
-                let hold = self
-                    .isolation
-                    .pieces
-                    .edit(id)
-                    .and_then(|piece| piece.hold.as_mut())
-                    .expect("it is a holder");
+                let hold = self.isolation.hold_of(id);
                 match hold.peaks.iter_mut().find(|(limited, _)| *limited == list) {
                     Some((_, peak)) => *peak = length.max(*peak),
                     None => hold.peaks.push((list, length)),

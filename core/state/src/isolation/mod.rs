@@ -17,12 +17,12 @@ mod clock;
 mod commit;
 mod decider;
 mod limits;
-mod lock_table;
+pub(crate) mod lock_table;
 mod locks;
 mod opener;
 mod parking;
 mod participant;
-mod records;
+pub(crate) mod records;
 mod sides;
 mod table;
 mod timers;
@@ -57,7 +57,7 @@ impl Applier<'_> {
             Step::Cancel { attempt, roles, has_voted } => self.cancel(from, attempt, roles, has_voted),
             Step::Commit { attempt, cut, version: _ } => self.commit_here(attempt, cut, late)?,
             Step::Abort(attempt, verdict) => {
-                self.isolation.remove_pieces(attempt);
+                self.release(attempt);
                 self.end_attempt(attempt, verdict);
             }
             Step::Applied(attempt, receipt) => self.collect_receipt(attempt, receipt),

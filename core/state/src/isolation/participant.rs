@@ -6,12 +6,13 @@ use liana_engine::Result;
 use liana_model::ShardId;
 use liana_model::access::Target;
 use liana_model::block::{BlockWrite, WriteIndex};
-use liana_model::command::{Outcome, Refusal};
+use liana_model::command::{InverseWrite, OutboxPayload, OutboxWrite, Outcome, Refusal};
 use liana_model::isolation::{Attempt, LinkSides, Roles, Share, Step, Verdict};
 use liana_model::pipeline::Rejection;
 
 use super::lock_table::{Claimant, PieceId};
 use super::records::{Hold, Piece, Vote, Way};
+use super::unconfirmed::is_unconfirmed;
 use crate::applier::Applier;
 use crate::conditions::Checked;
 
@@ -166,14 +167,31 @@ impl Applier<'_> {
         if self.awaits_inverses(id)? {
             return Ok(());
         }
-        let Some(Piece { roles, hold: Some(hold), .. }) = self.isolation.pieces.edit(id) else {
+        let Piece { roles, hold: Some(Hold { vote: Vote::Delayed(verdict), .. }), .. } =
+            &self.isolation.pieces[&id]
+        else {
             return Ok(());
         };
-        if let Vote::Delayed(verdict) = std::mem::replace(&mut hold.vote, Vote::Sent) {
-            let roles = roles.clone();
-            self.send_step(roles.decider, Step::Vote { attempt: id.attempt, roles, verdict });
-        }
+        let sequence = self.send_step(
+            roles.decider,
+            Step::Vote { attempt: id.attempt, roles: roles.clone(), verdict: verdict.clone() },
+        );
+        self.isolation.hold_of(id).vote = Vote::Sent(sequence.unwrap_or(0));
         Ok(())
+    }
+
+    /// Releases an aborted attempt's locks. A vote that is still in the outbox becomes an empty row. Otherwise a decider that lost the
+    /// abort in a recovery could be sent every vote again, and commit a block whose client has been refused.
+    pub(super) fn release(&mut self, attempt: Attempt) {
+        for id in self.isolation.piece_ids(attempt) {
+            if let Some(Piece { roles, hold: Some(Hold { vote: Vote::Sent(sequence), .. }), .. }) =
+                self.isolation.remove_piece(id)
+                && is_unconfirmed(self.backlogs, roles.decider, sequence)
+            {
+                let empty = OutboxWrite::new(OutboxPayload::Inverse(InverseWrite::default()));
+                self.rows.save(self.prefix.outbox_write(roles.decider, sequence), &empty);
+            }
+        }
     }
 
     pub(super) fn wound_younger_holders(&mut self) {
@@ -191,19 +209,16 @@ impl Applier<'_> {
         let mut held = self.isolation.piece_ids(attempt);
         held.retain(|id| self.isolation.pieces[id].hold.is_some());
         let Some(roles) = held.first().map(|id| self.isolation.pieces[id].roles.clone()) else { return };
-        let has_voted =
-            held.iter().flat_map(|id| &self.isolation.pieces[id].hold).all(|hold| hold.vote == Vote::Sent);
+        let has_voted = held
+            .iter()
+            .flat_map(|id| &self.isolation.pieces[id].hold)
+            .all(|hold| matches!(hold.vote, Vote::Sent(_)));
         let sequence = self.send_step(roles.decider, Step::Cancel { attempt, roles, has_voted });
         let now = self.lock_clock();
         for id in held {
-            let hold = self
-                .isolation
-                .pieces
-                .edit(id)
-                .and_then(|piece| piece.hold.as_mut())
-                .expect("the piece has its locks");
+            let hold = self.isolation.hold_of(id);
             hold.asked = Some((now, sequence.unwrap_or(0)));
-            if hold.vote != Vote::Sent {
+            if matches!(hold.vote, Vote::Delayed(_)) {
                 hold.vote = Vote::Withheld;
             }
         }

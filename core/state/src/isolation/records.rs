@@ -47,7 +47,7 @@ pub struct Isolation {
 
 /// A share of an attempt, which has its locks or waits for them.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Piece {
+pub(crate) struct Piece {
     pub roles: Roles,
     /// Once the conditions have held, each merge is an update.
     pub share: Share,
@@ -58,7 +58,7 @@ pub(super) struct Piece {
 
 /// What a piece keeps while it has its locks.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Hold {
+pub(crate) struct Hold {
     /// Its conditions hold, so its writes cannot fail.
     pub is_accepted: bool,
     pub vote: Vote,
@@ -68,25 +68,26 @@ pub(super) struct Hold {
     pub peaks: Vec<(Key, u64)>,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(super) enum Vote {
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Vote {
     /// A limit waits for its list's inverses.
     Delayed(Verdict),
-    Sent,
+    /// It has its row's sequence number, or 0.
+    Sent(u64),
     /// The attempt has been cancelled first.
     Withheld,
 }
 
 /// Work of no isolated block, which is done in one step once it meets no lock.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Parked {
+pub(crate) struct Parked {
     pub work: Work,
     /// When it came.
     pub since: Millis,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Work {
+pub(crate) enum Work {
     /// A follower's command.
     Command(Write, Option<Pipelining>),
     /// A single write from another shard's outbox.
@@ -103,7 +104,7 @@ pub(super) enum Work {
 
 /// An attempt that this shard decides.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Decision {
+pub(crate) struct Decision {
     pub roles: Roles,
     pub votes: usize,
     pub judgments: usize,
@@ -116,7 +117,7 @@ pub(super) struct Decision {
 
 /// A block whose reply this shard owes.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Opened {
+pub(crate) struct Opened {
     /// The latest attempt.
     pub attempt: Attempt,
     pub once: Option<Digest>,
@@ -133,7 +134,7 @@ pub(super) struct Opened {
 
 /// How an opened block is committed.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Way {
+pub(crate) enum Way {
     /// The other shards are asked only once the opener has its locks. So blocks with one opener queue there, and wound nobody.
     Ordinary,
     /// It is in a [line](liana_model::pipeline). The other shards are asked at once, and the opener decides.
@@ -282,6 +283,10 @@ impl Isolation {
         Some(piece)
     }
 
+    pub(super) fn hold_of(&mut self, id: PieceId) -> &mut Hold {
+        self.pieces.edit(id).and_then(|piece| piece.hold.as_mut()).expect("the piece has its locks")
+    }
+
     pub(super) fn piece_ids(&self, attempt: Attempt) -> Vec<PieceId> {
         self.pieces.range(PieceId::all_of(attempt)).map(|(&id, _)| id).collect()
     }
@@ -355,7 +360,7 @@ impl StateMachine {
             match all.pieces.edit(id) {
                 // Any question has been renumbered with the outbox, or lost. The shard's age may have gone back.
                 Some(Piece { hold: Some(hold), since, .. }) => {
-                    (hold.vote, hold.asked, *since) = (Vote::Sent, None, 0)
+                    (hold.vote, hold.asked, *since) = (Vote::Sent(0), None, 0)
                 }
                 _ => _ = all.remove_piece(id),
             }

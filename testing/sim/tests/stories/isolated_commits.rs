@@ -172,7 +172,12 @@ fn a_lock_whose_commit_a_recovery_has_lost_is_released_with_no_further_operator(
     cluster.run_for(2 * SECOND)?;
     restore_old_disks(&mut cluster, locked)?;
     cluster.run_for(5 * SECOND)?;
-    recover_all(&mut cluster, HOME.leader, CopyState::Live)?;
+    let nodes = cluster.world.nodes();
+    for shard in cluster.lost_shards(&nodes) {
+        let copy = find_copy(&cluster, HOME.leader, shard, CopyState::Live).expect("the copy is intact");
+        cluster.recover(shard, (HOME.leader, copy), &nodes)?;
+    }
+    cluster.await_healthy()?;
     assert_nothing_is_held(&mut cluster)?;
     assert_eq!([data(&mut cluster, a)?, data(&mut cluster, b)?], ["nil", "block"]);
     assert_eq!(call(&mut cluster, &format!("OBJ.PUT {a} note later"))?.code(), None);

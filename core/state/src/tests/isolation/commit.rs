@@ -183,6 +183,21 @@ fn a_recovered_shard_keeps_its_locks_for_the_commit_and_starts_nothing_that_was_
     assert_eq!([a, b].map(|id| net.data(id).unwrap()), ["held"; 2]);
 }
 
+#[test]
+fn a_decider_that_has_lost_an_abort_is_not_sent_the_vote_again() {
+    let mut net = Network::new();
+    let [a, b, _] = net.ids();
+    let block = net.send(isolated([put(a, "a"), exists(b)]));
+    net.deliver(0, 1);
+    net.deliver(1, 0);
+    assert_eq!(net.outcome(&block), Outcome::CheckFailed(1));
+    // This copy would accept the block.
+    let mut recovered = Network::new();
+    recovered.make(put(b, "b"));
+    net.shards[0].deliver_all(&mut recovered.shards[1]);
+    assert!(recovered.shards[1].state.oldest_lock().is_some() && recovered.undelivered(1, 0).is_empty());
+}
+
 pub fn admin(net: &mut Network, shard: ShardId, admin_command: AdminCommand) -> Outcome {
     let sent = net.send(Operation::AdminCommand { shard, admin_command });
     net.outcome(&sent)

@@ -64,6 +64,9 @@ A block with a `ONCE` key joins none, because its retries must meet it. The simu
 
 A unit test gives each shard a twin, which is opened again from its rows before every entry. It showed at once that a replica which had just restarted looked at its waiters in another order, and so gave out other versions. The simulator had found only that a follower's cache differed from a leader's.
 
+The same test has no timeouts, and so found a livelock that the model's two attempts could not. A block that had a lock on a shard passed every write that was parked there. The retries of two wounded blocks then took turns to keep such a write waiting, and behind it the block that wounded them.
+A block now passes only the writes that were parked after it got its lock, since no others can be waiting for it.
+
 ## What a recovery does
 
 A recovered copy may be behind a history that went on with any of its records. It keeps its locks, since a commit may still be in the decider's outbox, and asks the decider at once. It drops what only waits. It never commits an attempt that it had open.

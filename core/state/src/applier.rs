@@ -53,9 +53,9 @@ pub(super) struct Applier<'a> {
 impl Applier<'_> {
     /// The version follows the proposer's wall clock, but rises with every entry even if that clock has gone back.
     pub fn advance_clocks(&mut self, payload: &EntryPayload) -> Result<()> {
-        let before = self.applied.watermark;
         let elapsed =
             if self.load.stops_age(self.applied.format) { 0 } else { self.time_to_age(payload.elapsed)? };
+        let before = self.applied.watermark;
         self.applied.watermark = Watermark {
             version: payload.wall_us.max(before.version.saturating_add(1)),
             wall_us: payload.wall_us,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::isolation::{Attempt, Ticket};
-use liana_model::{Id, Map, ShardId};
+use liana_model::{Id, Map, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::locks::{Lock, Mode, Resource};
@@ -18,7 +18,7 @@ const MAX_WAITING_PIECES: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Claimant {
     Holding(PieceId),
-    Parked(Place),
+    Parked(Ticket),
     Waiting(PieceId),
 }
 
@@ -29,18 +29,12 @@ pub struct PieceId {
     pub ordered_by: ShardId,
 }
 
-/// Names a parked write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Place {
-    /// An expiry goes first, since its object may be stopping the shard's age.
-    Expiry(Id),
-    Arrival(Ticket),
-}
-
 #[derive(Default)]
 pub struct LockTable {
     claims: BTreeMap<Claimant, Vec<Lock>>,
     resources: Map<Resource, Claims>,
+    /// The shard's version when each holder got its locks.
+    granted_at: BTreeMap<PieceId, Version>,
     /// The waiters that may be free to go.
     candidates: BTreeSet<Claimant>,
     /// The locks that have been given up since the candidates were chosen.
@@ -59,8 +53,8 @@ struct Claims {
 
 impl Claimant {
     /// Stands for a write that has just arrived.
-    pub const NEWCOMER: Claimant = Claimant::Parked(Place::Arrival(Ticket::MAX));
-    const FIRST_WAITER: Claimant = Claimant::Parked(Place::Expiry(0));
+    pub const NEWCOMER: Claimant = Claimant::Parked(Ticket::MAX);
+    const FIRST_WAITER: Claimant = Claimant::Parked(0);
     const FIRST_HOLDER: Claimant = Claimant::Holding(PieceId {
         attempt: Attempt { opened_us: 0, opener: 0, ticket: 0, number: 0 },
         ordered_by: 0,
@@ -115,15 +109,13 @@ impl LockTable {
     pub fn release(&mut self, claimant: Claimant) {
         let locks = self.withdraw(claimant);
         self.freed.extend(locks);
+        piece_of(claimant).inspect(|piece| _ = self.granted_at.remove(piece));
     }
 
-    /// The attempt's other pieces may now pass the parked writes.
-    pub fn grant(&mut self, piece: PieceId) {
+    pub fn grant(&mut self, piece: PieceId, version: Version) {
+        self.granted_at.insert(piece, version);
         let locks = self.withdraw(Claimant::Waiting(piece));
         self.claim(Claimant::Holding(piece), locks);
-        let (first, last) = PieceId::all_of(piece.attempt).into_inner();
-        self.candidates
-            .extend(self.claims.range(Claimant::Waiting(first)..=Claimant::Waiting(last)).map(|(&it, _)| it));
     }
 
     fn withdraw(&mut self, claimant: Claimant) -> Vec<Lock> {
@@ -175,10 +167,10 @@ impl LockTable {
     pub fn is_in_way(&self, claimant: Claimant, locks: &[Lock]) -> bool {
         let mut rivals = locks.iter().flat_map(|&lock| self.rivals(lock, ..claimant));
         let Claimant::Waiting(PieceId { attempt, .. }) = claimant else { return rivals.next().is_some() };
-        let passes_parked = self.passes_parked_writes(attempt);
+        let first_passed = self.first_passed(attempt);
         rivals.any(|rival| match rival {
             Claimant::Holding(other) => other.attempt != attempt,
-            Claimant::Parked(_) => !passes_parked,
+            Claimant::Parked(_) => rival < first_passed,
             // A late piece of an earlier attempt may be waiting for this one.
             Claimant::Waiting(other) => !other.attempt.is_of_same_block(attempt),
         })
@@ -215,28 +207,28 @@ impl LockTable {
         let mut seen = BTreeSet::new();
         for (&waiter, locks) in self.claims.range(Claimant::NEWCOMER..Claimant::Waiting(youngest)) {
             let Some(PieceId { attempt, .. }) = piece_of(waiter) else { continue };
-            let passes_parked = self.passes_parked_writes(attempt);
+            let first_passed = self.first_passed(attempt);
             let mut wanted = locks.clone();
             while let Some(lock) = wanted.pop() {
-                if !seen.insert((lock, passes_parked)) {
+                if !seen.insert((lock, first_passed)) {
                     continue;
                 }
                 let holders = self.holders(lock).map(|piece| piece.attempt);
                 wounded
                     .extend(holders.filter(|&holder| holder > attempt && !holder.is_of_same_block(attempt)));
-                let parked =
-                    self.rivals(lock, Claimant::FIRST_WAITER..Claimant::NEWCOMER).filter(|_| !passes_parked);
+                let parked = self.rivals(lock, Claimant::FIRST_WAITER..first_passed);
                 wanted.extend(parked.flat_map(|parked| &self.claims[&parked]));
             }
         }
         wounded
     }
 
-    /// An attempt that has a lock here passes the parked writes, which may be waiting for it.
-    fn passes_parked_writes(&self, attempt: Attempt) -> bool {
-        fail::fail_point!("isolation-holder-waits-for-parked-write", |_| false);
-        let (first, last) = PieceId::all_of(attempt).into_inner();
-        self.claims.range(Claimant::Holding(first)..=Claimant::Holding(last)).next().is_some()
+    /// An attempt passes the writes that were parked after it got a lock here, since they may be waiting for it. If it passed the earlier
+    /// ones too, the retries of two wounded blocks could take turns to keep one waiting, and with it the block that wounds them.
+    fn first_passed(&self, attempt: Attempt) -> Claimant {
+        fail::fail_point!("isolation-holder-waits-for-parked-write", |_| Claimant::NEWCOMER);
+        let first_grant = self.granted_at.range(PieceId::all_of(attempt)).map(|(_, &version)| version).min();
+        first_grant.map_or(Claimant::NEWCOMER, |version| Claimant::Parked(version.saturating_add(1)))
     }
 
     fn rivals(

@@ -100,7 +100,7 @@ impl Applier<'_> {
                 continue;
             }
             match self.isolation.locks.next_candidate() {
-                Some(Claimant::Parked(place)) => self.resume_if_free(place)?,
+                Some(Claimant::Parked(ticket)) => self.resume_if_free(ticket)?,
                 Some(Claimant::Waiting(piece)) => self.grant_if_free(piece)?,
                 Some(Claimant::Holding(_)) => unreachable!("a holder waits for nothing"),
                 None => return Ok(()),

@@ -11,7 +11,7 @@ use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key};
 
-use super::lock_table::{Claimant, Place};
+use super::lock_table::Claimant;
 use super::locks::{Locks, Resource};
 use super::records::{Parked, Work, locks_of_command};
 use crate::applier::Applier;
@@ -72,10 +72,11 @@ impl Applier<'_> {
     /// Parks the object's expiry if a block holds it or one of its lists, and returns whether it did.
     pub fn parks_expiry(&mut self, id: Id) -> bool {
         let locks = self.no_locks().and_purge(PurgeTarget { id, kind: None });
-        let place = Place::Expiry(id);
-        let must_wait = self.isolation.locks.is_in_way(Claimant::Parked(place), locks.as_slice());
-        if must_wait && !self.isolation.parked.contains_key(&place) {
-            self.park_at(place, Work::Expiry(id));
+        let must_wait =
+            locks.as_slice().iter().any(|&lock| self.isolation.locks.holders(lock).next().is_some());
+        let is_same = |parked: &Parked| matches!(parked.work, Work::Expiry(other) if other == id);
+        if must_wait && !self.isolation.parked.values().any(is_same) {
+            self.park(Work::Expiry(id));
         }
         must_wait
     }
@@ -105,11 +106,11 @@ impl Applier<'_> {
             .any(|parked| matches!(parked.work, Work::Part { cut, .. } if self.is_before_cut(cut)))
     }
 
-    pub(super) fn resume_if_free(&mut self, place: Place) -> Result<()> {
-        if self.isolation.locks.keeps_waiting(Claimant::Parked(place)) {
+    pub(super) fn resume_if_free(&mut self, ticket: Ticket) -> Result<()> {
+        if self.isolation.locks.keeps_waiting(Claimant::Parked(ticket)) {
             return Ok(());
         }
-        let work = self.isolation.remove_parked(place).expect("the work has just been read");
+        let work = self.isolation.remove_parked(ticket).expect("the work has just been read");
         let is_relayed =
             matches!(work, Work::Command(_, Some(Pipelining { handling: Handling::Relayed { .. }, .. })));
         let result = match work {
@@ -138,9 +139,7 @@ impl Applier<'_> {
                 only_result(pending)
             }
         };
-        if let Place::Arrival(ticket) = place {
-            self.isolation.sequels.resumed.push(Resumed { ticket, result, is_relayed });
-        }
+        self.isolation.sequels.resumed.push(Resumed { ticket, result, is_relayed });
         Ok(())
     }
 
@@ -160,13 +159,9 @@ impl Applier<'_> {
 
     fn park(&mut self, work: Work) -> CommandResult {
         let ticket = self.next_version();
-        self.park_at(Place::Arrival(ticket), work);
-        CommandResult::Deferred(ticket)
-    }
-
-    fn park_at(&mut self, place: Place, work: Work) {
         let parked = Parked { work, since: self.lock_clock() };
-        self.isolation.add_parked(place, parked, self.no_locks());
+        self.isolation.add_parked(ticket, parked, self.no_locks());
+        CommandResult::Deferred(ticket)
     }
 }
 

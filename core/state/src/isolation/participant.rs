@@ -124,9 +124,11 @@ impl Applier<'_> {
     }
 
     fn hold(&mut self, id: PieceId, verdict: Verdict, accepted: Option<Writes>) {
-        self.isolation.locks.grant(id);
+        let granted_at = self.applied.watermark.version;
+        self.isolation.locks.grant(id, granted_at);
         let piece = self.isolation.pieces.edit(id).expect("the piece has been waiting");
         piece.hold = Some(Hold {
+            granted_at,
             is_accepted: accepted.is_some(),
             vote: Vote::Delayed(verdict),
             asked: None,

@@ -11,10 +11,10 @@ use liana_model::isolation::{Attempt, Roles, Share, Step, Ticket, Verdict};
 use liana_model::origin::Origin;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::{PurgeDelete, PurgeTarget};
-use liana_model::{Id, Key, Map, Millis};
+use liana_model::{Id, Key, Map, Millis, Version};
 use serde::{Deserialize, Serialize};
 
-use super::lock_table::{Claimant, LockTable, PieceId, Place};
+use super::lock_table::{Claimant, LockTable, PieceId};
 use super::locks::Locks;
 use super::table::Table;
 use super::unconfirmed::UnconfirmedInverses;
@@ -28,7 +28,7 @@ const MAX_BYTES: usize = 64 << 20;
 #[derive(Default)]
 pub struct Isolation {
     pub(super) pieces: Table<b'p', PieceId, Piece>,
-    pub(super) parked: Table<b'w', Place, Parked>,
+    pub(super) parked: Table<b'w', Ticket, Parked>,
     pub(super) decisions: Table<b'd', Attempt, Decision>,
     pub(super) opened: Table<b'o', Ticket, Opened>,
     pub(super) locks: LockTable,
@@ -59,6 +59,8 @@ pub(crate) struct Piece {
 /// What a piece keeps while it has its locks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hold {
+    /// The shard's version when it got them.
+    pub granted_at: Version,
     /// Its conditions hold, so its writes cannot fail.
     pub is_accepted: bool,
     pub vote: Vote,
@@ -217,11 +219,12 @@ impl Isolation {
         };
         let none = || Locks::new(topology, prefix.shard);
         for (&id, piece) in all.pieces.iter() {
-            all.locks.claim(piece.claimant(id), none().and_share(&piece.share).into_vec());
+            all.locks.claim(Claimant::Waiting(id), none().and_share(&piece.share).into_vec());
+            piece.hold.iter().for_each(|hold| all.locks.grant(id, hold.granted_at));
             all.bytes += piece.bytes();
         }
-        for (&place, parked) in all.parked.iter() {
-            all.locks.claim(Claimant::Parked(place), parked.work.locks(none()).into_vec());
+        for (&ticket, parked) in all.parked.iter() {
+            all.locks.claim(Claimant::Parked(ticket), parked.work.locks(none()).into_vec());
             all.bytes += parked.work.bytes();
         }
         for (&ticket, opened) in all.opened.iter() {
@@ -295,16 +298,16 @@ impl Isolation {
         self.piece_ids(attempt).into_iter().for_each(|id| _ = self.remove_piece(id));
     }
 
-    pub(super) fn add_parked(&mut self, place: Place, parked: Parked, none: Locks) {
+    pub(super) fn add_parked(&mut self, ticket: Ticket, parked: Parked, none: Locks) {
         self.bytes += parked.work.bytes();
-        self.locks.claim(Claimant::Parked(place), parked.work.locks(none).into_vec());
-        self.parked.insert(place, parked);
+        self.locks.claim(Claimant::Parked(ticket), parked.work.locks(none).into_vec());
+        self.parked.insert(ticket, parked);
     }
 
-    pub(super) fn remove_parked(&mut self, place: Place) -> Option<Work> {
-        let Parked { work, .. } = self.parked.remove(place)?;
+    pub(super) fn remove_parked(&mut self, ticket: Ticket) -> Option<Work> {
+        let Parked { work, .. } = self.parked.remove(ticket)?;
         self.bytes -= work.bytes();
-        self.locks.release(Claimant::Parked(place));
+        self.locks.release(Claimant::Parked(ticket));
         Some(work)
     }
 
@@ -365,8 +368,8 @@ impl StateMachine {
                 _ => _ = all.remove_piece(id),
             }
         }
-        for place in all.parked.keys_where(|_, parked| may_be_stale || parked.work.can_be_refused()) {
-            all.remove_parked(place);
+        for ticket in all.parked.keys_where(|_, parked| may_be_stale || parked.work.can_be_refused()) {
+            all.remove_parked(ticket);
         }
         for attempt in all.decisions.keys_where(|_, decision| !decision.is_aborted) {
             all.decisions.edit(attempt).expect("the key has just been found").verdict = Verdict::Lost;

@@ -6,7 +6,7 @@ use liana_model::Millis;
 use liana_model::command::{Outcome, Refusal};
 use liana_model::isolation::{MAX_WAIT, PATIENCE, Step, Verdict};
 
-use super::lock_table::{PieceId, Place};
+use super::lock_table::PieceId;
 use super::records::{Piece, Way};
 use super::unconfirmed::is_unconfirmed;
 use crate::applier::Applier;
@@ -28,13 +28,11 @@ impl Applier<'_> {
             self.isolation.locks.reconsider_all();
         }
         let is_older = |since: Millis, limit| now.saturating_sub(since) >= limit;
-        for place in
+        for ticket in
             self.isolation.parked.keys_where(|_, it| it.work.can_be_refused() && is_older(it.since, MAX_WAIT))
         {
-            self.isolation.remove_parked(place);
-            if let Place::Arrival(ticket) = place {
-                self.answer_ticket(ticket, Outcome::Refused(Refusal::Locked));
-            }
+            self.isolation.remove_parked(ticket);
+            self.answer_ticket(ticket, Outcome::Refused(Refusal::Locked));
         }
         for id in self
             .isolation

@@ -44,6 +44,8 @@ pub struct Piece {
 pub struct Hold {
     /// The version of the entry that took the locks.
     pub since: u8,
+    /// How many of the parked writes were there before it.
+    pub parked_earlier: usize,
     /// A limit can delay the vote.
     pub has_voted: bool,
     /// The decider has been asked to cancel the attempt.
@@ -101,6 +103,14 @@ impl Piece {
 }
 
 impl Queue {
+    /// Takes the work at that place out of the queue.
+    pub fn unpark(&mut self, place: usize) -> Parked {
+        for hold in self.pieces.iter_mut().filter_map(|piece| piece.hold.as_mut()) {
+            hold.parked_earlier -= usize::from(place < hold.parked_earlier);
+        }
+        self.parked.remove(place)
+    }
+
     /// Notes that the attempt's decider is asked to cancel it, and returns whether that is new.
     pub fn begin_asking(&mut self, attempt: Attempt) -> bool {
         let pieces = self.pieces.iter_mut().filter(|piece| piece.attempt == attempt);
@@ -154,11 +164,11 @@ impl Locks<'_> {
     }
 
     fn parked_before(self, piece: Piece) -> Vec<usize> {
-        let is_holder = self.queue.pieces.iter().any(|it| it.attempt == piece.attempt && it.hold.is_some());
-        if is_holder && self.scenario.has(Rule::HoldersPassParkedWrites) {
-            return vec![];
-        }
-        self.parked_against(&self.of_piece(piece), self.queue.parked.len())
+        let holds =
+            self.queue.pieces.iter().filter(|it| it.attempt == piece.attempt).filter_map(|it| it.hold);
+        let earlier = holds.map(|hold| hold.parked_earlier).min();
+        let heeded = earlier.filter(|_| self.scenario.has(Rule::HoldersPassParkedWrites));
+        self.parked_against(&self.of_piece(piece), heeded.unwrap_or(self.queue.parked.len()))
     }
 
     fn parked_against(self, wanted: &[(Target, Mode)], before: usize) -> Vec<usize> {

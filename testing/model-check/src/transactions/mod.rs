@@ -57,7 +57,7 @@ pub enum Rule {
     PurgesAwaitMarks,
     /// A block that keeps an older one waiting is cancelled.
     OlderBlocksWound,
-    /// A block that has a lock on a shard passes the writes that are parked there, which may be waiting for it.
+    /// A block that has a lock on a shard passes the writes that are parked there later, which may be waiting for it.
     HoldersPassParkedWrites,
     /// An attempt does not queue behind a late piece of an earlier one, which may be waiting for it.
     RetriesPassTheirPast,

@@ -157,7 +157,8 @@ impl<'a> Search<'a> {
         let mut step = take(Some(&deletes).filter(|it| !it.is_empty())?)?;
         for place in (0..deletes.len()).rev() {
             let fewer = [&deletes[..place], &deletes[place + 1..]].concat();
-            let does_as_much = |it: &Step| unit.told != Told::Nothing || it.changes.len() >= step.changes.len();
+            let does_as_much =
+                |it: &Step| unit.told != Told::Nothing || it.changes.len() >= step.changes.len();
             if let Some(better) = take(&fewer).filter(does_as_much) {
                 (step, deletes) = (better, fewer);
             }

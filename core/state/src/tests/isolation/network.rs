@@ -208,11 +208,14 @@ impl Network {
     /// Delivers and trims until nothing is left between these shards.
     pub fn settle_among(&mut self, shards: &[ShardId]) {
         let pairs = Vec::from_iter(shards.iter().flat_map(|&from| shards.iter().map(move |&to| (from, to))));
-        while pairs
-            .iter()
-            .fold(false, |has_moved, &(from, to)| self.deliver(from, to) | self.trim(from, to) | has_moved)
-        {
+        for _ in 0..1000 {
+            if !pairs.iter().fold(false, |has_moved, &(from, to)| {
+                self.deliver(from, to) | self.trim(from, to) | has_moved
+            }) {
+                return;
+            }
         }
+        panic!("the blocks never stop making attempts");
     }
 
     pub fn settle(&mut self) {

@@ -148,7 +148,7 @@ impl Entry<'_> {
             let Some(place) = parked.position(|(place, &work)| !locks.keeps_parked(work, place)) else {
                 break;
             };
-            let work = self.shard().queue.parked.remove(place);
+            let work = self.shard().queue.unpark(place);
             // A purge spares the links of its own version, so it must not share that of the commit which has freed it.
             self.version = self.shard().version + 1;
             self.make_parked(work);

@@ -23,7 +23,9 @@ impl Entry<'_> {
                 }
                 let writes = piece.writes(self.scenario, self.here).any(|(_, it)| !it.items().is_empty());
                 let since = if writes { self.take_version() } else { 0 };
-                self.shard().queue.pieces[place].hold = Some(Hold { since, ..Hold::default() });
+                let parked_earlier = self.shard().queue.parked.len();
+                self.shard().queue.pieces[place].hold =
+                    Some(Hold { since, parked_earlier, ..Hold::default() });
                 self.prepare_next_pieces(piece);
                 self.vote_if_ready(place);
             }

@@ -86,7 +86,7 @@ class Workload:
         )
 
     def loaded_edge(self) -> Edge:
-        while not (edges := self.rows[self.draw("primary_shards")]):
+        while not (edges := self.rows[int(self.draw("primary_shards"))]):
             pass
         return random.choice(edges)
 

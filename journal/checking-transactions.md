@@ -1,0 +1,41 @@
+# Isolated blocks from outside: the checker, backups and the clients
+
+[The design](transactions.md) says how the servers commit an isolated block. This entry is about everything else that has to know of one.
+
+## The checker
+
+The simulator's model applies each log entry as the server does. With locks in it, it would have been a second copy of the protocol, and would have shared its mistakes.
+So `tools/isolation` knows only the contract. It takes the clients' replies and the change feed, and searches for one serial order that respects real time and gives both.
+It does no I/O, so the simulator and `liana verify` run the same workload and the same check. When it judged plain blocks as if they were isolated, most seeds failed, and a story keeps three of them.
+
+The feed fixes the order of each key's changes, so the search has little to choose. Purges were the difficulty: a reply does not say which links a purge has found, and their deletes come later, from no client.
+
+| Attempt | Why it failed |
+|---|---|
+| Give a purge the first place at which it fits, or the last | Either is wrong in some real history, and the search learnt of it hundreds of steps later. |
+| Make each background delete a step of its own | The orders of the deletes multiplied, and the search ran out of states on good histories. |
+| Let any link that ever raced with a purge vanish | That would have hidden a purge that deletes a newer link. |
+| **Put each delete off until some write needs it, and then make the fewest** | Kept. A history of 1,000 transactions takes milliseconds, and every order is tried. |
+
+Its limits:
+
+- Where a write of a link overlaps a purge in time, the purge may delete the link although it comes first in the order. It may never spare a link that comes before it, as one does that was added under `OBJ.CHECK ... EXISTS`.
+- Plain blocks in the workload have no conditions, since each of their writes has a place of its own.
+- A contest that a recovery interrupts may lose writes, so it is only checked for locks that are left.
+
+## Backups
+
+A commit reaches each shard as a part of a plain block does, so cuts, moments, undo and recovery's list of partial blocks needed little. Three assumptions no longer held, and were found by reading:
+
+- **The ordering side of a link is set first.** A commit may reach the inverse's shard first, where a purge can find the link. Redoing the late ordering side would then bring a purged link back.
+  So the feed and a cut's late writes mark isolated blocks, and the tool counts both sides as set when the block was decided. That is right because no purge of a list can begin while a block holds it.
+- **A part is made when it arrives.** It may now wait behind a lock, so `SHARD.SETTLE` alone would not prove a moment complete. The first design lowered the time that `SETTLE` returns, but a continuous backup takes that for
+  a clock that has gone back, and starts a full backup. Now `SETTLE` waits behind such parts, and the tools are unchanged.
+- **A missing inverse is in one of the two shards' outboxes.** It may be in a third shard's, and `liana check` would have called the link broken. It now first sends a `LINK.CHECK`, which waits for the lock.
+
+`liana recover` also lists a block whose lost decider had only a check, although all of its writes may have been made. An undo restores earlier states, and takes no notice of a `LIMIT`.
+
+## The clients
+
+`transaction` is a new method, and `block` is as it was. Had `block` become isolated, every application would have waited a commit longer after an upgrade of its library, and would have failed against a cluster that was not finalised.
+Such a cluster refuses a transaction with an error that names the step. No client falls back on a plain block.

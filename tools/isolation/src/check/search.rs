@@ -131,7 +131,12 @@ impl<'a> Search<'a> {
         }
         let expiries = expiries.iter().filter(|expiry| Keys::of(&expiry[..]).meets(&related));
         steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
-        steps.extend(stuck.into_iter().filter_map(|unit| self.take_after_deletes(state, unit)));
+        for unit in stuck {
+            steps.extend(self.take_after_deletes(state, unit, Keys::default()));
+            steps.extend(
+                self.units[unit].retyped_in_doubt().and_then(|it| self.take_after_deletes(state, unit, it)),
+            );
+        }
         // Versions are near the times of their commits.
         steps.sort_by_key(|step| step.changes.first().map_or(u64::MAX, |change| change.version));
         if self.urgent(state).is_none()
@@ -143,10 +148,9 @@ impl<'a> Search<'a> {
     }
 
     /// Takes the unit after the fewest deletes of purges that let it fit. One too many would show only much later.
-    fn take_after_deletes(&self, state: &State, number: usize) -> Option<Step<'_>> {
+    fn take_after_deletes(&self, state: &State, number: usize, mut kept: Keys) -> Option<Step<'_>> {
         let unit = &self.units[number];
         let mut deletes = self.fading(state, unit.keys);
-        let mut kept = Keys::default();
         kept.add_links(deletes.iter().filter_map(|delete| unit.link_that_outlasts_it(delete)));
         // The order of the deletes counts on the side that the unit names.
         deletes.retain(|delete| !kept.has(delete.key) && unit.names_id_of(delete.key));

@@ -72,6 +72,14 @@ impl Unit<'_> {
         named.any(|named| matches!((named, key), (Key::Link(ours), Key::Link(link)) if ours.0 == link.0))
     }
 
+    /// The links that it would move, if no reply shows whether it or a purge has deleted them.
+    pub fn retyped_in_doubt(&self) -> Option<Keys> {
+        let mut keys = Keys::default();
+        let retypes = self.writes.iter().filter(|write| matches!(write, Write::Retype { .. }));
+        retypes.for_each(|write| keys.add_named_by(write));
+        (self.told == Told::Nothing && keys != Keys::default()).then_some(keys)
+    }
+
     /// The link of a purge's delete, if the unit may need it to be still there.
     pub fn link_that_outlasts_it(&self, delete: &Change) -> Option<Link> {
         let Key::Link(link) = delete.key else { return None };

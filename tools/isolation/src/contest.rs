@@ -89,6 +89,12 @@ impl Contest {
         }
     }
 
+    /// Makes most blocks ones that a long pipeline sends as a line. Returns `false`, and does nothing, if none may be isolated.
+    pub fn crowd_one_object(&mut self) -> bool {
+        self.draw.has_busy_object = self.draw.mix == Mix::Isolated;
+        self.draw.has_busy_object
+    }
+
     /// The time of the history's last event.
     pub fn clock(&self) -> u64 {
         self.clock

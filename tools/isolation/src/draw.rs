@@ -24,6 +24,8 @@ pub(crate) struct Draw {
     pub mix: Mix,
     /// The version that each object had in the latest reply, or 0 if it was absent.
     pub versions: [u64; MAX_IDS],
+    /// Most blocks check some link and write one object, with no key.
+    pub has_busy_object: bool,
     ids: usize,
     /// The types of most links. Contests differ in them, and in having purges and expiry, so that each mixture gets its turn.
     kinds: Vec<Kind>,
@@ -37,7 +39,17 @@ impl Draw {
         let mut random = Rng::with_seed(seed);
         let kinds = (0..random.usize(1..=4)).map(|_| Kind::ALL[random.usize(..Kind::ALL.len())]).collect();
         let (has_purges, has_ttls) = (random.u8(..3) > 0, random.u8(..3) == 0);
-        Draw { random, mix, versions: [0; MAX_IDS], ids, kinds, has_purges, has_ttls, last_data: 0 }
+        Draw {
+            random,
+            mix,
+            versions: [0; MAX_IDS],
+            has_busy_object: false,
+            ids,
+            kinds,
+            has_purges,
+            has_ttls,
+            last_data: 0,
+        }
     }
 
     pub fn one_in(&mut self, times: u32) -> bool {
@@ -46,6 +58,9 @@ impl Draw {
 
     pub fn transaction(&mut self) -> Transaction {
         let isolates = self.mix == Mix::Isolated;
+        if self.has_busy_object && !self.one_in(5) {
+            return self.write_of_busy_object();
+        }
         let (writes, is_block, is_isolated) = match self.random.u8(..16) {
             0 if self.has_purges => (vec![self.purge()], false, true),
             0..=3 => (vec![self.write(true, false)], false, true),
@@ -57,6 +72,22 @@ impl Draw {
         // A purge in doubt could excuse any link's loss, so each is sent until it is acknowledged.
         let has_key = writes[0].is_purge() || !self.one_in(5);
         Transaction { writes, is_block, is_isolated, has_key, attempts: Vec::new() }
+    }
+
+    fn write_of_busy_object(&mut self) -> Transaction {
+        let check = Write::CheckLink { link: self.link(), exists: self.one_in(3) };
+        let writes = vec![
+            check,
+            self.write(false, false),
+            Write::Put { id: 0, data: self.data(), if_version: None, ttl: None },
+        ];
+        Transaction {
+            writes,
+            is_block: true,
+            is_isolated: self.random.bool(),
+            has_key: false,
+            attempts: Vec::new(),
+        }
     }
 
     fn purge(&mut self) -> Write {

@@ -17,6 +17,8 @@ use crate::violation::Checked;
 const POLL_INTERVAL: Micros = 3 * MS;
 /// How much longer a client waits after an error.
 const BACKOFF: Micros = 100 * MS;
+/// This many clients of one connection make its pipeline long enough for a [line](liana_model::pipeline).
+const CROWD: usize = 14;
 
 pub struct Contenders {
     pub contest: Contest,
@@ -37,23 +39,27 @@ struct Client {
     is_done: bool,
 }
 
+impl Client {
+    fn new(region: RegionId, shares_connection: bool) -> Client {
+        let contender = Contender::new(region.into());
+        Client { contender, region, shares_connection, waiting: None, next_at: 0, is_done: false }
+    }
+}
+
 impl Contenders {
-    pub fn new(contest: Contest, mut random: Random, cluster: &Cluster) -> Contenders {
+    pub fn new(mut contest: Contest, mut random: Random, cluster: &Cluster) -> Contenders {
         let followers = cluster.world.tier(Role::Follower);
         let has_pipelines = random.one_in(2);
         let clients = (0..random.pick(&[2, 4, 6, 10])).map(|_| {
             let region = cluster.world.topology().region_of(random.pick(&followers));
-            Client {
-                contender: Contender::new(region.into()),
-                region,
-                shares_connection: has_pipelines && !random.one_in(3),
-                waiting: None,
-                next_at: 0,
-                is_done: false,
-            }
+            Client::new(region, has_pipelines && !random.one_in(3))
         });
-        let clients = clients.collect();
+        let mut clients = Vec::from_iter(clients);
         let longest_pause = random.pick(&[60 * MS, 200 * MS, 800 * MS]);
+        if random.one_in(4) && contest.crowd_one_object() {
+            let region = clients[0].region;
+            clients.extend((0..CROWD).map(|_| Client::new(region, true)));
+        }
         Contenders { contest, clients, shared: Vec::new(), longest_pause, random }
     }
 
@@ -108,7 +114,11 @@ impl Contenders {
         if followers.is_empty() {
             return;
         }
-        let follower = self.random.pick(&followers);
+        let follower = if shares_connection && self.clients.len() > CROWD {
+            followers[0]
+        } else {
+            self.random.pick(&followers)
+        };
         let connection =
             if shares_connection { self.shared_with(follower, cluster) } else { cluster.connect(follower) };
         let client = &mut self.clients[client];

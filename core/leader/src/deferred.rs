@@ -47,7 +47,8 @@ impl Deferred {
     /// Gives up the waiters whose followers have stopped waiting. A snapshot may have skipped their results.
     pub fn tick(&mut self, router: &mut Router, now: Now) {
         let is_expired = |since: Millis| now.since(since) > OUTBOX_REPLY_EXPIRY;
-        while let Some((_, shard, ticket)) = self.arrivals.pop_front_if(|(since, ..)| is_expired(*since)) {
+        while let Some(&(_, shard, ticket)) = self.arrivals.front().filter(|(since, ..)| is_expired(*since)) {
+            self.arrivals.pop_front();
             let (expired, later): (Waiters, Waiters) =
                 self.take(shard, ticket).into_iter().partition(|&(_, since)| is_expired(since));
             expired.into_iter().for_each(|(waiter, _)| waiter.answer(shard, Outcome::Unknown, router));
@@ -57,8 +58,11 @@ impl Deferred {
 
     /// Gives up the waiters of a replica that has been reset.
     pub fn abandon(&mut self, shard: ShardId, router: &mut Router) {
-        for (_, waiters) in self.waiters.extract_if((shard, 0)..=(shard, Ticket::MAX), |_, _| true) {
-            waiters.into_iter().for_each(|(waiter, _)| waiter.answer(shard, Outcome::Unknown, router));
+        let tickets = Vec::from_iter(
+            self.waiters.range((shard, 0)..=(shard, Ticket::MAX)).map(|(&(_, ticket), _)| ticket),
+        );
+        for (waiter, _) in tickets.into_iter().flat_map(|ticket| self.take(shard, ticket)) {
+            waiter.answer(shard, Outcome::Unknown, router);
         }
     }
 }

@@ -179,11 +179,7 @@ impl Applier<'_> {
                 self.set_origin(write.origin);
                 if let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } = &write.payload
                 {
-                    for assignment in inverse.assignments.iter().filter(|it| it.value.is_some()) {
-                        self.expire_if_overdue(assignment.list.id)?;
-                    }
-                    self.note_peaks(inverse)?;
-                    self.mark_inverse(from, inverse, &mut has_marked);
+                    self.before_inverse(from, inverse, &mut has_marked)?;
                     if is_late {
                         late.extend(self.late_inverse(&inverse.assignments));
                     }
@@ -228,6 +224,14 @@ impl Applier<'_> {
         }
         let outcome = self.confirmation(&cursor, versions, needs_data);
         Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
+    }
+
+    fn before_inverse(&mut self, from: ShardId, inverse: &InverseWrite, has_marked: &mut bool) -> Result<()> {
+        for assignment in inverse.assignments.iter().filter(|it| it.value.is_some()) {
+            self.expire_if_overdue(assignment.list.id)?;
+        }
+        self.mark_inverse(from, inverse, has_marked);
+        self.note_peaks(inverse)
     }
 
     /// `late` is given if a backup's cut includes the part's block.

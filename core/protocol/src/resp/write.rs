@@ -223,6 +223,27 @@ struct EditOptions {
 }
 
 impl EditOptions {
+    /// `option` is `word` in upper case.
+    fn take_of_link(
+        &mut self,
+        option: &[u8],
+        word: &[u8],
+        kind: LinkType,
+        arguments: &mut Arguments,
+    ) -> Parsed<()> {
+        match option {
+            b"NX" => set_once(&mut self.if_absent, (), word),
+            b"KEEP" => {
+                let links = arguments.number("the number of links to keep")?;
+                check_keep(kind, links).map_err(invalid)?;
+                set_once(&mut self.keep, links, word)
+            }
+            b"LIMIT" => set_once(&mut self.limit, arguments.number("the limit")?, word),
+            b"IFLINK" => set_once(&mut self.expected, link_digests(arguments)?, word),
+            _ => Err(unexpected(word)),
+        }
+    }
+
     fn apply(self, operation: &mut Operation) -> Parsed<()> {
         let EditOptions { expected, if_absent, keep, limit, ttl } = self;
         match (ttl, &mut *operation) {
@@ -263,9 +284,7 @@ impl EditOptions {
 }
 
 fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<WriteRequest> {
-    let mut place = None;
-    let mut key = None;
-    let mut session = None;
+    let (mut place, mut key, mut session) = (None, None, None);
     let (mut data_given, mut isolates) = (None, None);
     let (mut priority, mut timeout) = (None, None);
     let (mut fence, mut watch) = (None, None);
@@ -301,27 +320,14 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"TTL", Operation::Add { .. } | Operation::Object { edit: ObjectEdit::Put { .. }, .. }) => {
                 set_once(&mut edit_options.ttl, arguments.number("the TTL")?, word)?;
             }
-            (b"TIME", Operation::Link { edit: LinkEdit::Add { time, .. }, .. }) => {
-                set_once(time, arguments.number("the time")?, word)?;
-            }
-            (b"DATA", Operation::Link { edit: LinkEdit::Add { data, .. }, .. }) => {
-                set_once(&mut data_given, (), word)?;
-                *data = arguments.data("the data", Link::MAX_DATA)?;
-            }
-            (b"NX", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
-                set_once(&mut edit_options.if_absent, (), word)?
-            }
-            (b"KEEP", Operation::Link { kind, edit: LinkEdit::Add { .. }, .. }) => {
-                let links = arguments.number("the number of links to keep")?;
-                check_keep(*kind, links).map_err(invalid)?;
-                set_once(&mut edit_options.keep, links, word)?;
-            }
-            (b"LIMIT", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
-                set_once(&mut edit_options.limit, arguments.number("the limit")?, word)?;
-            }
-            (b"IFLINK", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
-                set_once(&mut edit_options.expected, link_digests(arguments)?, word)?;
-            }
+            (option, Operation::Link { kind, edit: LinkEdit::Add { time, data }, .. }) => match option {
+                b"TIME" => set_once(time, arguments.number("the time")?, word)?,
+                b"DATA" => {
+                    set_once(&mut data_given, (), word)?;
+                    *data = arguments.data("the data", Link::MAX_DATA)?;
+                }
+                _ => edit_options.take_of_link(option, word, *kind, arguments)?,
+            },
             _ => return Err(unexpected(word)),
         }
     }

@@ -136,14 +136,8 @@ impl Metrics {
                 "Replicas that have recently confirmed that they lack no committed write",
             ),
             replicas_primary: gauge("liana_replicas_primary", "Replicas that are their shard's primary"),
-            blocks_held: gauge(
-                "liana_isolation_records",
-                "Pieces of isolated blocks, writes that wait for them, and decisions, on this leader's primaries",
-            ),
-            shards_with_old_locks: gauge(
-                "liana_shards_with_old_locks",
-                "Primaries on this leader where an isolated block has held a lock for over 5 s",
-            ),
+            blocks_held: gauge("liana_isolation_records", "Locks, waiters and decisions of primaries"),
+            shards_with_old_locks: gauge("liana_shards_with_old_locks", "Primaries with a lock over 5 s old"),
             shards_closed_for_load: gauge(
                 "liana_shards_closed_for_load",
                 "This leader's primaries that a bulk load or a restore has closed to clients",

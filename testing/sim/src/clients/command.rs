@@ -191,36 +191,41 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
             }
         }
         .option("IFVERSION", *if_version),
-        Operation::Link { id1, kind, id2, edit } => {
-            let command = match edit {
-                LinkEdit::Add { .. }
-                | LinkEdit::AddIf { .. }
-                | LinkEdit::AddWith { .. }
-                | LinkEdit::AddLimited { .. } => "LINK.ADD",
-                LinkEdit::Increment(_) => "LINK.INCR",
-                LinkEdit::Check { .. } => "LINK.CHECK",
-                LinkEdit::Delete => "LINK.DEL",
-                LinkEdit::Retype(_) => "LINK.RETYPE",
-            };
-            let words = words.data(command).word(id1).data(name(kind.id)).word(id2);
-            match edit {
-                LinkEdit::Add { time, data } => words.option("TIME", *time).data("DATA").data(data),
-                LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
-                LinkEdit::AddWith { time, data, if_absent, keep } => {
-                    let words = words.option("TIME", *time).option("KEEP", *keep).data("DATA").data(data);
-                    if *if_absent { words.data("NX") } else { words }
-                }
-                LinkEdit::AddLimited { time, data, if_absent, limit } => {
-                    let words =
-                        words.option("TIME", *time).option("LIMIT", Some(limit)).data("DATA").data(data);
-                    if *if_absent { words.data("NX") } else { words }
-                }
-                LinkEdit::Increment(delta) => words.data(delta.to_string()),
-                LinkEdit::Check { exists } => words.data(if *exists { "EXISTS" } else { "ABSENT" }),
-                LinkEdit::Delete => words,
-                LinkEdit::Retype(new) => words.data(name(new.id)),
-            }
-        }
+        Operation::Link { id1, kind, id2, edit } => add_link_edit(&mut words, (*id1, *kind, *id2), edit),
     };
     words
+}
+
+fn add_link_edit<'a>(
+    words: &'a mut CommandBuilder,
+    (id1, kind, id2): (Id, LinkType, Id),
+    edit: &LinkEdit,
+) -> &'a mut CommandBuilder {
+    let command = match edit {
+        LinkEdit::Add { .. }
+        | LinkEdit::AddIf { .. }
+        | LinkEdit::AddWith { .. }
+        | LinkEdit::AddLimited { .. } => "LINK.ADD",
+        LinkEdit::Increment(_) => "LINK.INCR",
+        LinkEdit::Check { .. } => "LINK.CHECK",
+        LinkEdit::Delete => "LINK.DEL",
+        LinkEdit::Retype(_) => "LINK.RETYPE",
+    };
+    let words = words.data(command).word(id1).data(name(kind.id)).word(id2);
+    match edit {
+        LinkEdit::Add { time, data } => words.option("TIME", *time).data("DATA").data(data),
+        LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
+        LinkEdit::AddWith { time, data, if_absent, keep } => {
+            let words = words.option("TIME", *time).option("KEEP", *keep).data("DATA").data(data);
+            if *if_absent { words.data("NX") } else { words }
+        }
+        LinkEdit::AddLimited { time, data, if_absent, limit } => {
+            let words = words.option("TIME", *time).option("LIMIT", Some(limit)).data("DATA").data(data);
+            if *if_absent { words.data("NX") } else { words }
+        }
+        LinkEdit::Increment(delta) => words.data(delta.to_string()),
+        LinkEdit::Check { exists } => words.data(if *exists { "EXISTS" } else { "ABSENT" }),
+        LinkEdit::Delete => words,
+        LinkEdit::Retype(new) => words.data(name(new.id)),
+    }
 }

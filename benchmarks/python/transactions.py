@@ -1,5 +1,6 @@
 """The trials of transactions.sh. Usage: transactions.py CLUSTER_FILE [TRIAL...]"""
 
+import itertools
 import os
 import random
 import sys
@@ -88,11 +89,11 @@ def busy_list(followers: list[str]) -> None:
 
 
 def follows(followers: list[str]) -> None:
-    for address in followers:
+    for has_keys, address in itertools.product([False, True], followers):
         db, fan = Connection(address), new_id()
         blocks = [
             block(
-                f"LINK.CHECK {fan} blocked_by {star} ABSENT",
+                f"LINK.CHECK {fan} blocked_by {star} ABSENT" + f" ONCE {star}" * has_keys,
                 f"LINK.ADD {fan} follows {star}",
                 f"LINK.INCR {fan} tally 0 1",
             )
@@ -102,7 +103,8 @@ def follows(followers: list[str]) -> None:
         made = sum(not isinstance(reply, Refusal) for reply in db.attempt(blocks))
         took = time.monotonic() - began
         counted = db.pipeline([f"LINK.GET {fan} tally 0 FRESH"])[0][2][0][1]
-        print(f"fifty pipelined follows: {made} made and {counted} counted, in {took:.1f} s")
+        name = "fifty pipelined follows" + " with ONCE" * has_keys
+        print(f"{name}: {made} made and {counted} counted, in {took:.1f} s")
 
 
 def decided(db: Connection, commands: list[str]) -> tuple[Any, int]:

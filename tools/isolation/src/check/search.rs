@@ -108,9 +108,7 @@ impl<'a> Search<'a> {
 
     /// The steps to try, the likeliest first.
     fn steps_from(&self, state: &State) -> Vec<Step<'_>> {
-        let expiring = (0..MAX_IDS).filter(|&id| {
-            state.graph.doomed.has(Key::Object(id)) && self.is_deleted_next(state, Key::Object(id))
-        });
+        let expiring = (0..MAX_IDS).filter(|&id| state.graph.doomed.has(Key::Object(id)));
         let expiries: Vec<_> = expiring.map(|id| [Write::Purge { id }]).collect();
         let related = self.related_keys(state, &expiries);
         let mut steps = Vec::new();
@@ -129,7 +127,9 @@ impl<'a> Search<'a> {
                 (Ok(step), _) => steps.push(step),
             }
         }
-        let expiries = expiries.iter().filter(|expiry| Keys::of(&expiry[..]).meets(&related));
+        let is_due = |expiry: &[Write; 1]| matches!(expiry, [Write::Purge { id }] if self.is_deleted_next(state, Key::Object(*id)));
+        let expiries =
+            expiries.iter().filter(|expiry| is_due(expiry) && Keys::of(&expiry[..]).meets(&related));
         steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
         for unit in stuck {
             steps.extend(self.take_after_deletes(state, unit, Keys::default()));

@@ -91,7 +91,7 @@ impl Scenario {
             }
             Rule::RetriesPassTheirPast => {
                 let wounded = isolated(&[exists(1), limited(Pair(0, 3), 0, 1), limited(of_0_at_2, 0, 2)]);
-                (race(&[isolated(&[Delete(1)]), wounded]), NOTHING_STUCK)
+                (race(&[isolated(&[Put(1)]), wounded]), NOTHING_STUCK)
             }
             Rule::PrepareFollowsInverses => {
                 let blocks = [isolated(&[Put(2), Add(of_2_at_1), Put(0)]), plain(&[Remove(of_2_at_1)])];
@@ -111,8 +111,8 @@ impl Scenario {
             }
             Rule::LimitsKeepThePeak => {
                 let join = isolated(&[limited(Pair(0, 3), 3, 1), limited(Pair(2, 5), 2, 1)]);
-                let blocks = [join, plain(&[Add(Pair(1, 2))]), plain(&[Remove(of_3_at_1)])];
-                (Scenario::new(&[of_3_at_1], &blocks), SERIALIZABLE)
+                let blocks = [join, plain(&[Add(of_3_at_1)]), plain(&[Remove(of_2_at_1)])];
+                (Scenario::new(&[of_2_at_1], &blocks), SERIALIZABLE)
             }
             Rule::RetriesJoin => (Scenario { faults: Faults::Failover, ..race(&[both]) }, AT_MOST_ONCE),
             Rule::HoldersAsk => (Scenario { faults: Faults::Loss, ..race(&[both]) }, NOTHING_STUCK),

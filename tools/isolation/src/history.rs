@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::write::{Item, Key, Kind, Link, Write};
 
-/// All that [`check`](crate::check) needs.
+/// All that [`check`](crate::check()) needs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     /// The ids, in rising order. Nobody else has ever written them.

@@ -3,8 +3,7 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 7] = [
-    "src/compression.cc",
+const SOURCES: [&str; 6] = [
     "src/filters.cc",
     "src/file_system.cc",
     "src/memtable.cc",

@@ -18,11 +18,6 @@ use crate::metrics::resident_bytes;
 
 const MIB: usize = 1 << 20;
 
-/// A number from the environment, for trials of the store's settings.
-pub fn trial(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |text| text.parse().expect("a number"))
-}
-
 static ALLOCATOR_PURGE: OnceLock<fn()> = OnceLock::new();
 
 /// Tells the node how to make the program's allocator return its freed memory to the system.
@@ -155,7 +150,7 @@ impl LeaderBudget {
     pub fn new(setting: usize, available: usize) -> LeaderBudget {
         // A miss needs a second read of the disk if the indexes do not fit, so a small node gives them memory first.
         let blocks = (setting / 2).clamp(16 * MIB, 64 * MIB).max(setting / 8);
-        let write_buffer = (setting / 12).clamp(16 * MIB, trial("TRIAL_BUFFER_MIB", 128) * MIB);
+        let write_buffer = (setting / 12).clamp(16 * MIB, 128 * MIB);
         let replay = (setting / 16).max(8 * MIB);
         let proposals = (setting / 32).max(16 * MIB);
         let prefetch = (setting / 32).clamp(8 * MIB, 32 * MIB);

@@ -33,8 +33,6 @@ mod portable;
 mod waits;
 
 #[cfg(target_os = "linux")]
-pub use linux::without_futile_compression;
-#[cfg(target_os = "linux")]
 pub use linux::{
     Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks, options_for_memtables, with_exact_upper_filters,

@@ -2,7 +2,6 @@
 //! either reads the [`table`] at once or queues the read in this thread's [`ring`].
 
 mod batch;
-mod compression;
 #[cfg(test)]
 mod failed_commits;
 mod ffi;
@@ -18,7 +17,6 @@ mod table;
 mod tests;
 
 pub use batch::{batched, batched_together};
-pub use compression::without_futile_compression;
 pub use ffi::{environment, options_for_full_disks};
 pub use filters::with_exact_upper_filters;
 pub use gaps::Gaps;

@@ -155,7 +155,7 @@ impl RocksEngine {
 
     /// Adapts compaction to the rate of writes. Call this every few seconds.
     pub fn pace_compaction(&self) {
-        if !self.memory.budget.is_disk_small && crate::memory::trial("TRIAL_FIXED_TRIGGER", 0) == 0 {
+        if !self.memory.budget.is_disk_small {
             self.view().instance.pace_compaction();
         }
     }

@@ -3,7 +3,8 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 6] = [
+const SOURCES: [&str; 7] = [
+    "src/database_options.cc",
     "src/filters.cc",
     "src/file_system.cc",
     "src/memtable.cc",

@@ -35,12 +35,12 @@ mod waits;
 #[cfg(target_os = "linux")]
 pub use linux::{
     Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks, options_for_memtables, with_exact_upper_filters,
+    options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks, options_for_memtables, with_exact_upper_filters,
+    options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

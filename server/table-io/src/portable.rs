@@ -66,6 +66,11 @@ impl Gaps {
     pub fn keep_after(&self, _key: &[u8]) {}
 }
 
+/// Changes nothing, and says so.
+pub fn set_database_options(_family: &ColumnFamily, _options: &str) -> bool {
+    false
+}
+
 /// Changes nothing, so all levels have the same kind of filter.
 pub fn with_exact_upper_filters(options: Options) -> Result<Options, Error> {
     Ok(options)

@@ -50,6 +50,10 @@ impl DiskUsage {
         Ok(DiskUsage { size: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize })
     }
 
+    pub fn free(self) -> u64 {
+        self.free
+    }
+
     /// Shrinks the write buffers for a small disk, so that flushes and compactions fit into its headroom.
     pub fn fit(self, budget: &mut StoreBudget) {
         if self.size < SMALL_DISK {

@@ -2,6 +2,7 @@
 //! either reads the [`table`] at once or queues the read in this thread's [`ring`].
 
 mod batch;
+mod database_options;
 #[cfg(test)]
 mod failed_commits;
 mod ffi;
@@ -17,6 +18,7 @@ mod table;
 mod tests;
 
 pub use batch::{batched, batched_together};
+pub use database_options::set_database_options;
 pub use ffi::{environment, options_for_full_disks};
 pub use filters::with_exact_upper_filters;
 pub use gaps::Gaps;

@@ -106,7 +106,9 @@ impl FullCompaction {
 
     fn continue_pass(&mut self, pass: Pass, rocks: &RocksEngine) -> Result<()> {
         let instance = &rocks.view().instance;
-        let end = instance.end_of_slice(pass.space, pass.next_key.as_deref(), self.slice_bytes)?;
+        // Each slice also merges level 0 into the next level, and those have grown with the buffers.
+        let bytes = self.slice_bytes * rocks.memory.growth();
+        let end = instance.end_of_slice(pass.space, pass.next_key.as_deref(), bytes)?;
         instance.rewrite_tables(pass.space, pass.next_key.as_deref(), end.as_deref());
         if end.is_some() {
             self.pass = Some(Pass { next_key: end, ..pass });

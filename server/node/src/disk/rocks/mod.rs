@@ -48,14 +48,18 @@ use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use liana_store::engine::{DiskError, RawKey, Result, Space, StoreDamage};
 
+use self::database::growth::MAX_GROWTH;
 use self::database::instance::Instance;
 use self::database::tuning::StoreMemory;
 use self::database::unreadable::UnreadableRanges;
 use self::database::view::StoreView;
 use self::errors::io_failure;
+use self::format::files::StoreFiles;
 use self::format::wal;
 use self::probe_file::ProbeFile;
 use self::recovery::open;
+use super::DiskUsage;
+use super::data_folder::STORE;
 use super::synced_position::SyncedPositionWriter;
 use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
@@ -96,6 +100,7 @@ impl RocksEngine {
         metrics: DiskMetrics,
     ) -> Result<Arc<RocksEngine>> {
         let memory = StoreMemory::new(budget);
+        memory.set_growth(first_growth(data, &memory, read_only));
         let (view, synced_position) = if read_only {
             (open::open_read_only(data, &memory)?, None)
         } else {
@@ -126,9 +131,13 @@ impl RocksEngine {
         Ok(engine)
     }
 
-    /// Adapts the block cache and the use of the page cache to the graph's size. Call this every few seconds.
+    /// Adapts the block cache, the use of the page cache and the write buffers to the graph's size. Call this every few seconds.
     pub fn fit_to_memory(&self) {
-        self.view().instance.fit_to_memory(&self.memory);
+        let instance = &self.view().instance;
+        instance.fit_to_memory(&self.memory);
+        if self.synced_position.is_some() {
+            instance.fit_buffers(&self.memory, free_disk(&self.data));
+        }
     }
 
     /// Estimates the bytes that the tables have for each of these shards. This may read the tables' indexes.
@@ -142,7 +151,7 @@ impl RocksEngine {
         graph.into_iter().zip(feed).map(|(graph, feed)| graph + feed).collect()
     }
 
-    /// Returns how many bytes the store's indexes and filters have borrowed from the item cache.
+    /// Returns how many bytes the store's indexes, filters and write buffers have borrowed from the item cache.
     pub fn borrowed_memory(&self) -> usize {
         self.memory.borrowed()
     }
@@ -237,4 +246,19 @@ impl RocksEngine {
         write_lock.clone()?;
         Ok(write_lock)
     }
+}
+
+/// A store must open with its growth, or RocksDB would begin to move its levels at once. A store that is read-only
+/// keeps its whole write-ahead log in memory instead.
+fn first_growth(data: &Path, memory: &StoreMemory, read_only: bool) -> usize {
+    // The inspection reports a folder that cannot be listed.
+    let files = StoreFiles::list(&data.join(STORE)).unwrap_or_default();
+    if read_only {
+        return (files.wals.values().sum::<u64>() as usize / memory.step_bytes()).clamp(1, MAX_GROWTH);
+    }
+    memory.choose_growth(files.tables.values().sum(), free_disk(data))
+}
+
+fn free_disk(data: &Path) -> u64 {
+    DiskUsage::of(data).map_or(0, DiskUsage::free)
 }

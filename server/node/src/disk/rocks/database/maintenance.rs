@@ -1,12 +1,14 @@
 //! The periodic adjustments of an open database to its size and its load, and the metrics that are read from it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use liana_store::engine::Space;
 use rocksdb::properties::{
     ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
 };
 
 use super::instance::Instance;
-use super::tuning::{GraphSize, LEVEL_0_TRIGGER, LEVEL_0_TRIGGER_IN_BURST, StoreMemory};
+use super::tuning::{self, GraphSize, LEVEL_0_TRIGGER, LEVEL_0_TRIGGER_IN_BURST, StoreMemory};
 use crate::metrics::DiskMetrics;
 
 const WRITE_STALLS: &str = "rocksdb.cf-write-stall-stats";
@@ -17,11 +19,13 @@ impl Instance {
     }
 
     /// Compacts in larger steps during a burst of writes, such as a bulk load. There is a burst if the number of tables at
-    /// level 0 has changed since the last call.
+    /// level 0 has changed since the last call, or within as many calls as the buffers have grown.
     pub fn pace_compaction(&self) {
         let tables = self.tables_at_level_0();
         let mut level_0 = self.level_0.lock().expect("a panic ends the process");
-        let trigger = if tables == level_0.tables { LEVEL_0_TRIGGER } else { LEVEL_0_TRIGGER_IN_BURST };
+        level_0.quiet_calls = if tables == level_0.tables { level_0.quiet_calls + 1 } else { 0 };
+        let is_quiet = level_0.quiet_calls >= self.growth.load(Relaxed);
+        let trigger = if is_quiet { LEVEL_0_TRIGGER } else { LEVEL_0_TRIGGER_IN_BURST };
         level_0.tables = tables;
         let option = ("level0_file_num_compaction_trigger", &*trigger.to_string());
         if level_0.trigger != trigger && self.db.set_options_cf(self.family(Space::Graph), &[option]).is_ok()
@@ -41,6 +45,29 @@ impl Instance {
         self.getter.set_enabled(division.has_summaries);
     }
 
+    /// Adapts the write buffers, and all that [grows](super::growth) with them, to the graph's size and the free disk.
+    pub fn fit_buffers(&self, memory: &StoreMemory, free_disk: u64) {
+        let growth = memory.choose_growth(self.graph_size().file_bytes, free_disk);
+        if growth == self.growth.load(Relaxed) {
+            return;
+        }
+        if !liana_table_io::set_database_options(
+            self.family(Space::Graph),
+            &tuning::database_sizes(memory, growth),
+        ) {
+            return;
+        }
+        let resize = |space| {
+            let sizes =
+                tuning::family_sizes(space, memory, growth).map(|(name, bytes)| (name, bytes.to_string()));
+            self.db
+                .set_options_cf(self.family(space), &sizes.each_ref().map(|(name, text)| (*name, &**text)))
+                .is_ok()
+        };
+        memory.set_growth(growth);
+        self.growth.store(if Space::ALL.into_iter().all(resize) { growth } else { 0 }, Relaxed);
+    }
+
     pub(super) fn graph_size(&self) -> GraphSize {
         GraphSize {
             keys: self.property(Space::Graph, ESTIMATE_NUM_KEYS),
@@ -52,7 +79,7 @@ impl Instance {
     pub fn report(&self, metrics: &DiskMetrics) {
         let texts = Space::ALL.map(|space| self.db.property_value_cf(self.family(space), WRITE_STALLS));
         let stalls: u64 = texts.into_iter().flatten().flatten().map(|text| count_stalls(&text)).sum();
-        let already_reported = self.reported_stalls.swap(stalls, std::sync::atomic::Ordering::Relaxed);
+        let already_reported = self.reported_stalls.swap(stalls, Relaxed);
         metrics.write_stalls.inc_by(stalls.saturating_sub(already_reported));
         let total =
             |property| Space::ALL.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;

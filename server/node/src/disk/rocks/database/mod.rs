@@ -1,6 +1,7 @@
 //! One open RocksDB database: how it is configured, written and read, and how it remembers damage.
 
 pub mod damage_rows;
+pub mod growth;
 pub mod instance;
 mod maintenance;
 pub mod tombstones;

@@ -4,6 +4,7 @@
 //! the store, and compares it with the model. Every row must then be right, or be refused and listed as unreadable.
 
 mod full_compaction;
+mod growth;
 mod ingestion;
 mod log_tail;
 mod measurements;

@@ -3,7 +3,8 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 7] = [
+const SOURCES: [&str; 8] = [
+    "src/segments.cc",
     "src/database_options.cc",
     "src/filters.cc",
     "src/file_system.cc",

@@ -36,11 +36,13 @@ mod waits;
 pub use linux::{
     Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
+    with_segments,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
+    with_segments,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

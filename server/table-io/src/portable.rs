@@ -71,6 +71,11 @@ pub fn set_database_options(_family: &ColumnFamily, _options: &str) -> bool {
     false
 }
 
+/// Changes nothing, so the rows are rewritten at each level.
+pub fn with_segments(options: Options, _min_bytes: u64) -> Result<Options, Error> {
+    Ok(options)
+}
+
 /// Changes nothing, so all levels have the same kind of filter.
 pub fn with_exact_upper_filters(options: Options) -> Result<Options, Error> {
     Ok(options)

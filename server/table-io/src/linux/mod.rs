@@ -13,6 +13,7 @@ mod memtable;
 mod open_tables;
 mod queue_depth;
 mod ring;
+mod segments;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -25,4 +26,5 @@ pub use gaps::Gaps;
 pub use gets::Getter;
 pub use memtable::options_for_memtables;
 pub use ring::check_io_uring;
+pub use segments::with_segments;
 pub use table::{bypass_page_cache, check_direct_io};

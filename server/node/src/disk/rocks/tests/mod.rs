@@ -10,6 +10,7 @@ mod log_tail;
 mod measurements;
 mod opening;
 mod random;
+mod segments;
 mod tables;
 mod tombstones;
 

@@ -1,0 +1,34 @@
+//! Keeps many queues in one column family, in *segments*: tables that are merged once, and are deleted whole.
+//!
+//! A queue's new keys follow its old ones, and it loses its oldest to range deletions. Every flush has rows of all the
+//! queues, so levelled compaction would rewrite them at each level. Here there is only one level between the first and the
+//! last, and it is emptied as soon as it is written:
+//!
+//! ```text
+//! level 0    | a7 b4 c9 |  | a8 b5 c10 |        flushes, which are merged once ...
+//! between    | a7 a8 |  | b4 b5 |  | c9 c10 |   ... into a table for each queue, which overlaps nothing below ...
+//! last       | a1-a3 | a4-a6 |  | b1-b3 |  | c1-c8 |    ... and so is moved, and not rewritten
+//! ```
+//!
+//! `segments.cc` asks for the cuts and the moves. A table that is still small stays, and takes in the next merge's rows.
+#![allow(unsafe_code)]
+
+use std::sync::Once;
+
+use rocksdb::{Error, Options};
+
+unsafe extern "C" {
+    safe fn liana_register_segments();
+}
+
+/// Returns the options of a column family, changed so that it keeps segments of at least `min_bytes`.
+pub fn with_segments(mut options: Options, min_bytes: u64) -> Result<Options, Error> {
+    static REGISTERED: Once = Once::new();
+    REGISTERED.call_once(|| liana_register_segments());
+    // No store is so large that this ratio would call for another level.
+    options.set_max_bytes_for_level_multiplier(1e6);
+    let factory = format!("LianaSegments.{min_bytes}");
+    options.get_options_from_string(format!(
+        "table_properties_collectors={factory};sst_partitioner_factory={factory}"
+    ))
+}

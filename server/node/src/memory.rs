@@ -4,7 +4,7 @@
 //! data or the load: the item cache, the replay buffer, the writes in progress, and RocksDB's indexes, Bloom filters
 //! and write buffers. The indexes and filters grow with the store, and once they no longer fit, a get reads the disk
 //! two or three times. They therefore borrow what they need from the item cache, which answers few misses anyway
-//! because followers have caches of their own.
+//! because followers have caches of their own. The write buffers of a large store borrow what those leave.
 
 use std::fs::read_to_string;
 use std::path::Path;

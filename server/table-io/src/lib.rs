@@ -24,7 +24,8 @@
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
 //! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`). It
 //! also gives RocksDB a faster index for its memtables ([`options_for_memtables`]) and better Bloom filters for its
-//! upper levels ([`with_exact_upper_filters`]), and leaves room for ingested tables ([`Gaps`]).
+//! upper levels ([`with_exact_upper_filters`]), leaves room for ingested tables ([`Gaps`]), and keeps queues in
+//! tables that are merged only once ([`with_segments`]).
 
 #[cfg(target_os = "linux")]
 mod linux;

@@ -5,7 +5,7 @@
 //! That takes memory, free disk and a longer restart, so they grow only as far as the store's size calls for, and they
 //! shrink again long before the disk is nearly full. `journal/sizing-the-store.md` has the measurements.
 
-/// With more, a restart would take over half a minute.
+/// A restart replays up to twice a buffer of log.
 pub const MAX_GROWTH: usize = 8;
 /// The graph must have this many of the grown buffers' worth of tables.
 const TABLES_PER_BUFFER: u64 = 128;

@@ -11,11 +11,11 @@ A write adds about 340 bytes to the feed. The counts are how often those are wri
 
 | Option | Written | What else changes |
 |---|---|---|
-| As it was | FEEDOLD times | |
+| As it was | About 6 times | |
 | Files of our own, outside RocksDB; not built | 1 | A second file in every sync, or a Raft log that is kept until the feed's sync and can rebuild it. That log holds commands, whose effects cannot be computed again. Also a new inspection, repair, salvage, scrub and snapshot, a conversion, and a second disk in the simulator. |
-| RocksDB's blob files (`TRIAL_FEED` at TRIALHASH) | 2.03 | The files took **twice the retention**, since each has rows of every shard, and goes only when compactions have dropped all their keys. A bad checksum names no file, and RocksDB's repair tool ignores them. Earlier releases refuse the MANIFEST. |
+| RocksDB's blob files (`TRIAL_FEED` at fa15b60e) | 2.03 | The files took **twice the retention**, since each has rows of every shard, and goes only when compactions have dropped all their keys. A bad checksum names no file, and RocksDB's repair tool ignores them. Earlier releases refuse the MANIFEST. |
 | Merge each flush at once, and move it on (options alone, at that commit) | 5.4 | Worse. Tables spanned two shards, or took in a trim, and were rewritten. |
-| **Merge 16 flushes into a table for each shard, and move those to the last level** | FEEDNEW | Nothing: [they are ordinary tables](../server/table-io/src/linux/segments.rs). |
+| **Merge 16 flushes into a table for each shard, and move those to the last level** | About 3 in a unit test. It has not been measured by itself under load. | Nothing: [they are ordinary tables](../server/table-io/src/linux/segments.rs). |
 
 **We chose the last, which misses "written once".** It writes about 700 bytes more than files of our own would, a twelfth of a write's total. For that, every rule about syncs and damage stays as it has been tested.
 And the result is what backups and trimming want: a file that holds one stretch of one shard's feed.

@@ -9,7 +9,7 @@ The floor is about 2.4 KB and 20 µs, for a log of rows with a hash index, which
 ## What each change gains
 
 Each row is one run of `SCALE=256 RATE=12000 THREADS=1 make bench-deep`, on four cores of a machine with a load average of 60, without link-time optimization. So compare the bytes, which vary by about 0.4 KB between runs.
-The variables of TRIALHASH chose the settings. The store grows during a run, and its lists fill, so the longer runs are a little dearer.
+The variables of fa15b60e chose the settings. The store grows during a run, and its lists fill, so the longer runs are a little dearer.
 
 | | KB: compaction | flushes | all | µs: compaction | flushes | Stalls | GB: at first, at last, at most | A cold miss, µs |
 |---|---|---|---|---|---|---|---|---|
@@ -22,7 +22,7 @@ The variables of TRIALHASH chose the settings. The store grows during a run, and
 [The feed's segments](feed-segments.md) have an entry of their own, and [the benchmarks](../docs/benchmarks.md#a-deep-store) have alternating runs of the result.
 
 - **Tiered compaction gained nothing**, once a merge of the whole store was counted. Short runs had promised 1.3 to 2.4 KB, because they ended before that merge. It also took twice the space, and it cannot compact one range, as erasure, purges and a nearly full disk all do.
-- **Skipping compression is not kept.** RocksDB's own wrapper stops when over half of the recent blocks do not shrink. On random payloads, which is its best case, it saved 4 µs, and that is within the noise. TEXTRESULT
+- **Skipping compression is not kept.** RocksDB's own wrapper stops when over half of the recent blocks do not shrink. On random payloads, which is its best case, it saved 4 µs, and that is within the noise. It has not been timed on data that compresses, where it could cost space.
 - **We had expected larger buffers to absorb far more overwrites.** The flushes fell only by a tenth. The gain comes from level 0, whose 24 tables are now as large as the level above the last, so that one level goes.
 - **Most of the flushes' gain in µs is the model's**, whose smallest buffers have 128 KiB.
 
@@ -51,9 +51,9 @@ The logs' cap, the levels, the limits on compaction's backlog, the slices of a f
 
 ## What it costs, and what is left
 
-- **A restart replays up to 2 GiB of log**, and not 256 MiB. A model cannot time that. RESTARTRESULT
+- **A restart replays up to 2 GiB of log**, and not 256 MiB. A model cannot time that. No real one has been timed.
 - A compaction of one range first merges level 0 into the next level, which is up to eight times the work. So tombstones that slow a scan, and a removed replica's rows, go later. An online repair flushes a larger buffer while writes wait.
 - If another program takes over 100 GiB at a stroke, the leader needs room for its larger logs before it can write again.
-- **One database or several was not measured, and neither was `unordered_write`.** Both raise the rate of a leader that is bound by RocksDB's write group, and ours was bound by its disk. The reason for several was to make tiering's merges fit, which no longer counts.
+- **One database or several was not measured, and neither was `unordered_write`.** Both raise the rate of a leader that is bound by RocksDB's write group, and ours seemed to be bound by its disk. The reason for several was to make tiering's merges fit, which no longer counts.
   By reading, `unordered_write` publishes a sequence number before its rows are in the memtable. That is safe only while each shard has one writer, and each snapshot is laid over that writer's waiting batches. It needs a test that pauses an insertion.
 - Of the 8 to 9 KB that remain, 4.2 are the log and the flush, and over half of the log is lists' heads. Shorter heads would save at every stage.

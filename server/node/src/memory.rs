@@ -171,7 +171,7 @@ impl LeaderBudget {
     }
 
     /// The budget for a *scale model* of a leader with `scale` times the memory and the data. Its buffers and tables shrink
-    /// alike, so that it has the same levels, and rewrites each row as often. `journal/deep-stores.md` tests that.
+    /// alike, so that it has the same levels, and rewrites each row as often. See `journal/deep-stores.md`.
     pub fn of_model(setting: usize, available: usize, scale: usize) -> LeaderBudget {
         let (own, large) = (LeaderBudget::new(setting, available), LeaderBudget::new(setting * scale, 0));
         let store = StoreBudget {

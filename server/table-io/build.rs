@@ -3,7 +3,8 @@
 
 use std::env::var;
 
-const SOURCES: [&str; 8] = [
+const SOURCES: [&str; 9] = [
+    "src/compression.cc",
     "src/segments.cc",
     "src/database_options.cc",
     "src/filters.cc",

@@ -2,6 +2,7 @@
 //! either reads the [`table`] at once or queues the read in this thread's [`ring`].
 
 mod batch;
+mod compression;
 mod database_options;
 #[cfg(test)]
 mod failed_commits;
@@ -19,6 +20,7 @@ mod table;
 mod tests;
 
 pub use batch::{batched, batched_together};
+pub use compression::without_futile_compression;
 pub use database_options::set_database_options;
 pub use ffi::{environment, options_for_full_disks};
 pub use filters::with_exact_upper_filters;

@@ -19,8 +19,11 @@ use crate::object_head::ObjectHead;
 const LOOKUPS_PER_READ: usize = 64;
 /// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
-/// An object may have a megabyte, and its size is not known before it has been read. So its lookup counts as this many.
+/// An object may have a megabyte, and its size is not known before it has been read. So a batch stops reading at a limit, and
+/// its first object counts as this many lookups, for the row that passes the limit. So does each object that a batch has left unread.
 const OBJECT_WEIGHT: usize = 16;
+/// The limit gives each lookup this part of the node's memory for prefetches, which is 64 KiB at most.
+const LOOKUPS_PER_LIMIT: usize = 512;
 /// A worker prepares no more bytes of entries than this. The entries of a longer backlog would leave the processor's
 /// cache before they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
@@ -52,6 +55,8 @@ pub struct ReservedRow {
 pub enum WantedRows {
     Row(ReservedRow),
     Object(ReservedRow),
+    /// An object that a batch has had no room for.
+    LeftObject(ReservedRow),
     /// The link time is read only if the list turns out to be too long for its head.
     Link {
         head: ReservedRow,
@@ -62,12 +67,35 @@ pub enum WantedRows {
 impl WantedRows {
     fn first_key(&self) -> &RawKey {
         match self {
-            WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::Link { head: row, .. } => &row.key,
+            WantedRows::Row(row)
+            | WantedRows::Object(row)
+            | WantedRows::LeftObject(row)
+            | WantedRows::Link { head: row, .. } => &row.key,
         }
     }
 
-    fn weight(&self) -> usize {
-        if matches!(self, WantedRows::Object(_)) { OBJECT_WEIGHT } else { 1 }
+    fn is_object(&self) -> bool {
+        matches!(self, WantedRows::Object(_) | WantedRows::LeftObject(_))
+    }
+}
+
+/// The requests of one read.
+#[derive(Default)]
+struct Lookups {
+    requests: Vec<Request>,
+    weight: usize,
+    has_object: bool,
+    /// Whether the weight leaves out some object, so that the read needs a limit.
+    is_limited: bool,
+}
+
+impl Lookups {
+    fn push(&mut self, request: Request) {
+        let is_uncounted = self.has_object && matches!(request.wanted, WantedRows::Object(_));
+        self.weight += if request.wanted.is_object() && !is_uncounted { OBJECT_WEIGHT } else { 1 };
+        self.has_object |= request.wanted.is_object();
+        self.is_limited |= is_uncounted;
+        self.requests.push(request);
     }
 }
 
@@ -129,6 +157,7 @@ pub struct PrefetchQueue {
     total: PrefetchMemory,
     limit: usize,
     filter_limit: usize,
+    bytes_per_lookup: usize,
 }
 
 impl PrefetchQueue {
@@ -147,6 +176,7 @@ impl PrefetchQueue {
             total: PrefetchMemory::default(),
             limit: limit / workers,
             filter_limit: filter_limit / workers,
+            bytes_per_lookup: limit / LOOKUPS_PER_LIMIT,
         }
     }
 
@@ -205,8 +235,8 @@ impl PrefetchQueue {
         }
         let few = self.waiting.by_shard.get_mut(&shard).filter(|requests| requests.len() <= MAX_OWN_LOOKUPS);
         let Some(requests) = few else { return Vec::new() };
-        let get_many = |keys: &[RawKey]| batch.get_from_memory(keys, MAX_OWN_BYTES).ok_or(());
-        let values = read_rows(requests.make_contiguous(), get_many);
+        let get_many = |keys: &[RawKey], _| batch.get_from_memory(keys, MAX_OWN_BYTES).ok_or(());
+        let values = read_rows(requests.make_contiguous(), usize::MAX, get_many);
         fail::fail_point!("row-on-disk-taken-for-absent", values.is_err(), |_| {
             let requests = self.waiting.take_all(shard);
             let absent = vec![[None, None]; requests.len()];
@@ -223,11 +253,13 @@ impl PrefetchQueue {
         // The comparison includes equality, so that a queue which holds no values is not slowed by a limit of 0.
         let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
-            let (requests, weight) = self.waiting.next_batch(self.max_in_flight - self.in_flight);
+            let Lookups { requests, weight, is_limited, .. } =
+                self.waiting.next_batch(self.max_in_flight - self.in_flight);
+            let max_bytes = if is_limited { requests.len() * self.bytes_per_lookup } else { usize::MAX };
             self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
             let page = self.pages.pop_front();
-            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, page, weight });
+            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, page, weight, max_bytes });
             self.unfinished.push_back(self.reads_numbered);
             self.reads_numbered += 1;
         }
@@ -237,6 +269,7 @@ impl PrefetchQueue {
     pub fn finish(&mut self, results: PrefetchResults) -> Vec<FetchedRows> {
         self.in_flight -= results.weight;
         self.unfinished.retain(|&number| number != results.number);
+        results.unread.into_iter().rev().for_each(|request| self.waiting.put_back(request));
         results.rows
     }
 
@@ -262,11 +295,24 @@ impl RequestQueues {
     }
 
     fn push(&mut self, request: Request) {
-        let queue = self.by_shard.entry(request.shard).or_default();
-        if queue.is_empty() {
-            self.rotation.push_back(request.shard);
+        self.queue_of(request.shard).push_back(request);
+    }
+
+    /// Takes a request that a batch has left unread.
+    fn put_back(&mut self, mut request: Request) {
+        if let WantedRows::Object(row) = request.wanted {
+            request.wanted = WantedRows::LeftObject(row);
         }
-        queue.push_back(request);
+        self.queue_of(request.shard).push_front(request);
+    }
+
+    /// The caller must add a request.
+    fn queue_of(&mut self, shard: ShardId) -> &mut VecDeque<Request> {
+        let queue = self.by_shard.entry(shard).or_default();
+        if queue.is_empty() {
+            self.rotation.push_back(shard);
+        }
+        queue
     }
 
     fn take_all(&mut self, shard: ShardId) -> VecDeque<Request> {
@@ -274,19 +320,17 @@ impl RequestQueues {
         self.by_shard.remove(&shard).unwrap_or_default()
     }
 
-    /// Returns requests and their weight, which exceeds `room` only by the last of them.
-    fn next_batch(&mut self, room: usize) -> (Vec<Request>, usize) {
-        let mut batch = Vec::new();
-        let mut weight = 0;
-        let has_room = |batch: &Vec<Request>, weight| batch.len() < LOOKUPS_PER_READ && weight < room;
-        while has_room(&batch, weight)
+    /// The batch's weight exceeds `room` only by its last request.
+    fn next_batch(&mut self, room: usize) -> Lookups {
+        let mut batch = Lookups::default();
+        let has_room = |batch: &Lookups| batch.requests.len() < LOOKUPS_PER_READ && batch.weight < room;
+        while has_room(&batch)
             && let Some(shard) = self.rotation.pop_front()
         {
             let queue = self.by_shard.get_mut(&shard).expect("a shard in the rotation has a queue");
-            while has_room(&batch, weight)
+            while has_room(&batch)
                 && let Some(request) = queue.pop_front()
             {
-                weight += request.wanted.weight();
                 batch.push(request);
             }
             if queue.is_empty() {
@@ -295,7 +339,7 @@ impl RequestQueues {
                 self.rotation.push_back(shard);
             }
         }
-        (batch, weight)
+        batch
     }
 }
 
@@ -306,12 +350,14 @@ pub struct PrefetchRead {
     requests: Vec<Request>,
     page: Option<PageRequest>,
     weight: usize,
+    max_bytes: usize,
 }
 
 /// The rows that a [`PrefetchRead`] has read, for `Store::finish_prefetch`.
 pub struct PrefetchResults {
     number: u64,
     rows: Vec<FetchedRows>,
+    unread: Vec<Request>,
     weight: usize,
 }
 
@@ -322,11 +368,16 @@ impl PrefetchRead {
     }
 
     /// Reads from the engine, and may block. Damage is no error here: the rows are just left unread.
-    pub fn run(self) -> Result<PrefetchResults> {
-        let values = match read_rows(&self.requests, |keys| self.snapshot.get_many(Space::Graph, keys)) {
+    pub fn run(mut self) -> Result<PrefetchResults> {
+        let get_many = |keys: &[RawKey], bytes| self.snapshot.get_many_within(Space::Graph, keys, bytes);
+        let (values, unread) = match read_rows(&self.requests, self.max_bytes, get_many) {
             // Each replica then reads its rows for itself, and the replica whose copy is damaged is quarantined.
-            Err(DiskError::Damaged(_)) => Vec::new(),
-            values => values?,
+            Err(DiskError::Damaged(_)) => (Vec::new(), Vec::new()),
+            Err(error) => return Err(error),
+            Ok(values) => {
+                let unread = self.requests.split_off(values.len());
+                (values, unread)
+            }
         };
         let mut rows = answer(self.requests, values);
         if let Some(PageRequest { prefix, number, first }) = self.page {
@@ -343,20 +394,21 @@ impl PrefetchRead {
                 }),
             }
         }
-        Ok(PrefetchResults { number: self.number, rows, weight: self.weight })
+        Ok(PrefetchResults { number: self.number, rows, unread, weight: self.weight })
     }
 }
 
-/// For each request, its row or its list's head, and then its link's time.
+/// For each request, its row or its list's head, and then its link's time. The requests after `max_bytes` are left out.
 fn read_rows<E>(
     requests: &[Request],
-    get_many: impl Fn(&[RawKey]) -> std::result::Result<Vec<Option<Bytes>>, E>,
+    max_bytes: usize,
+    get_many: impl Fn(&[RawKey], usize) -> std::result::Result<Vec<Option<Bytes>>, E>,
 ) -> std::result::Result<Vec<[Option<Bytes>; 2]>, E> {
     // Several links of one list often come together.
     let runs = || requests.chunk_by(|a, b| a.wanted.first_key() == b.wanted.first_key());
     let keys: Vec<_> = runs().map(|run| RawKey::from_slice(run[0].wanted.first_key())).collect();
     let mut values = Vec::with_capacity(requests.len());
-    for (run, first) in runs().zip(get_many(&keys)?) {
+    for (run, first) in runs().zip(get_many(&keys, max_bytes)?) {
         values.extend(std::iter::repeat_n([first, None], run.len()));
     }
 
@@ -371,7 +423,7 @@ fn read_rows<E>(
         }
     }
     if !time_keys.is_empty() {
-        for (slot, time) in times.into_iter().zip(get_many(&time_keys)?) {
+        for (slot, time) in times.into_iter().zip(get_many(&time_keys, usize::MAX)?) {
             *slot = time;
         }
     }
@@ -382,10 +434,10 @@ fn read_rows<E>(
 fn answer(requests: impl IntoIterator<Item = Request>, values: Vec<[Option<Bytes>; 2]>) -> Vec<FetchedRows> {
     let mut values = values.into_iter();
     let answer_one = |Request { shard, entry, wanted }| {
-        let is_object = matches!(wanted, WantedRows::Object(_));
+        let is_object = wanted.is_object();
         let rows = match (wanted, values.next()) {
             (_, None) => SmallVec::new(),
-            (WantedRows::Row(row) | WantedRows::Object(row), Some([value, _])) => {
+            (WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::LeftObject(row), Some([value, _])) => {
                 smallvec![(row.handle, value)]
             }
             (WantedRows::Link { head, time }, Some([first, second])) => {
@@ -402,16 +454,42 @@ mod tests {
     use super::super::RowCache;
     use super::*;
 
-    #[test]
-    fn a_node_reads_no_more_than_128_objects_at_a_time() {
-        let (handle, _) = RowCache::default().reserve(&RawKey::default());
-        let mut queue = PrefetchQueue::new(1 << 20, 0, 4);
-        for _ in 0..1000 {
-            let wanted = WantedRows::Object(ReservedRow { key: RawKey::default(), handle });
-            queue.push(Request { shard: 1, entry: 1, wanted });
+    /// Reads a thousand objects of this size for one of four workers. Returns how many were read in each round.
+    fn objects_in_each_round(bytes: usize) -> Vec<usize> {
+        let engine = Arc::new(liana_engine::MemoryEngine::default());
+        let (mut batch, row) = (WriteBatch::new(engine.clone()), Bytes::from(vec![1; bytes]));
+        let (mut cache, mut queue) = (RowCache::default(), PrefetchQueue::new(32 << 20, 0, 4));
+        for entry in 0..1000 {
+            let key = CopyPrefix { shard: 1, copy: 0 }.item(liana_model::Key::object(entry));
+            batch.put(Space::Graph, key.clone(), row.clone());
+            let wanted = WantedRows::Object(ReservedRow { handle: cache.reserve(&key).0, key });
+            queue.push(Request { shard: 1, entry, wanted });
         }
-        let reads = queue.start(&liana_engine::MemoryEngine::default());
-        assert_eq!(reads.iter().map(PrefetchRead::lookups).sum::<usize>(), 128 / 4);
+        batch.write().unwrap();
+        let (mut rounds, mut entries) = (Vec::new(), Vec::new());
+        while let reads = queue.start(&*engine)
+            && !reads.is_empty()
+        {
+            let fetched: Vec<_> = reads.into_iter().flat_map(|it| queue.finish(it.run().unwrap())).collect();
+            assert!(fetched.iter().all(|it| it.rows[0].1.as_ref().is_some_and(|row| row.len() == bytes)));
+            rounds.push(fetched.len());
+            entries.extend(fetched.iter().map(|it| it.entry));
+        }
+        entries.sort_unstable();
+        assert!(entries.into_iter().eq(0..1000));
+        rounds
+    }
+
+    #[test]
+    fn a_node_reads_no_more_than_128_of_the_largest_objects_at_a_time() {
+        let rounds = objects_in_each_round(1 << 20);
+        assert_eq!(rounds.iter().max(), Some(&(128 / 4)));
+        assert!(rounds.len() <= 34, "{rounds:?}");
+    }
+
+    #[test]
+    fn small_objects_are_read_hundreds_at_a_time() {
+        assert_eq!(objects_in_each_round(1 << 10).len(), 3);
     }
 
     #[test]
@@ -426,12 +504,12 @@ mod tests {
         (0..10 * LOOKUPS_PER_READ).for_each(|_| waiting.push(request(1, 1)));
         waiting.push(request(2, 2));
 
-        let mut served = waiting.next_batch(MAX_IN_FLIGHT).0;
-        served.extend(waiting.next_batch(MAX_IN_FLIGHT).0);
+        let mut served = waiting.next_batch(MAX_IN_FLIGHT).requests;
+        served.extend(waiting.next_batch(MAX_IN_FLIGHT).requests);
         assert!(served.iter().any(|request| request.shard == 2));
 
         while !waiting.is_empty() {
-            served.extend(waiting.next_batch(MAX_IN_FLIGHT).0);
+            served.extend(waiting.next_batch(MAX_IN_FLIGHT).requests);
         }
         assert_eq!(served.len(), 10 * LOOKUPS_PER_READ + 1);
     }

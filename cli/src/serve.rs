@@ -85,9 +85,10 @@ pub struct Args {
     /// holds its primary, so give every leader the same value
     #[arg(long, value_name = "SECONDS", default_value_t = (FeedRetention::default().age / 1000) as u32, env = "LIANA_FEED_AGE")]
     feed_age: u32,
-    /// How much of its change feed each shard keeps at most. Give every leader the same value
-    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(FeedRetention::default().bytes), value_parser = parse_size, env = "LIANA_FEED_SIZE")]
-    feed_size: ByteSize,
+    /// How much of its change feed each shard keeps at most. Give every leader the same value [default: its share of a
+    /// quarter of the disk, and at least 256MiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, env = "LIANA_FEED_SIZE")]
+    feed_size: Option<ByteSize>,
     /// How many bytes of snapshots a leader may send each second
     #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = parse_rate, env = "LIANA_SNAPSHOT_RATE")]
     snapshot_rate: ByteSize,
@@ -264,7 +265,11 @@ fn serve(args: Args) -> anyhow::Result<()> {
         compaction_interval: Duration::from_secs(args.compaction_interval.into()),
         log_age: Duration::from_secs(args.raft_log_age.into()),
         log_bytes: args.raft_log_size.map(|size| size.as_u64() as usize),
-        feed: FeedRetention { age: u64::from(args.feed_age) * 1000, bytes: args.feed_size.as_u64() },
+        feed: FeedRetention {
+            age: u64::from(args.feed_age) * 1000,
+            bytes: args.feed_size.map_or(FeedRetention::default().bytes, |size| size.as_u64()),
+        },
+        feed_follows_disk: args.feed_size.is_none(),
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         announce: args.announce,

@@ -198,6 +198,20 @@ impl StateMachine {
         self.applied.feed.info
     }
 
+    /// The size of the rows that the feed keeps.
+    pub fn feed_bytes(&self) -> u64 {
+        self.applied.feed.bytes
+    }
+
+    /// The lowest retention under which a trim leaves fifteen sixteenths of `bytes`. It is above `bytes` while the feed has
+    /// the larger segments of a higher retention, one of which could be all that it holds.
+    pub fn retention_that_keeps(&self, bytes: u64) -> u64 {
+        fail::fail_point!("falling-allowance-empties-feed", |_| bytes);
+        let segments = self.feed.closed.iter().chain([&self.applied.feed.open]);
+        let largest = segments.map(|segment| segment.bytes).max().unwrap_or(0);
+        bytes + largest.saturating_sub(bytes / SEGMENTS_PER_RETENTION)
+    }
+
     /// Whether the feed's ids have stamps, and it keeps no change from before they had.
     pub fn is_feed_stamped(&self) -> bool {
         self.applied.format >= Format::EXACT

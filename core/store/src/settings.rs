@@ -35,6 +35,8 @@ pub struct Settings {
     pub proposal_bytes: usize,
     /// How much of its change feed each shard keeps, on all of its replicas, while this node has its primary.
     pub feed: FeedRetention,
+    /// A feed may grow beyond `feed.bytes` to this size, as far as the disks of all its replicas [allow](crate::FeedSpace).
+    pub max_feed_bytes: u64,
     /// How far the replicas may trust and use the disk.
     pub start: StartMode,
     /// The formats that the node knows. The simulator narrows them, to imitate an older release.
@@ -81,6 +83,7 @@ impl Default for Settings {
             once_filter_bytes: 32 << 20,
             proposal_bytes: 64 << 20,
             feed: FeedRetention::default(),
+            max_feed_bytes: 0,
             start: StartMode::Recovering,
             formats: Formats::KNOWN,
             seal_key: SealKey::default(),

@@ -46,6 +46,8 @@ pub struct Options {
     pub snapshot_rate: usize,
     /// How much of its change feed each shard keeps while this leader has its primary.
     pub feed: FeedRetention,
+    /// Whether a feed may grow beyond `feed.bytes`, up to a share of its replicas' disks.
+    pub feed_follows_disk: bool,
     /// The address to listen on, in place of the hosts that the cluster file names.
     pub bind: Option<IpAddr>,
     /// The host that clients on other machines are told in place of loopback. The default is the address that each has reached.
@@ -126,6 +128,7 @@ impl NodeContext {
             log_bytes: None,
             snapshot_rate: 0,
             feed: FeedRetention::default(),
+            feed_follows_disk: true,
             bind: None,
             announce: None,
             proof: None,

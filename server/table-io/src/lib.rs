@@ -34,6 +34,8 @@ mod portable;
 mod waits;
 
 #[cfg(target_os = "linux")]
+pub use linux::without_futile_compression;
+#[cfg(target_os = "linux")]
 pub use linux::{
     Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
@@ -45,8 +47,6 @@ pub use portable::{
     options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
     with_segments,
 };
-#[cfg(target_os = "linux")]
-pub use linux::without_futile_compression;
 pub use waits::{WaitObserver, observe_waits, waiting};
 
 /// Is given a key's place in its batch, and its value if it has one. It returns whether more keys are wanted.

@@ -14,7 +14,7 @@
 //! | Scans | `Scan`, `ScanType` | `Scanned`, `TypeScanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd`, `FeedRows` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `FollowerQuestion`, `FollowerAnswer`, `Relay`, `DeliveryWatch`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `FeedAllowance`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `FollowerQuestion`, `FollowerAnswer`, `Relay`, `DeliveryWatch`, `KeepOpen`, `FullDisks`, `Survey`, `SurveyAnswer`, `Propose` and `Outcome`. They send `TokenKeys` and `ConfigDelta` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ConfigVersion`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -402,6 +402,8 @@ pub enum Message {
     Vitals(liana_model::cluster::Vitals),
     /// For how many milliseconds the controller has heard nothing of each node that it may forget. It goes with `AbsenceTimers`.
     UnheardTimers(Vec<(NodeId, Millis)>),
+    /// A leader tells the other leaders how many bytes of each shard's change feed its disk has room for.
+    FeedAllowance(u64),
 }
 
 impl From<SurveyAnswer> for Message {
@@ -441,6 +443,7 @@ impl Message {
                 | Epoch(_)
                 | ConfigVersion(_)
                 | FullDisks(_)
+                | FeedAllowance(_)
                 | Contacts { .. }
         )
     }
@@ -467,6 +470,7 @@ impl Message {
                 Relayed::Outcome { outcome, .. } => outcome.format().max(Format::STRICT),
                 Relayed::DeliveryWatch(_) => Format::STRICT,
             },
+            Message::FeedAllowance(_) => Format::EXACT,
             _ => Format::STRICT,
         }
     }

@@ -259,7 +259,14 @@ impl PrefetchQueue {
             self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
             let page = self.pages.pop_front();
-            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, page, weight, max_bytes });
+            reads.push(PrefetchRead {
+                number: self.reads_numbered,
+                snapshot,
+                requests,
+                page,
+                weight,
+                max_bytes,
+            });
             self.unfinished.push_back(self.reads_numbered);
             self.reads_numbered += 1;
         }
@@ -437,7 +444,10 @@ fn answer(requests: impl IntoIterator<Item = Request>, values: Vec<[Option<Bytes
         let is_object = wanted.is_object();
         let rows = match (wanted, values.next()) {
             (_, None) => SmallVec::new(),
-            (WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::LeftObject(row), Some([value, _])) => {
+            (
+                WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::LeftObject(row),
+                Some([value, _]),
+            ) => {
                 smallvec![(row.handle, value)]
             }
             (WantedRows::Link { head, time }, Some([first, second])) => {

@@ -11,6 +11,7 @@
 
 use liana_consensus::timeouts::TICKS_PER_HEARTBEAT;
 use liana_model::command::{Command, Refusal};
+use liana_model::format::Format;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
@@ -38,6 +39,31 @@ impl Store {
     /// Takes a peer's [`Message::DiskSpace`].
     pub fn receive_disk_space(&mut self, from: NodeId, is_nearly_full: bool) {
         self.disk_space.peers.entry(from).and_modify(|known| *known = is_nearly_full);
+    }
+
+    /// Tells the store its node's [allowance](crate::FeedSpace::allowance) for each feed. It ignores a change of under an
+    /// eighth, so that the other leaders are seldom told.
+    pub fn set_feed_allowance(&mut self, bytes: u64, connections: &mut Connections) {
+        let known = self.disk_space.feed_allowances.get(&self.node.id);
+        if known.is_none_or(|&known| known.abs_diff(bytes) > known / 8) {
+            self.disk_space.feed_allowances.insert(self.node.id, bytes);
+            self.disk_space.peers.keys().for_each(|&peer| self.announce_feed_allowance(peer, connections));
+        }
+    }
+
+    /// Takes a peer's [`Message::FeedAllowance`].
+    pub fn receive_feed_allowance(&mut self, from: NodeId, bytes: u64) {
+        fail::fail_point!("feed-outgrows-members-disk", |_| ());
+        self.disk_space.feed_allowances.insert(from, bytes);
+    }
+
+    fn announce_feed_allowance(&self, peer: NodeId, connections: &mut Connections) {
+        if let Some(&bytes) = self.disk_space.feed_allowances.get(&self.node.id)
+            && self.shards.worker() == 0
+            && connections.knows(peer, Format::EXACT)
+        {
+            connections.send(peer, &Message::FeedAllowance(bytes));
+        }
     }
 
     /// Takes a peer's [`Message::FullDisks`].
@@ -74,6 +100,7 @@ impl Store {
         }
         self.disk_space.peers.insert(leader, false);
         self.disk_space.sought_since.remove(&leader);
+        self.announce_feed_allowance(leader, connections);
         if self.disk_space.is_nearly_full {
             self.announce_disk_space(leader, connections);
         }

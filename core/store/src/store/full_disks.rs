@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
 
+use crate::replica::writes::feed_allowance::FeedAllowances;
+
 /// What a store knows about the leaders' disks.
 #[derive(Default)]
 pub struct DiskSpace {
@@ -17,4 +19,5 @@ pub struct DiskSpace {
     pub(super) sought_since: BTreeMap<NodeId, u64>,
     /// Those of them that are to be dialled at the next tick.
     pub(super) to_dial: BTreeSet<NodeId>,
+    pub(super) feed_allowances: FeedAllowances,
 }

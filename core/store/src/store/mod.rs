@@ -407,7 +407,8 @@ impl Store {
         let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         self.large_entry_turn.waiting.remove(&shard);
         self.may_have_synced.insert(shard);
-        if replica.flush(sync, &mut self.prefetches, &mut self.large_entry_turn, context)? {
+        let allowances = &self.disk_space.feed_allowances;
+        if replica.flush(sync, &mut self.prefetches, &mut self.large_entry_turn, allowances, context)? {
             self.sync = self.sync.max(sync);
         }
         if !replica.is_rebuilding() {

@@ -12,6 +12,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use liana_store::FeedSpace;
 use rustix::fs::FallocateFlags;
 
 use crate::memory::StoreBudget;
@@ -81,6 +82,7 @@ impl DiskUsage {
 pub struct SpaceMonitor {
     folder: PathBuf,
     is_nearly_full: bool,
+    size: u64,
     free: u64,
     room: Option<u64>,
     had_room_at: Instant,
@@ -91,6 +93,7 @@ impl SpaceMonitor {
         SpaceMonitor {
             folder: folder.into(),
             is_nearly_full: false,
+            size: 0,
             free: 0,
             room: None,
             had_room_at: Instant::now(),
@@ -107,10 +110,15 @@ impl SpaceMonitor {
         self.room
     }
 
+    /// The space of feeds that take this much now, as of the last check.
+    pub fn for_feeds(&self, used: u64) -> Option<FeedSpace> {
+        self.room.map(|room| FeedSpace { disk: self.size, room, used })
+    }
+
     /// Returns whether the disk is nearly full.
     pub fn check(&mut self, store_bytes: u64) -> bool {
         let Ok(usage) = DiskUsage::of(&self.folder) else { return self.is_nearly_full };
-        self.free = usage.free;
+        (self.size, self.free) = (usage.size, usage.free);
         let left = usage.free + self.adjust_reserve(usage);
         // Writes resume only above a higher mark, so that they do not stop and start with every compaction.
         let headroom = usage.headroom(store_bytes);

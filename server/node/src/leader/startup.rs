@@ -55,6 +55,7 @@ pub fn run(
             log_bytes: context.options.log_bytes.map_or_else(|| folder.default_raft_log_bytes(), Ok)?,
             snapshot_bytes_per_second: context.options.snapshot_rate,
             feed: context.options.feed,
+            max_feed_bytes: max_feed_bytes(context),
             proposal_bytes: budget.proposals,
             prefetch_bytes: budget.prefetch,
             once_filter_bytes: budget.once_filters,
@@ -117,4 +118,9 @@ fn run_threads<'a>(
         node.end(Supervisor::new(node, folder, key_files, evidence, disk).run(read_only));
         scheduler.stop();
     });
+}
+
+/// A new replica has no vote until it has copied its shard's feed, so a feed may grow only to what is sent in a minute.
+fn max_feed_bytes(NodeContext { options, .. }: &NodeContext) -> u64 {
+    if options.feed_follows_disk { (options.snapshot_rate as u64).saturating_mul(60) } else { 0 }
 }

@@ -11,7 +11,7 @@ use liana_leader::{DiskUsage, Stats};
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, Now};
-use liana_store::{Replica, TICK};
+use liana_store::{FeedSpace, Replica, TICK};
 
 use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::shared::{Failure, LeaderNode};
@@ -71,7 +71,7 @@ impl<'a> Supervisor<'a> {
         while self.node.is_running() {
             self.update_lifecycle();
             self.watch_disk_space(read_only);
-            self.measure_disk();
+            self.measure_disk(read_only);
             self.maintain_token_keys();
             self.keep_evidence(read_only);
             self.report(clock::now());
@@ -95,7 +95,7 @@ impl<'a> Supervisor<'a> {
             .for_each(|leader| leader.lock().set_disk_is_nearly_full(is_nearly_full || read_only));
     }
 
-    fn measure_disk(&mut self) {
+    fn measure_disk(&mut self, read_only: bool) {
         if !self.measure_ticker.fires(clock::now()) {
             return;
         }
@@ -104,6 +104,20 @@ impl<'a> Supervisor<'a> {
         let sizes = held.iter().copied().zip(self.node.rocks.sizes_of_replicas(&held)).collect();
         let usage = Arc::new(DiskUsage { room: self.space.room(), sizes });
         self.node.leaders.iter().for_each(|leader| leader.lock().set_disk_usage(usage.clone()));
+        // The feeds do not grow on a disk that has failed, so it gives no reason to trim them elsewhere.
+        if let Some(space) = self.space.for_feeds(self.node.rocks.feed_bytes()).filter(|_| !read_only) {
+            self.share_among_feeds(space);
+        }
+    }
+
+    fn share_among_feeds(&self, space: FeedSpace) {
+        let leaders = self.node.leaders.iter();
+        let feeds = leaders
+            .clone()
+            .flat_map(|it| Vec::from_iter(it.lock().store().replicas().map(Replica::feed_bytes)));
+        let allowance = space.allowance(feeds);
+        self.node.context.metrics.disk.feed_allowance.set(allowance as i64);
+        leaders.for_each(|leader| leader.lock().set_feed_allowance(allowance));
     }
 
     /// Keeps what a read-only store knows of a loss in a file, until a store that can write has judged it. A disk that fails

@@ -20,6 +20,7 @@ pub struct DiskMetrics {
     pub table_bytes: IntGauge,
     pub nearly_full: IntGauge,
     pub feed_bytes: IntGauge,
+    pub feed_allowance: IntGauge,
     pub compaction_backlog: IntGauge,
     pub write_stalls: IntCounter,
     pub scrubbed_bytes: IntCounter,
@@ -55,6 +56,10 @@ impl DiskMetrics {
             nearly_full: gauge(
                 "liana_disk_nearly_full",
                 "1 while this leader keeps the rest of its disk's space for deletes",
+            ),
+            feed_allowance: gauge(
+                "liana_feed_allowance_bytes",
+                "How much of each shard's change feed this leader's disk has room for",
             ),
             feed_bytes: gauge(
                 "liana_feed_table_bytes",

@@ -127,6 +127,7 @@ impl Model {
             let entry = FeedEntry { id: feed.next_id(first), change };
             feed.entries.push(TrueEntry { entry, committed_at: self.now, age, bytes_before_log_entry });
         }
+        feed.apply_limit();
     }
 
     /// The id of the first change of a version that the shard's present primary hands out.

@@ -22,6 +22,10 @@ pub struct Feed {
     pub(super) age: Millis,
     /// An upper bound on the size of all that the feed's rows have ever held.
     pub(super) bytes: u64,
+    /// The highest limit on bytes so far, which bounds the size of a segment.
+    pub(super) highest_limit: u64,
+    /// The rows that begin within this many of `bytes` have been beyond some entry's limit.
+    pub(super) outgrown_bytes: u64,
 }
 
 /// An entry that the feed must have.
@@ -49,8 +53,14 @@ impl Feed {
             return true;
         }
         let Some(next) = self.after(position).first() else { return false };
-        let bytes = self.bytes - next.bytes_before_log_entry + self.retention.bytes / SEGMENTS;
-        self.age - next.age >= self.retention.age || bytes > self.retention.bytes
+        self.age - next.age >= self.retention.age || next.bytes_before_log_entry < self.outgrown_bytes
+    }
+
+    /// Must follow each log entry. What a low limit has trimmed stays trimmed when the limit rises.
+    pub(super) fn apply_limit(&mut self) {
+        self.highest_limit = self.highest_limit.max(self.retention.bytes);
+        let outgrown = (self.bytes + self.highest_limit / SEGMENTS).saturating_sub(self.retention.bytes);
+        self.outgrown_bytes = self.outgrown_bytes.max(outgrown);
     }
 
     /// The entries after a position, up to the next bulk load.

@@ -31,6 +31,7 @@ impl FeedTraffic {
         if !self.random.one_in(4) {
             return;
         }
+        Self::sometimes_change_allowance(&mut self.random.clone().fork(), cluster);
         let Some(client) = self.draw_connection(cluster) else { return };
         let shards = cluster.world.topology().catalog_shard();
         let streams: Vec<ShardId> = if self.random.one_in(2) {
@@ -44,6 +45,16 @@ impl FeedTraffic {
             streams.into_iter().map(|shard| (shard, self.draw_position(shard, reach, cluster))).collect();
         let count = self.random.pick(&[None, None, Some(1), Some(7)]);
         cluster.send_feed_read(client, FeedRead { positions, count, block_ms });
+    }
+
+    /// The disks' free space changes, and with it the feeds' retention.
+    fn sometimes_change_allowance(random: &mut Random, cluster: &mut Cluster) {
+        if random.one_in(8) {
+            let leader = random.pick(&cluster.world.tier(Role::Leader));
+            cluster
+                .world
+                .set_feed_allowance(leader, random.pick(&[0, 8 << 10, 64 << 10, u64::MAX, u64::MAX]));
+        }
     }
 
     /// A position that is at most `reach` entries before the end. It is seldom one of a former history.

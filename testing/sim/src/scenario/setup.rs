@@ -49,6 +49,8 @@ pub fn draw(random: &mut Random, spec: impl FnOnce(&mut Random) -> ClusterSpec) 
     setup.follower_page_bytes = random.pick(&[400, 4000, 1 << 20]);
     setup.leader.purge_links_per_tick = random.pick(&[3, 10, 40, 1000]);
     setup.leader.store.feed.bytes = random.pick(&[0, 2 << 10, 16 << 10, 256 << 20, 256 << 20, 256 << 20]);
+    setup.leader.store.max_feed_bytes =
+        setup.leader.store.feed.bytes * random.clone().fork().pick(&[0, 4, 32]);
     setup.leader.store.feed.age = random.pick(&[3000, 86_400_000, 86_400_000]);
     if random.one_in(4) {
         setup.spec.format = Formats::PREVIOUS.newest;

@@ -72,6 +72,14 @@ impl World {
         }
     }
 
+    /// Tells a running leader how much of each feed its disk has room for, as the server does every few seconds.
+    pub fn set_feed_allowance(&mut self, node: NodeId, bytes: u64) {
+        let change = format!("has room for {bytes} bytes of each feed");
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, &change).0.process {
+            process.leaders_mut().into_iter().for_each(|leader| leader.set_feed_allowance(bytes));
+        }
+    }
+
     /// Stops the process from running, as SIGSTOP does. Packets wait in its sockets.
     pub fn pause(&mut self, node: NodeId) {
         self.log_fault(node, "is paused").0.paused = true;

@@ -4,10 +4,11 @@
 use liana_model::cluster::ClusterSpec;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedId;
+use liana_model::format::Formats;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{Expectations, FeedRead, Options, PIN, Read, Reply, TAG};
-use liana_sim::world::Latencies;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, EPOCH, MS, SECOND};
 
 use crate::damage_fixtures::*;
@@ -117,6 +118,83 @@ fn a_full_feed_keeps_as_many_large_changes_as_its_retention_allows() -> Checked 
     }
     cluster.run_for(SECOND)?;
     assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "TRIMMED");
+    cluster.audit()
+}
+
+/// The feeds keep from 8 to 256 KiB, and each disk has room for the most.
+fn start_with_growing_feeds(mut setup: Setup) -> Checked<(Cluster, Id)> {
+    setup.leader.store.feed.bytes = 8 << 10;
+    setup.leader.store.max_feed_bytes = 256 << 10;
+    let (mut cluster, id) = start_cluster(setup)?;
+    [HOME, NEAR, FAR].iter().for_each(|it| cluster.world.set_feed_allowance(it.leader, 1 << 30));
+    Ok((cluster, id))
+}
+
+/// Writes this many objects of 1 KiB. Returns the least and the most KiB that the farthest replica's feed had meanwhile.
+fn feed_sizes_during(cluster: &mut Cluster, id: Id, writes: usize) -> Checked<(u64, u64)> {
+    cluster.run_for(SECOND)?;
+    let (mut least, mut most) = (u64::MAX, 0);
+    for _ in 0..writes {
+        save(cluster, FAR.follower, put(id, format!("{:980}", cluster.world.now())))?;
+        cluster.run_for(300 * MS)?;
+        let size = cluster
+            .world
+            .store(FAR.leader)
+            .and_then(|it| it.replica(SHARD))
+            .expect("it is open")
+            .feed_bytes()
+            >> 10;
+        (least, most) = (least.min(size), most.max(size));
+    }
+    Ok((least, most))
+}
+
+#[test]
+fn a_feed_grows_as_far_as_the_smallest_disk_allows_even_while_that_is_away() -> Checked {
+    let (mut cluster, id) = start_with_growing_feeds(three_regions())?;
+    cluster.world.set_feed_allowance(NEAR.leader, 64 << 10);
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 100)?, (_, 60..=65)));
+
+    cluster.world.kill(NEAR.leader);
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 30)?, (59.., ..=65)));
+
+    cluster.world.start(NEAR.leader)?;
+    cluster.await_healthy()?;
+    cluster.world.set_feed_allowance(NEAR.leader, 1 << 30);
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 250)?, (_, 240..=257)));
+    cluster.audit()
+}
+
+#[test]
+fn a_long_feed_outlasts_a_restart_of_every_leader_which_then_learn_each_others_allowances() -> Checked {
+    let (mut cluster, id) = start_with_growing_feeds(three_regions())?;
+    feed_sizes_during(&mut cluster, id, 100)?;
+    [HOME, NEAR, FAR].iter().for_each(|it| cluster.world.kill(it.leader));
+    cluster.world.start(FAR.leader)?;
+    cluster.world.set_feed_allowance(FAR.leader, 128 << 10);
+    [HOME, NEAR].iter().try_for_each(|it| cluster.world.start(it.leader))?;
+    cluster.await_healthy()?;
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 60)?, (98.., ..=137)));
+    cluster.audit()
+}
+
+#[test]
+fn a_disk_that_fills_up_shortens_the_feed_but_never_to_less_than_its_least_size() -> Checked {
+    let (mut cluster, id) = start_with_growing_feeds(three_regions())?;
+    // The last of these closes a segment that is larger than all that the feed may keep next.
+    feed_sizes_during(&mut cluster, id, 34)?;
+    cluster.world.set_feed_allowance(FAR.leader, 0);
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 40)?, (7.., ..=26)));
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 20)?, (7.., ..=9)));
+    cluster.audit()
+}
+
+#[test]
+fn a_feed_does_not_grow_while_the_cluster_can_be_rolled_back() -> Checked {
+    let mut setup = three_regions();
+    setup.spec.format = Formats::PREVIOUS.newest;
+    let (mut cluster, id) = start_with_growing_feeds(setup)?;
+    assert!(matches!(feed_sizes_during(&mut cluster, id, 30)?, (_, 7..=8)));
     cluster.audit()
 }
 

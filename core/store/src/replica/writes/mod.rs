@@ -14,6 +14,7 @@
 
 mod apply;
 mod caps;
+pub(crate) mod feed_allowance;
 mod feed_ends;
 mod forwarded;
 mod id_pace;

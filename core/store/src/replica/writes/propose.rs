@@ -8,6 +8,7 @@ use liana_model::feed::FeedRetention;
 use liana_model::format::{Format, Formats};
 use liana_state::EntryPayload;
 
+use super::feed_allowance::FeedAllowances;
 use super::proposals::ProposalBatch;
 use crate::event::{Applied, Event, ReplyAddress};
 use crate::replica::{Context, Replica};
@@ -95,7 +96,11 @@ impl Replica {
 
     /// Appends an entry for each batch of queued commands, or an empty entry if one is due. Held commands go only with an
     /// entry that is due.
-    pub(crate) fn append_proposals(&mut self, context: &mut Context) -> Result<()> {
+    pub(crate) fn append_proposals(
+        &mut self,
+        allowances: &FeedAllowances,
+        context: &mut Context,
+    ) -> Result<()> {
         self.writes.id_pace.update(self.state.last_id(), self.format().id_clock(), context.now);
         self.consensus.chain_to_last_entry(self.state.position().nonce)?;
         if self.writes.proposals.is_held() && self.consensus.term_of_due_entry().is_none() {
@@ -105,12 +110,12 @@ impl Replica {
         while let Some((term, batch)) =
             self.writes.proposals.pop_queued_before(self.consensus.expected_term())
         {
-            if let Err(batch) = self.append_entry(term, batch, context) {
+            if let Err(batch) = self.append_entry(term, batch, allowances, context) {
                 self.refuse(batch, context.events);
             }
         }
         if let Some(term) = self.consensus.term_of_due_entry() {
-            _ = self.append_entry(term, ProposalBatch::default(), context);
+            _ = self.append_entry(term, ProposalBatch::default(), allowances, context);
         }
         Ok(())
     }
@@ -120,10 +125,12 @@ impl Replica {
         &mut self,
         term: u64,
         mut batch: ProposalBatch,
+        allowances: &FeedAllowances,
         context: &mut Context,
     ) -> std::result::Result<(), ProposalBatch> {
         let (now, forwarded) = (context.now, self.forwarded_commands(&batch));
-        let encode = |header| encode_entry(header, self.settings.feed, &mut batch);
+        let retention = self.feed_retention(allowances);
+        let encode = |header| encode_entry(header, retention, &mut batch);
         let Some(position) = self.consensus.propose(term, self.format_for_entries(), now, encode) else {
             return Err(batch);
         };

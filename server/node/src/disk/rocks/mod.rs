@@ -151,6 +151,11 @@ impl RocksEngine {
         graph.into_iter().zip(feed).map(|(graph, feed)| graph + feed).collect()
     }
 
+    /// The size of the tables that hold the change feeds.
+    pub fn feed_bytes(&self) -> u64 {
+        self.view().instance.table_bytes(Space::Feed)
+    }
+
     /// Returns how many bytes the store's indexes, filters and write buffers have borrowed from the item cache.
     pub fn borrowed_memory(&self) -> usize {
         self.memory.borrowed()

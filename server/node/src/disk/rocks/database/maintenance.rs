@@ -71,7 +71,7 @@ impl Instance {
     pub(super) fn graph_size(&self) -> GraphSize {
         GraphSize {
             keys: self.property(Space::Graph, ESTIMATE_NUM_KEYS),
-            file_bytes: self.property(Space::Graph, LIVE_SST_FILES_SIZE),
+            file_bytes: self.table_bytes(Space::Graph),
             loaded_summaries: self.getter.bytes(),
         }
     }
@@ -84,8 +84,12 @@ impl Instance {
         let total =
             |property| Space::ALL.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;
         metrics.table_bytes.set(total(LIVE_SST_FILES_SIZE));
-        metrics.feed_bytes.set(self.property(Space::Feed, LIVE_SST_FILES_SIZE) as i64);
+        metrics.feed_bytes.set(self.table_bytes(Space::Feed) as i64);
         metrics.compaction_backlog.set(total(ESTIMATE_PENDING_COMPACTION_BYTES));
+    }
+
+    pub fn table_bytes(&self, space: Space) -> u64 {
+        self.property(space, LIVE_SST_FILES_SIZE)
     }
 
     fn property(&self, space: Space, name: &PropName) -> u64 {

@@ -11,6 +11,7 @@
 #   RATE         writes a second, of which each shard takes about 1,000            16000
 #   THREADS      the leader's workers at that rate                                 2
 #   TURNOVER     measure whole cycles, until the log has taken this many times the store's size   1
+#                With 0, there is only the flood
 #   FLOOD        seconds at the highest rate, on every core; 0 leaves that out     30
 #   FLOOD_RATE   offer this rate then, and not all that the leader takes
 #   PAYLOADS     a file to cut the payloads from                                   random bytes

@@ -27,6 +27,7 @@ SHARDS = max(RATE // 1000, 4)
 CORES = len(os.sched_getaffinity(0))
 FOLLOWERS = max(CORES // 5, 1)
 WORKERS = int(os.environ.get("THREADS", "2"))
+TURNOVER = float(os.environ.get("TURNOVER", "1"))
 # A shard of 2 GB keeps a feed of 256 MiB by default.
 FEED_BYTES = int(STORE_BYTES / 8 / SHARDS)
 # A cluster that spans regions paces its commits about this far apart.
@@ -150,10 +151,15 @@ def load(cluster: Cluster) -> None:
 def measure_cycles(writes: Writes) -> Period:
     writes.cycle(Period())
     period, cycles = Period(), 0
-    while cycles == 0 or period.cost["written rest"] < float(os.environ.get("TURNOVER", "1")) * STORE_BYTES:
+    while cycles == 0 or period.cost["written rest"] < TURNOVER * STORE_BYTES:
         writes.cycle(period)
         cycles += 1
     print(f"Over {cycles} whole cycles: {period.pace()}.")
+    print_costs(writes.cluster, period)
+    return period
+
+
+def print_costs(cluster: Cluster, period: Period) -> None:
     cpu = ", ".join(
         f"{kind} {period.each(f'cpu {kind}'):.1f}" for kind in ("compaction", "flush", "read", "rest")
     )
@@ -170,8 +176,7 @@ def measure_cycles(writes: Writes) -> Period:
     )
     sizes = [size * SCALE / GB for size in period.disk_bytes]
     print(f"  GB at full scale: {sizes[0]:.0f} at first, {sizes[-1]:.0f} at last, {max(sizes):.0f} at most")
-    print(f"  The leader held {writes.cluster.peak_memory() >> 20} MiB at most.")
-    return period
+    print(f"  The leader held {cluster.peak_memory() >> 20} MiB at most.")
 
 
 def restart(cluster: Cluster, workers: int) -> None:
@@ -205,6 +210,7 @@ def flood(cluster: Cluster, seconds: int) -> None:
     writes.stop()
     print(f"On {CORES} cores: {period.pace()}.")
     print(f"  A write took {period.each('cpu'):.0f} µs and {period.each('written') / 1000:.1f} KB.")
+    print_costs(cluster, period)
     restart(cluster, WORKERS)
     writes.check()
 
@@ -212,6 +218,10 @@ def flood(cluster: Cluster, seconds: int) -> None:
 def main(cluster: Cluster) -> None:
     print(f"A store of {STORE_BYTES / GB:.1f} GB at 1:{SCALE}, with {USERS} users in {SHARDS} shards.")
     load(cluster)
+    flood_seconds = int(os.environ.get("FLOOD", "30"))
+    if TURNOVER == 0:
+        flood(cluster, flood_seconds)
+        return
     cluster.start(leader_flags(WORKERS))
     writes = Writes(cluster, "--rate", RATE, "--batch-interval-us", COMMIT_GAP_US)
     period = measure_cycles(writes)
@@ -219,8 +229,8 @@ def main(cluster: Cluster) -> None:
     restart(cluster, WORKERS)
     measure_misses(cluster)
     writes.check()
-    if seconds := int(os.environ.get("FLOOD", "30")):
-        flood(cluster, seconds)
+    if flood_seconds:
+        flood(cluster, flood_seconds)
     print(f"{period.each('cpu'):.1f} µs and {period.each('written') / 1000:.2f} KB for a write")
 
 

@@ -1,6 +1,8 @@
 // Ends a compaction's tables between queues, and has them moved on to the last level at once.
 // linux/segments.rs explains why.
 
+#include <utility>
+
 #include "rocksdb/sst_partitioner.h"
 #include "rocksdb/table_properties.h"
 #include "rocksdb/utilities/object_registry.h"
@@ -13,18 +15,23 @@ constexpr const char* kName = "LianaSegments";
 // The keys of a queue begin with the same bytes, as many as this.
 constexpr size_t kQueueBytes = 4;
 
+bool IsSameQueue(const Slice& a, const Slice& b) { return a.difference_offset(b) >= kQueueBytes; }
+
 class Segment : public TablePropertiesCollector {
  public:
   explicit Segment(uint64_t min_bytes) : min_bytes_(min_bytes) {}
 
   const char* Name() const override { return kName; }
 
-  Status AddUserKey(const Slice&, const Slice&, EntryType type, SequenceNumber, uint64_t file_bytes) override {
+  Status AddUserKey(const Slice& key, const Slice&, EntryType type, SequenceNumber, uint64_t file_bytes) override {
+    if (first_key_.empty()) first_key_ = key.ToString();
+    has_one_queue_ &= IsSameQueue(first_key_, key);
     is_ready_ |= file_bytes >= min_bytes_ || type == kEntryRangeDeletion;
     return Status::OK();
   }
 
-  bool NeedCompact() const override { return is_ready_; }
+  // A table of several queues overlaps their older tables, so moving it early would only rewrite those more often.
+  bool NeedCompact() const override { return is_ready_ && has_one_queue_; }
 
   // The table itself says nothing of this, so any release reads it.
   Status Finish(UserCollectedProperties*) override { return Status::OK(); }
@@ -32,7 +39,8 @@ class Segment : public TablePropertiesCollector {
 
  private:
   const uint64_t min_bytes_;
-  bool is_ready_ = false;
+  std::string first_key_;
+  bool is_ready_ = false, has_one_queue_ = true;
 };
 
 class Segments : public TablePropertiesCollectorFactory {
@@ -60,14 +68,18 @@ class Cut : public SstPartitioner {
   const char* Name() const override { return kName; }
 
   PartitionerResult ShouldPartition(const PartitionerRequest& request) override {
-    const bool is_new_queue = request.prev_user_key->difference_offset(*request.current_user_key) < kQueueBytes;
-    return is_new_queue && request.current_output_file_size >= min_bytes_ ? kRequired : kNotRequired;
+    const uint64_t size = request.current_output_file_size, before = std::exchange(file_bytes_, size);
+    queue_bytes_ += size < before ? size : size - before;
+    if (IsSameQueue(*request.prev_user_key, *request.current_user_key)) return kNotRequired;
+    return std::exchange(queue_bytes_, 0) >= min_bytes_ ? kRequired : kNotRequired;
   }
 
   bool CanDoTrivialMove(const Slice&, const Slice&) override { return true; }
 
  private:
   const uint64_t min_bytes_;
+  // The size of the table that is being written, and how much the present queue has put in it and those before it.
+  uint64_t file_bytes_ = 0, queue_bytes_ = 0;
 };
 
 class Cuts : public SstPartitionerFactory {

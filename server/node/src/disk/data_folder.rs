@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::erased_through;
 use super::identity::{self, Identity};
+use super::rocks;
 use super::scratch::ScratchFolder;
 use super::space::{self, DiskUsage};
 use super::synced_position::{self, SyncedPosition};
@@ -206,7 +207,8 @@ impl DataFolder {
     /// Tests whether a disk that had failed now has free space, and can write and sync a small file. The reserve is
     /// released if that is needed.
     pub fn accepts_writes(&self) -> bool {
-        let has_room = || DiskUsage::of(&self.path).is_ok_and(DiskUsage::has_room_to_open);
+        let log_bytes = rocks::log_bytes(&self.path);
+        let has_room = || DiskUsage::of(&self.path).is_ok_and(|usage| usage.has_room_to_open(log_bytes));
         if !has_room() {
             space::release_reserve(&self.path);
         }

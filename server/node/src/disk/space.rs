@@ -20,7 +20,7 @@ use crate::memory::StoreBudget;
 pub(super) const RESERVE: &str = "reserve";
 
 const MIB: u64 = 1 << 20;
-/// The reserve has room for a flush of the largest write-ahead logs.
+/// The reserve has room for a flush of the write-ahead logs, which have shrunk by the time that it is held.
 const MAX_RESERVE: u64 = 256 * MIB;
 /// The most room that the compactions of a large store need at one time.
 const MAX_HEADROOM: u64 = 8 << 30;
@@ -57,15 +57,16 @@ impl DiskUsage {
 
     /// Shrinks the write buffers for a small disk, so that flushes and compactions fit into its headroom.
     pub fn fit(self, budget: &mut StoreBudget) {
-        if self.size < SMALL_DISK {
+        if self.size < SMALL_DISK / budget.scale as u64 {
             budget.write_buffer = (self.size / WRITE_BUFFERS_PER_SMALL_DISK).max(MIN_WRITE_BUFFER) as usize;
             budget.is_disk_small = true;
         }
     }
 
-    /// Whether a store could be opened for writing, which flushes its write-ahead logs.
-    pub fn has_room_to_open(self) -> bool {
-        self.free >= self.reserve() / 2
+    /// Whether a store could be opened for writing, which flushes its write-ahead logs. Those of a store whose buffers have
+    /// grown need more than the reserve, and each vain attempt would stop its reads for as long as a restart does.
+    pub fn has_room_to_open(self, log_bytes: u64) -> bool {
+        self.free >= if log_bytes > 2 * MAX_RESERVE { log_bytes } else { self.reserve() / 2 }
     }
 
     fn reserve(self) -> u64 {
@@ -135,7 +136,7 @@ impl SpaceMonitor {
         let path = self.folder.join(RESERVE);
         let held = fs::metadata(&path).map_or(0, |file| file.len());
         let size = usage.reserve();
-        if usage.has_room_to_open() {
+        if usage.has_room_to_open(0) {
             self.had_room_at = Instant::now();
         }
         if held > 0 && (self.had_room_at.elapsed() > RELEASE_AFTER || usage.free > 32 * size) {
@@ -166,4 +167,18 @@ impl SpaceMonitor {
 /// Gives the reserve's space back to the file system, if the node holds a reserve.
 pub(super) fn release_reserve(folder: &Path) {
     _ = fs::remove_file(folder.join(RESERVE));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_with_a_long_log_is_not_opened_for_writing_until_that_can_be_flushed() {
+        let has_room = |free, log| DiskUsage { size: 1 << 40, free: free * MIB }.has_room_to_open(log * MIB);
+        assert_eq!(
+            [has_room(127, 0), has_room(128, 300), has_room(1999, 2000), has_room(2000, 2000)],
+            [false, true, false, true]
+        );
+    }
 }

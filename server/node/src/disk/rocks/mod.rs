@@ -256,12 +256,20 @@ impl RocksEngine {
 /// A store must open with its growth, or RocksDB would begin to move its levels at once. A store that is read-only
 /// keeps its whole write-ahead log in memory instead.
 fn first_growth(data: &Path, memory: &StoreMemory, read_only: bool) -> usize {
-    // The inspection reports a folder that cannot be listed.
-    let files = StoreFiles::list(&data.join(STORE)).unwrap_or_default();
     if read_only {
-        return (files.wals.values().sum::<u64>() as usize / memory.step_bytes()).clamp(1, MAX_GROWTH);
+        return (log_bytes(data) as usize / memory.step_bytes()).clamp(1, MAX_GROWTH);
     }
-    memory.choose_growth(files.tables.values().sum(), free_disk(data))
+    memory.choose_growth(files_of(data).tables.values().sum(), free_disk(data))
+}
+
+/// The size of the write-ahead logs in a data folder.
+pub fn log_bytes(data: &Path) -> u64 {
+    files_of(data).wals.values().sum()
+}
+
+/// The inspection reports a folder that cannot be listed.
+fn files_of(data: &Path) -> StoreFiles {
+    StoreFiles::list(&data.join(STORE)).unwrap_or_default()
 }
 
 fn free_disk(data: &Path) -> u64 {

@@ -12,7 +12,7 @@ const TABLES_PER_BUFFER: u64 = 128;
 /// The disk must have room for this many, which is four times what the largest compaction writes.
 const FREE_DISK_PER_BUFFER: u64 = 256;
 /// Each step of growth takes the memory of this many of the graph's smallest buffers: three for the graph, and two for the
-/// other spaces and for what the compactions read ahead.
+/// other spaces.
 pub const MEMORY_PER_STEP: usize = 5;
 
 /// What the buffers' size depends on, in bytes.

@@ -122,6 +122,8 @@ step-history:
 step-disks:
 	target/release/liana-disk-trials damage --trials 20 --jobs 6 --port 22000
 	$(if $(LEFT_OUT),,unshare --mount target/release/liana-disk-trials power --trials 6 --jobs 3 --port 22000)
+	target/release/liana-disk-trials damage --deep --trials 3 --jobs 3 --port 22000
+	$(if $(LEFT_OUT),,unshare --mount target/release/liana-disk-trials power --deep --trials 1 --port 22000)
 
 step-known-issues:
 	$(if $(LEFT_OUT),,@scripts/test/known-issues.sh)
@@ -158,9 +160,11 @@ defects: build ## Run the reproduction of every fixed bug on real processes, as 
 fuzz: build ## Send random tokens, client commands and peer messages
 	for target in tokens plans clients peers followers; do target/release/liana-fuzz $$target || exit; done
 
-disk-trials: build ## Damage the files of real nodes 1,000 times, and cut their power 300 times
+disk-trials: build ## Damage the files of real nodes 1,200 times, and cut their power 360 times
 	target/release/liana-disk-trials damage --trials 1000
 	target/release/liana-disk-trials power --trials 100
+	target/release/liana-disk-trials damage --deep --trials 200
+	target/release/liana-disk-trials power --deep --trials 20
 
 model-check: build ## Explore the models of our changes to Raft, and of isolated blocks
 	for check in counterexamples explore sample moves announcements transactions; do target/release/liana-model-check $$check || exit; done

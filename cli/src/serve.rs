@@ -68,7 +68,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = parse_rate)]
     scrub_rate: ByteSize,
     /// For benchmarks: make the store a model of one this many times as large, with this many times the memory
-    #[arg(long, hide = true, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    #[arg(long, hide = true, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4096))]
     store_scale: u16,
     /// A leader rewrites its whole store at least this often, which takes deleted data off its disk
     #[arg(long, value_name = "SECONDS", default_value_t = 7 * 24 * 3600, value_parser = clap::value_parser!(u32).range(1..), env = "LIANA_COMPACTION_INTERVAL")]

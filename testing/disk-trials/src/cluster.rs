@@ -128,7 +128,8 @@ impl<'a> Cluster<'a> {
                 Deployment::ThreeVoters => format!("--cluster {CLUSTER_FILE} --node {name}"),
             };
             let log = File::options().create(true).append(true).open(self.log_of(name))?;
-            let mut command = self.command(&format!("serve --memory 32MiB {role} --data"));
+            let scale = if self.trial.is_deep { "--store-scale 4096" } else { "" };
+            let mut command = self.command(&format!("serve --memory 32MiB {scale} {role} --data"));
             let process = command.arg(data).stdout(log.try_clone()?).stderr(log).spawn()?;
             self.trial.note(format!("started {name}"));
             self.nodes[index].process = Some(process);
@@ -183,6 +184,11 @@ impl<'a> Cluster<'a> {
             };
         }
         Ok(None)
+    }
+
+    /// Whether the first leader has said that its write buffers have grown.
+    pub fn has_grown(&self) -> Result<bool> {
+        Ok(fs::read_to_string(self.log_of(self.nodes[0].name))?.contains("resized the write buffers"))
     }
 
     pub fn status(&self) -> Result<Status> {

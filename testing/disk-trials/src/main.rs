@@ -42,6 +42,9 @@ struct Arguments {
     /// The first trial's seed
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Make each store a scale model of a large one, whose write buffers have grown and whose feed is in segments
+    #[arg(long)]
+    deep: bool,
     /// How many trials run at once [default: one for each core, up to 16]
     #[arg(long)]
     jobs: Option<NonZero<u16>>,

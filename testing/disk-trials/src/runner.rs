@@ -52,7 +52,7 @@ pub fn run(arguments: &Arguments, body: fn(&Trial) -> TrialResult<Outcomes>) -> 
 fn prepare(arguments: &Arguments, seed: u64, port: u16) -> Result<Trial> {
     let program = arguments.liana.clone().unwrap_or(std::env::current_exe()?.with_file_name("liana"));
     let program = program.canonicalize().with_context(|| format!("cannot find {}", program.display()))?;
-    Trial::new(seed, program, port, Duration::from_secs(arguments.timeout))
+    Trial::new(seed, program, port, Duration::from_secs(arguments.timeout), arguments.deep)
 }
 
 fn run_one(trial: Trial, body: fn(&Trial) -> TrialResult<Outcomes>, tally: &Mutex<Tally>) {

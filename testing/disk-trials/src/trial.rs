@@ -23,6 +23,8 @@ pub struct Trial {
     pub port: u16,
     /// How long any one wait may take.
     pub timeout: Duration,
+    /// Whether the stores are scale models of large ones.
+    pub is_deep: bool,
     folder: TempDir,
     log: File,
     started_at: Instant,
@@ -50,10 +52,10 @@ pub enum FailureKind {
 }
 
 impl Trial {
-    pub fn new(seed: u64, program: PathBuf, port: u16, timeout: Duration) -> Result<Trial> {
+    pub fn new(seed: u64, program: PathBuf, port: u16, timeout: Duration, is_deep: bool) -> Result<Trial> {
         let folder = TempDir::with_prefix(format!("liana-trial-{seed}-"))?;
         let log = File::create(folder.path().join("trial.log"))?;
-        Ok(Trial { seed, program, port, timeout, folder, log, started_at: Instant::now() })
+        Ok(Trial { seed, program, port, timeout, is_deep, folder, log, started_at: Instant::now() })
     }
 
     pub fn rng(&self) -> SmallRng {

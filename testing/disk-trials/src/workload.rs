@@ -2,6 +2,7 @@
 //! inverses.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore};
@@ -22,6 +23,9 @@ const LONG_LISTS: Id = 3;
 const SHORT_LIST_TARGETS: Id = 12;
 const LONG_LIST_TARGETS: Id = 700;
 pub const IDS_PER_WRITER: Id = 2000;
+/// The objects that make a deep trial's store large enough for its write buffers to grow.
+pub const BALLAST: Range<Id> = 1960..IDS_PER_WRITER;
+const BALLAST_BYTES: usize = 256 << 10;
 
 pub struct Write {
     pub command: Cmd,
@@ -180,6 +184,19 @@ impl Loader {
             let write = self.writer.large(1 << 20);
             self.save(cluster, vec![write])
         })
+    }
+
+    /// Does nothing unless the trial is deep.
+    pub fn deepen(&mut self, cluster: &Cluster) -> TrialResult {
+        if !cluster.trial.is_deep {
+            return Ok(());
+        }
+        for ids in Vec::from_iter(BALLAST).chunks(4) {
+            let writes = ids.iter().map(|&id| self.writer.put(id, BALLAST_BYTES)).collect();
+            self.save(cluster, writes)?;
+        }
+        let has_grown = cluster.trial.wait_until(|| Ok(cluster.has_grown()?))?;
+        has_grown.then_some(()).ok_or_else(|| FailureKind::Setup.because("the write buffers have not grown"))
     }
 
     /// Sends and records the writes. A reply does not give the version of a link's inverse. A marker object

@@ -57,6 +57,7 @@ fn write_initial_data(cluster: &mut Cluster, plan: &Plan, rng: &mut SmallRng) ->
     cluster.start()?;
     cluster.bootstrap()?;
     let mut loader = Loader::new(cluster, SmallRng::from_rng(rng))?;
+    loader.deepen(cluster)?;
     for _ in 0..plan.restarts {
         loader.write_some(cluster, rng.random_range(200..2000))?;
         cluster.stop(&cluster.all(), Signal::KILL)?;

@@ -8,6 +8,7 @@ use redis::{Cmd, cmd, from_redis_value};
 use super::{Id, Item, Ledger, Register, State, Value, Version, WriteHistory};
 use crate::client::{Client, is_refusal};
 use crate::trial::{FailureKind, TrialResult};
+use crate::workload::BALLAST;
 
 /// The limit for reading a list. No list in the workload is longer.
 const LIMIT: usize = 10_000;
@@ -37,9 +38,12 @@ pub struct Difference {
 impl Ledger {
     /// Reads every item. Unless `fresh` is true, the reads have no options and so may miss the latest writes.
     pub fn audit(&self, client: &mut Client, fresh: bool) -> Audit {
-        let commands: Vec<_> = self.items.keys().map(|&item| read(item, fresh)).collect();
+        let commands: Vec<_> = self.items.keys().map(|&item| (item, read(item, fresh))).collect();
+        // In one pipeline the ballast would make reads late, and the status would call that a problem.
+        let pipelines = commands.split_inclusive(|(item, _)| BALLAST.contains(&item.id()));
+        let replies = pipelines.flat_map(|part| client.pipeline(part.iter().map(|(_, command)| command)));
         let mut audit = Audit::default();
-        for ((&item, registers), reply) in self.items.iter().zip(client.pipeline(&commands)) {
+        for ((&item, registers), reply) in self.items.iter().zip(replies) {
             match reply.and_then(|reply| parse(item, reply)) {
                 Ok(found) => audit.compare(item, registers, &found),
                 Err(error) if is_refusal(&error) => _ = audit.refused.insert(item, error),

@@ -24,7 +24,7 @@ use crate::cluster::{Cluster, Deployment};
 use crate::files::has_torn_file;
 use crate::ledger::Ledger;
 use crate::trial::{FailureKind, Outcomes, Trial, TrialResult};
-use crate::workload::{IDS_PER_WRITER, Writer, define_types};
+use crate::workload::{IDS_PER_WRITER, Loader, Writer, define_types};
 
 const CUTS: usize = 3;
 const WRITERS: u64 = 8;
@@ -191,7 +191,11 @@ impl PowerTrial<'_> {
         if !trial.wait_until(poll)? {
             return Err(FailureKind::NotHealed.because(last_seen));
         }
-        self.has_served = true;
+        if !std::mem::replace(&mut self.has_served, true) && trial.is_deep {
+            let mut loader = Loader::new(&self.cluster, SmallRng::from_rng(&mut self.rng))?;
+            loader.deepen(&self.cluster)?;
+            self.ledger = loader.ledger;
+        }
         define_types(&self.cluster)
     }
 }

@@ -143,10 +143,8 @@ impl Applier<'_> {
         (version, link_version): (Version, Version),
     ) -> Vec<u8> {
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
-        static LINKS: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var("TRIAL_HEAD").map_or(64, |it| it.parse().unwrap()));
-        let capacity = Capacity { links: *LINKS, bytes: 64 * *LINKS as usize };
-        let state = old.list.patched_with_room(version, removed, link, capacity, old.next_trailer_bytes());
+        let state =
+            old.list.patched_with_room(version, removed, link, HEAD_CAPACITY, old.next_trailer_bytes());
         self.update_rows(
             key,
             old,

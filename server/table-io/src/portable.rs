@@ -76,6 +76,11 @@ pub fn with_segments(options: Options, _min_bytes: u64) -> Result<Options, Error
     Ok(options)
 }
 
+/// Changes nothing, so every block is compressed.
+pub fn without_futile_compression(options: Options) -> Result<Options, Error> {
+    Ok(options)
+}
+
 /// Changes nothing, so all levels have the same kind of filter.
 pub fn with_exact_upper_filters(options: Options) -> Result<Options, Error> {
     Ok(options)

@@ -169,7 +169,7 @@ impl RocksEngine {
 
     /// Adapts compaction to the rate of writes. Call this every few seconds.
     pub fn pace_compaction(&self) {
-        if !self.memory.budget.is_disk_small && !database::tuning::is_tried("TRIAL_FIXED_TRIGGER") {
+        if !self.memory.budget.is_disk_small {
             self.view().instance.pace_compaction();
         }
     }

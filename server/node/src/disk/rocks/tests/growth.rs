@@ -1,16 +1,10 @@
 //! Write buffers that grow with the store, and shrink as its disk fills. The store is a scale model, to keep it small.
 
 use super::*;
-use crate::memory::LeaderBudget;
 
-const BUFFER: usize = 128 << 10;
+const SCALE: usize = 1024;
+const BUFFER: usize = (128 << 20) / SCALE;
 const ROOMY: u64 = 1 << 40;
-
-fn open_model(disk: &TestDisk, read_only: bool) -> Arc<RocksEngine> {
-    let budget = LeaderBudget::of_model(24 << 20, 0, 1024).store;
-    assert_eq!(budget.write_buffer, BUFFER);
-    RocksEngine::open(disk.folder.path(), budget, read_only, DiskMetrics::new(&Registry::new())).unwrap()
-}
 
 /// Adds tables that call for a growth of two, outside the shards that the tests check.
 fn add_36_mib(rocks: &RocksEngine) {
@@ -30,7 +24,7 @@ fn growth_in_options(disk: &TestDisk) -> [usize; 2] {
 #[test]
 fn buffers_grow_at_the_item_caches_expense_stay_so_through_a_restart_and_shrink_when_the_disk_fills() {
     let mut disk = TestDisk::new();
-    let rocks = open_model(&disk, false);
+    let rocks = disk.open_model(SCALE, false);
     rocks.view().instance.fit_buffers(&rocks.memory, ROOMY);
     assert_eq!((growth_in_options(&disk), rocks.borrowed_memory()), ([1, 1], 0));
 
@@ -40,20 +34,20 @@ fn buffers_grow_at_the_item_caches_expense_stay_so_through_a_restart_and_shrink_
     (1..30).for_each(|version| disk.write_all(&rocks, version));
     drop(rocks);
 
-    let rocks = open_model(&disk, false);
+    let rocks = disk.open_model(SCALE, false);
     assert_eq!(growth_in_options(&disk), [2, 2]);
     disk.assert_intact(&rocks);
     rocks.view().instance.fit_buffers(&rocks.memory, 255 * BUFFER as u64);
     assert_eq!((growth_in_options(&disk), rocks.borrowed_memory()), ([1, 1], 0));
     disk.write_all(&rocks, 30);
     drop(rocks);
-    disk.assert_intact(&open_model(&disk, true));
+    disk.assert_intact(&disk.open_model(SCALE, true));
 }
 
 #[test]
 fn a_repair_keeps_the_growth() {
     let mut disk = TestDisk::new();
-    let rocks = open_model(&disk, false);
+    let rocks = disk.open_model(SCALE, false);
     add_36_mib(&rocks);
     rocks.view().instance.fit_buffers(&rocks.memory, ROOMY);
     disk.ingest(&rocks, 0, 0..ROWS, 1);

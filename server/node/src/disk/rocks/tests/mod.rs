@@ -98,6 +98,12 @@ impl TestDisk {
         self.try_open(false).unwrap()
     }
 
+    /// Opens a scale model of a store that has 24 GiB of memory.
+    fn open_model(&self, scale: usize, read_only: bool) -> Arc<RocksEngine> {
+        let budget = crate::memory::LeaderBudget::of_model((24 << 30) / scale, 0, scale).store;
+        RocksEngine::open(self.folder.path(), budget, read_only, DiskMetrics::new(&Registry::new())).unwrap()
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

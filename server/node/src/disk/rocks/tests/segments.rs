@@ -1,7 +1,6 @@
-//! The feed's tables, which are written once and deleted whole. The store is a scale model, to keep it small.
+//! The feed's tables, which are merged once and deleted whole. The store is a scale model, to keep it small.
 
 use super::*;
-use crate::memory::LeaderBudget;
 
 /// Appends this round's rows to each shard's feed, flushes them, and waits for the compactions.
 fn append_round(disk: &mut TestDisk, rocks: &RocksEngine, round: u32) {
@@ -27,9 +26,7 @@ fn merged_tables(rocks: &RocksEngine) -> BTreeMap<String, usize> {
 #[test]
 fn a_feeds_rows_are_merged_about_once_however_long_it_grows_and_a_trim_frees_their_space() {
     let mut disk = TestDisk::new();
-    let budget = LeaderBudget::of_model(192 << 20, 0, 128).store;
-    let rocks =
-        RocksEngine::open(disk.folder.path(), budget, false, DiskMetrics::new(&Registry::new())).unwrap();
+    let rocks = disk.open_model(128, false);
     (0..64).for_each(|round| append_round(&mut disk, &rocks, round));
     end_a_snapshot(&rocks);
 
@@ -54,31 +51,17 @@ fn a_feeds_rows_are_merged_about_once_however_long_it_grows_and_a_trim_frees_the
 }
 
 #[test]
-#[ignore]
-fn trial_of_many_shards() {
-    let var = |name| std::env::var(name).unwrap().parse::<u32>().unwrap();
-    let (shards, mib) = (var("SHARDS"), var("MIB"));
+fn thousands_of_quiet_feeds_share_tables_of_the_usual_size() {
     let disk = TestDisk::new();
-    let budget = LeaderBudget::of_model(768 << 20, 0, 32).store;
-    let rocks =
-        RocksEngine::open(disk.folder.path(), budget, false, DiskMetrics::new(&Registry::new())).unwrap();
-    let mut row = 0;
-    for round in 1..=mib {
-        let values = (0..1024).map(|_| {
-            row += 1;
-            let key = key(rand::random_range(0..shards) as u16, row);
-            ((Space::Feed, key), Some(Bytes::from(rand::random::<[u8; 950]>().to_vec())))
-        });
+    let rocks = disk.open_model(32, false);
+    for row in 0..12 {
+        let row_of = |shard| (0..10).flat_map(move |part| value(Space::Feed, &key(shard, row), part));
+        let values = (0..4096).map(|shard| ((Space::Feed, key(shard, row)), Some(row_of(shard).collect())));
         rocks.write(Batch { values: values.collect(), cleared: Vec::new() }.into()).unwrap();
+        rocks.flush();
         end_a_snapshot(&rocks);
-        if round % (mib / 3) == 0 {
-            let io = fs::read_to_string("/proc/self/io").unwrap();
-            let written: f64 = io.lines().nth(1).unwrap()[7..].parse().unwrap();
-            let tables = merged_tables(&rocks).len();
-            println!(
-                "{round} MiB: written {:.1} times, in {tables} tables",
-                written / f64::from(round) / 1e6
-            );
-        }
     }
+    let tables = merged_tables(&rocks);
+    let mean = tables.values().sum::<usize>() / tables.len();
+    assert!(mean > 128 << 10, "{} tables have {mean} bytes each", tables.len());
 }

@@ -332,3 +332,18 @@ fn only_the_first_page_of_a_feeds_newest_changes_reads_its_tables() {
     }
     assert_eq!(count_newest().unwrap(), SHARDS);
 }
+
+#[test]
+fn rows_that_shrink_are_compressed_again_after_a_run_of_rows_that_do_not() {
+    let mut disk = TestDisk::new();
+    let rocks = disk.open();
+    let row = |row| {
+        let key = key(0, row);
+        let data = if row < 2000 { value(Space::Graph, &key, 1) } else { vec![7; 1000].into() };
+        ((Space::Graph, key), Some(data))
+    };
+    disk.write(&rocks, Batch { values: (0..12_000).map(row).collect(), cleared: Vec::new() });
+    rocks.flush();
+    assert!(rocks.view().instance.table_bytes(Space::Graph) < 2 << 20);
+    disk.assert_intact(&rocks);
+}

@@ -3,7 +3,7 @@
 # killed, and its restart, its cold misses and its highest rate of writes are measured. Every tenth item that was written
 # is read back. It needs root, for a control group. The last line is `N µs and N KB for a write`.
 #
-# The store is a scale model, unless SCALE is 1. journal/deep-stores.md describes it.
+# The store is a scale model, unless SCALE is 1. journal/deep-stores.md compares the two.
 #
 #   STORE_GB     the size of the store that is modelled                            285
 #   MEMORY_MIB   the --memory of its leader                                        24576

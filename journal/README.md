@@ -106,7 +106,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [What limits a bulk load](loading.md): replies in order, Bloom filters at level 0, and a window that filled with writes for the slowest shard.
 - [Write amplification: how often a byte is written to disk](write-volume.md): what saved a sixth, and why saving half needs another design.
 - [Sizing the store](sizing-the-store.md): write buffers that grow with the data, and why tiered compaction lost.
-- [The feed in segments](feed-segments.md): tables that are merged once, and a design for keeping the feed by time.
+- [The feed in segments](feed-segments.md): tables that are merged once, and a retention that follows the disks.
 - [Measuring a deep store](deep-stores.md): a scale model of a large leader, and how far it can be trusted.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
 - [What a write costs each replica](write-cost.md): B-trees in the memtables, a filter of `ONCE` keys, and a target that we missed.

@@ -24,7 +24,7 @@ The server does the dividing, under the hidden flag `--store-scale`. It works ou
 
 ## The model against a real store
 
-One run each of `STORE_GB=8 MEMORY_MIB=384 RATE=24000 THREADS=4 TURNOVER=0.5`, on a quiet machine of 32 cores. The store held 250 buffers of 32 MiB, and the feed was in the first design of segments.
+One run each of `STORE_GB=8 MEMORY_MIB=384 RATE=24000 THREADS=4 TURNOVER=0.5`, on a quiet machine of 32 cores. The store held 250 buffers of 32 MiB, and the feed was in the [first design of segments](feed-segments.md).
 
 | | Real | At 1 to 8 |
 |---|---|---|

@@ -9,7 +9,7 @@ The floor is about 2.4 KB and 20 µs, for a log of rows with a hash index, which
 ## What each change gains
 
 Each row is one run of `SCALE=256 RATE=12000 THREADS=1 make bench-deep`, on four cores of a machine with a load average of 60, without link-time optimization. So compare the bytes, which vary by about 0.4 KB between runs.
-The variables of fa15b60e chose the settings. The store grows during a run, and its lists fill, so the longer runs are a little dearer.
+The variables of TRIAL_1 chose the settings. The store grows during a run, and its lists fill, so the longer runs are a little dearer.
 
 | | KB: compaction | flushes | all | µs: compaction | flushes | Stalls | GB: at first, at last, at most | A cold miss, µs |
 |---|---|---|---|---|---|---|---|---|
@@ -22,9 +22,56 @@ The variables of fa15b60e chose the settings. The store grows during a run, and 
 [The feed's segments](feed-segments.md) have an entry of their own, and [the benchmarks](../docs/benchmarks.md#a-deep-store) have alternating runs of the result.
 
 - **Tiered compaction gained nothing**, once a merge of the whole store was counted. Short runs had promised 1.3 to 2.4 KB, because they ended before that merge. It also took twice the space, and it cannot compact one range, as erasure, purges and a nearly full disk all do.
-- **Skipping compression is not kept.** RocksDB's own wrapper stops when over half of the recent blocks do not shrink. On random payloads, which is its best case, it saved 4 µs, and that is within the noise. It has not been timed on data that compresses, where it could cost space.
 - **We had expected larger buffers to absorb far more overwrites.** The flushes fell only by a tenth. The gain comes from level 0, whose 24 tables are now as large as the level above the last, so that one level goes.
 - **Most of the flushes' gain in µs is the model's**, whose smallest buffers have 128 KiB.
+
+## A second round
+
+The variables of TRIAL_2 chose these, on top of growing buffers and segments. Each is one run as above, two at a time. The graph's bytes come from the MANIFEST, and swing by 400 with the phase at which a run ends.
+
+| | The graph's bytes for a write: flushed | compacted | µs of compaction and flushes | Verdict |
+|---|---|---|---|---|
+| A ratio of 10 between levels | 1,090 | 3,080, with a new level still filling | 46 | Kept |
+| A ratio of 30 | 1,070 | 3,760 | 53 | No gain |
+| **That, without compression that fails** | 1,050 | 3,900 | **40** | **Kept** |
+| That ratio, and 48 tables at level 0 | 1,210 | 3,230 | 45 | Twice the filters for each miss, and 100 GB more at the peak |
+| That ratio, and buffers of 2 GiB | 1,100 | 2,750 | | It saves 1 KB, but doubles a restart that takes up to 23 s, and takes 100 GB more |
+| A ratio of 10, and heads of 16 links | 900 | 3,230 | 49 | It saves 0.4 KB of log and flushes. A miss for over 16 links would need a scan, and misses far outnumber writes. |
+
+- **Skipping compression is kept.** RocksDB's own wrapper stops while over half of the recent blocks do not shrink, and goes on trying one in ten. The third row also has the segments' fix, which is about 2 µs of its gain.
+  We feared for data that shrinks only a little, so we cut the payloads from English prose. The last level then had 769 MB against 765, the flushes 792 bytes against 788, and the CPU was no higher. On that data a write took 6.2 and 6.7 KB in all.
+- Writing the tables with direct I/O changed nothing: 42.9 µs of compaction against 43.4.
+
+## The failed writes
+
+The first floods with growing buffers failed 900 to 1,600 writes each, and the earlier build's none. We suspected that the compactions delayed the syncs. They did not: **one shard was two seconds behind, and the others were current.**
+
+Without the stalls, the limit had moved to the prefetch. It serves the shards in turn, so the 24,576 writes that the flood keeps in flight all gathered at the busiest shard, and waited there past their deadline.
+And that limit was far too low. Each object counted as if it had a megabyte, so each of 16 workers could have only eight at the disk.
+Now [a read stops at a number of bytes](../core/state/src/prefetch/queue.rs), and only the objects that it has left count in full.
+
+The next limit was the disk's reads. These floods ran for 20 s each on 32 cores, at 1 to 128:
+
+| | Writes a second | Stalls | Failed |
+|---|---|---|---|
+| 16 shards | 45,000 | 76 | 0 |
+| 64 shards | 44,400 | 58 | 83 |
+| That, with `enable_pipelined_write` | 43,900 | 69 | 1,061 |
+| That, with `unordered_write` | 45,000 | 222 | 3,143 |
+| Pipelined, with direct writes | 46,900 | 85 | 78 |
+| Pipelined, on a real store of 2 to 6 GB in the page cache, with buffers of 1 GB | 154,000, and about 190,000 for the first 11 s | 0 | 0 |
+
+A batch of 20 lookups took 8 ms, and no thread was over 57% busy. **So we did not take `unordered_write`, nor build several databases**: both relieve RocksDB's write group, which was not the limit. The last row shows about where it would be.
+
+The stalls in that table were our own doing. We had cut the compactions' readahead to 64 KiB, and behind the prefetch's queue such reads could not keep up. RocksDB then slowed writes to 16 MB a second, at which the flood's backlog takes three seconds.
+The readahead is now 512 KiB or more, and the slowed rate grows with the buffers.
+
+## The memory
+
+The model peaked at 300 to 350 MiB with a setting of 192. Each of eight threads reads 512 KiB ahead in each of 24 or more tables, and the model cannot scale that, so it is 96 MiB or more in a setting of any size.
+At 1 to 256 and with four threads, a readahead of 128 KiB took the peak from 264 to 315 MiB down to 218 and 230.
+
+A real store had a smaller form of the fault: its readahead of 2 MiB could take 1 GiB, where the budget left 450 MiB. It is now divided among the threads, and takes 256 MiB at most.
 
 ## The rule
 
@@ -51,9 +98,10 @@ The logs' cap, the levels, the limits on compaction's backlog, the slices of a f
 
 ## What it costs, and what is left
 
-- **A restart replays up to 2 GiB of log**, and not 256 MiB. A model cannot time that. No real one has been timed.
+- **A restart replays up to 2 GiB of log**, and not 256 MiB. On real stores that took 4.9 s for 0.9 GB on an idle machine, and 23 s for 2.0 GB on four busy cores.
 - A compaction of one range first merges level 0 into the next level, which is up to eight times the work. So tombstones that slow a scan, and a removed replica's rows, go later. An online repair flushes a larger buffer while writes wait.
-- If another program takes over 100 GiB at a stroke, the leader needs room for its larger logs before it can write again.
-- **One database or several was not measured, and neither was `unordered_write`.** Both raise the rate of a leader that is bound by RocksDB's write group, and ours seemed to be bound by its disk. The reason for several was to make tiering's merges fit, which no longer counts.
-  By reading, `unordered_write` publishes a sequence number before its rows are in the memtable. That is safe only while each shard has one writer, and each snapshot is laid over that writer's waiting batches. It needs a test that pauses an insertion.
-- Of the 8 to 9 KB that remain, 4.2 are the log and the flush, and over half of the log is lists' heads. Shorter heads would save at every stage.
+- If another program takes over 100 GiB at a stroke, the leader needs room for its larger logs before it can write again. It waits for that room, since each vain attempt to open the store would stop its reads.
+- **The target is missed.** The log takes 2.2 KB, the graph's flush 1.1, the graph's compactions 3 to 4, and the feed's tables 0.8. Two thirds of the graph's bytes are lists' heads, which are written whole for each link.
+  Logging and flushing only the change would bring a write to about 4 KB, by our estimate. But a get would then merge several levels, and [a damaged block would lose more](one-log.md).
+  The `ONCE` rows are about 45 bytes of a flush, so a space of their own could save 0.2 KB at most.
+- The profile is flat. Besides LZ4, only `memmove` had over 3%, and the kernel had a third, much of it for waking threads in a virtual machine.

@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use crate::harness::{
     Client, DevCluster, RecordedWrites, TestEnv, break_disk, eventually, incompressible, lose_unsynced,
-    quarantine_folders, record_syncs, repair_disk, scrape, wait_for,
+    quarantine_folders, record_syncs, repair_disk, wait_for,
 };
 
 /// Writes until five refusals have named the disk as their reason. No write may be acknowledged meanwhile.
@@ -247,13 +247,17 @@ fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_
 }
 
 /// Fills a standalone server's disk, by writes or with another file. Then takes a backup, and deletes most of the data.
-fn a_backup_and_deletes_work_on_a_full_disk(is_filled_by_another_file: bool) {
+/// Returns the server's log.
+fn a_backup_and_deletes_work_on_a_full_disk(
+    size: &str,
+    flags: &str,
+    is_filled_by_another_file: bool,
+) -> String {
     let env = TestEnv::new();
     let volume = Volume(env.path("volume"));
     fs::create_dir(&volume.0).unwrap();
-    volume.mount("size=64m");
-    let feed = if is_filled_by_another_file { "--feed-size 0" } else { "" };
-    let _server = env.spawn(&format!("serve --data volume/data --port {} {feed}", env.port)).await_ready();
+    volume.mount(size);
+    let server = env.spawn(&format!("serve --data volume/data --port {} {flags}", env.port)).await_ready();
     let mut db = Client::connect(&env.address());
     let put = |id: u64| format!("OBJ.PUT {id} item {}", incompressible((0..4096).map(|n| id * 4096 + n)));
     let mut last_id = 0;
@@ -285,52 +289,25 @@ fn a_backup_and_deletes_work_on_a_full_disk(is_filled_by_another_file: bool) {
     }
     (2..last_id / 5).for_each(|id| _ = db.write_with_retries(&put(id)));
     assert!(put(1).ends_with(&db.data(1).unwrap()));
+    server.output()
 }
 
 #[test]
 fn deletes_make_room_on_a_disk_that_writes_have_filled() {
-    a_backup_and_deletes_work_on_a_full_disk(false);
+    a_backup_and_deletes_work_on_a_full_disk("size=64m", "", false);
 }
 
 #[test]
 fn deletes_make_room_on_a_disk_that_another_program_has_filled() {
-    a_backup_and_deletes_work_on_a_full_disk(true);
+    a_backup_and_deletes_work_on_a_full_disk("size=64m", "--feed-size 0", true);
 }
 
-/// The store is a scale model, whose buffers grow from 32 MiB of tables and shrink at 32 MiB of free space.
+/// The store is a scale model, whose buffers grow from 32 MiB of tables. Unlike a real one, it is nearly full before they shrink.
 #[test]
-fn a_store_whose_buffers_have_grown_takes_deletes_and_heals_when_another_program_fills_its_disk() {
-    let env = TestEnv::new();
-    let volume = Volume(env.path("volume"));
-    fs::create_dir(&volume.0).unwrap();
-    volume.mount("size=256m");
-    let model = format!("serve --data volume/data --port {} --memory 32MiB --store-scale 1024", env.port);
-    let mut server = env.spawn(&model).await_ready();
-    let mut db = Client::connect(&env.address());
-    let put = |id: u64| format!("OBJ.PUT {id} item {}", incompressible((0..4096).map(|n| id * 4096 + n)));
-    let http = db.http_addresses("leader").remove(0);
-    let mut last_id = 0;
-    while !server.output().contains("resized the write buffers growth=2") {
-        if scrape(&http, "liana_store_bytes") - scrape(&http, "liana_feed_table_bytes") < 36 << 20 {
-            last_id += 1;
-            db.write_with_retries(&put(last_id));
-        }
-    }
-
-    assert!(fs::write(volume.0.join("filler"), vec![1; 256 << 20]).is_err());
-    eventually("the buffers shrink", || {
-        volume.fill_again();
-        server.output().contains("resized the write buffers growth=1")
-    });
-    (2..=last_id / 2).for_each(|id| _ = db.write_with_retries(&format!("OBJ.DEL {id}")));
-    fs::remove_file(volume.0.join("filler")).unwrap();
-    db.write_with_retries(&put(0));
-
-    server.stop(Signal::KILL);
-    let _server = env.spawn(&model).await_ready();
-    let mut db = Client::connect(&env.address());
-    assert!((last_id / 2 + 1..=last_id).chain([0, 1]).all(|id| put(id).ends_with(&db.data(id).unwrap())));
-    assert!((2..=last_id / 2).all(|id| db.data(id).is_none()));
+fn deletes_make_room_on_a_disk_that_writes_have_filled_under_grown_buffers() {
+    let log =
+        a_backup_and_deletes_work_on_a_full_disk("size=256m", "--memory 32MiB --store-scale 1024", false);
+    assert!(log.contains("resized the write buffers growth=2"), "{log}");
 }
 
 #[test]

@@ -125,6 +125,24 @@ fn a_consumer_that_falls_behind_the_retention_is_told_so_and_can_start_at_the_ol
     });
 }
 
+/// The disk must have 1 GiB free.
+#[test]
+fn a_feed_grows_beyond_256_mib_on_a_disk_with_room_and_a_restart_trims_none_of_it() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let (stream, data) = (stream_of(&mut db, 7), "x".repeat(1_000_000));
+    (0..290).for_each(|_| _ = db.write_with_retries(&format!("OBJ.PUT 7 user {data}")));
+    server.stop(Signal::KILL);
+
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.write_with_retries("OBJ.PUT 7 user small");
+    assert_eq!(entries_of_stream(&db.call(&format!("XREAD COUNT 1 STREAMS {stream} 0"))).len(), 1);
+    let http = db.http_addresses("leader").remove(0);
+    eventually("the metric shows the share", || scrape(&http, "liana_feed_allowance_bytes") > 300 << 20);
+}
+
 #[test]
 fn a_command_of_redis_that_liana_lacks_is_answered_with_an_alternative() {
     let env = TestEnv::new();

@@ -56,6 +56,8 @@ fn an_overdue_object_is_absent_while_its_shard_waits_for_a_read_of_its_deadlines
 fn sample_is_absent_while_its_shard_waits(sample: usize) -> Checked {
     let mut setup = Setup::standard(1, Survive::Nothing);
     setup.spec.shards = 24;
+    // With memory to spare, a prefetch would read these small objects by the thousand, and they would be deleted.
+    setup.leader.store.prefetch_bytes = 0;
     let (shards, slow) = (setup.spec.shards, Latencies { read: SECOND, ..setup.latencies });
     let mut cluster = Cluster::ready(setup)?;
     let moment = cluster.world.now() + 30 * SECOND;

@@ -4,7 +4,7 @@
 //! `READ`, and so keeps every promise of `READ`. The interpreter only says what to read next, and builds the reply:
 //!
 //! ```text
-//! let plan = Plan::parse(words, parser)?;
+//! plan.parse_from(words, parser)?;
 //! run.start(&plan);
 //! loop {
 //!     for each of run.reads():  run.answer_from_state(..)  or  run.answer_from_reply(..)
@@ -26,7 +26,6 @@ mod tests;
 use liana_model::Key;
 use liana_model::query::Query;
 use liana_protocol::resp::ReadRequest;
-use smallvec::SmallVec;
 
 pub use links::links_in_reply;
 pub use run::Run;
@@ -40,10 +39,10 @@ pub const MAX_IDS: usize = 1000;
 /// The most items that a plan may read. A step counts once for each object or list that it reads.
 pub const MAX_ITEMS: usize = 20_000;
 
-/// A parsed `PLAN` command.
+/// A parsed `PLAN` command. One value can be reused for command after command.
 #[derive(Debug, Default)]
 pub struct Plan {
-    steps: SmallVec<[Step; 10]>,
+    steps: Vec<Step>,
     /// Whether the reply ends with the versions of the lists that its steps do not show.
     shows_versions: bool,
     /// The options, which apply to every round. This has no items.
@@ -98,6 +97,11 @@ impl Plan {
     /// How many steps the plan has.
     pub fn steps(&self) -> usize {
         self.steps.len()
+    }
+
+    /// The memory that the steps take.
+    pub fn bytes(&self) -> usize {
+        self.steps.capacity() * size_of::<Step>()
     }
 
     /// The first step's id, by which cluster clients route the command.

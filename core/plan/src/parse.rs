@@ -16,17 +16,22 @@ type Parsed<T> = Result<T, ParseError>;
 
 impl Plan {
     /// Parses the words that follow the command's name.
-    pub fn parse<'w>(mut words: &[&'w [u8]], parser: &mut ReadParser<'_, 'w>) -> Parsed<Plan> {
-        let mut steps = SmallVec::<[Step; 10]>::new();
-        while let Some(step) = take_step(&mut words, &mut steps, parser)? {
-            require(steps.len() < MAX_STEPS, || format!("a plan has at most {MAX_STEPS} steps"))?;
-            steps.push(step);
+    pub fn parse<'w>(words: &[&'w [u8]], parser: &mut ReadParser<'_, 'w>) -> Parsed<Plan> {
+        let mut plan = Plan::default();
+        plan.parse_from(words, parser).map(|()| plan)
+    }
+
+    /// The same, into this plan's memory. After an error the plan must not be run.
+    pub fn parse_from<'w>(&mut self, mut words: &[&'w [u8]], parser: &mut ReadParser<'_, 'w>) -> Parsed<()> {
+        self.steps.clear();
+        while let Some(step) = take_step(&mut words, &mut self.steps, parser)? {
+            require(self.steps.len() < MAX_STEPS, || format!("a plan has at most {MAX_STEPS} steps"))?;
+            self.steps.push(step);
         }
-        let shows_versions = begins_with(words, b"VERSIONS");
-        let words = &words[usize::from(shows_versions)..];
-        let options = parser.options(words)?;
-        require(!steps.is_empty(), || "a plan has at least one step".into())?;
-        Ok(Plan { steps, shows_versions, options, option_words: words.len() })
+        self.shows_versions = begins_with(words, b"VERSIONS");
+        let words = &words[usize::from(self.shows_versions)..];
+        (self.options, self.option_words) = (parser.options(words)?, words.len());
+        require(!self.steps.is_empty(), || "a plan has at least one step".into())
     }
 }
 

@@ -14,6 +14,9 @@ use crate::{Form, MAX_IDS, MAX_ITEMS, Plan, Ref, Step, links_in_reply};
 /// Up to this many ids, a search finds a repeated one faster than a table does.
 const FEW_IDS: usize = 32;
 
+/// About what a reply adds to each answer and to each step.
+const FRAMING: usize = 32;
+
 /// The state of a plan that is being carried out. Each method must be given the plan with which it was started.
 #[derive(Debug, Default)]
 pub struct Run {
@@ -201,7 +204,7 @@ impl Run {
     pub fn write_reply(&self, plan: &Plan, out: &mut Vec<u8>, protocol: Protocol) {
         assert!(self.reads.is_empty(), "only a plan that has ended has a reply");
         let text = |range: &Range<usize>| &self.text[range.clone()];
-        out.reserve(self.text.len());
+        out.reserve(self.answer_bytes() + FRAMING * (self.answers.len() + plan.steps.len()));
         Reply::new(out, protocol).array(plan.steps.len() + usize::from(plan.shows_versions));
         for (step, outcome) in plan.steps.iter().zip(&self.outcomes) {
             let answers = &self.answers[outcome.answers.clone()];

@@ -83,7 +83,7 @@ impl Session {
         let is_allowed = self.access.ok_or_else(no_auth).and_then(|access| access.allows(request.access()));
         is_allowed.map_err(ParseError::Invalid)?;
         if matches!(request, Request::Plan) {
-            plans::parse(words, view)?;
+            plans::parse(words, view, &mut Default::default())?;
         }
         Ok(request)
     }

@@ -34,8 +34,8 @@ use crate::monitoring::Trace;
 use crate::shared::NodeView;
 
 /// `words` are those of the whole command.
-pub(super) fn parse(words: &[&[u8]], view: &NodeView) -> Result<Plan, ParseError> {
-    Plan::parse(&words[1..], &mut ReadParser::new(view.catalog(), view.topology(), view.token_keys()))
+pub(super) fn parse(words: &[&[u8]], view: &NodeView, plan: &mut Plan) -> Result<(), ParseError> {
+    plan.parse_from(&words[1..], &mut ReadParser::new(view.catalog(), view.topology(), view.token_keys()))
 }
 
 impl Session {
@@ -47,42 +47,56 @@ impl Session {
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> Result<(), ParseError> {
-        let plan = parse(command.words, view)?;
+        let mut running = thread.spare_plans.take();
+        let outcome = parse(command.words, view, &mut running.plan);
+        if outcome.is_ok() && self.take_first_turn(&mut running, command, view, thread) {
+            self.suspend_plan(running, thread);
+        } else {
+            thread.spare_plans.give(running);
+        }
+        outcome
+    }
+
+    /// Returns whether the plan has become pending. Otherwise it has been answered.
+    #[inline]
+    fn take_first_turn(
+        &mut self,
+        running: &mut RunningPlan,
+        command: RawCommand,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
         self.account.note_taken(1, CommandId::PLAN);
         self.output.begin();
-        let (priority, steps) = (plan.options.priority, plan.steps());
+        let (priority, steps) = (running.plan.options.priority, running.plan.steps());
         if thread.overload.refuses_hit(priority, &self.load, thread.now) {
             thread.activity.shed.saturated += steps as u64;
             self.shed_plan(steps, thread);
-            return Ok(());
+            return false;
         }
-        let is_blocked = self.blocks(&plan);
-        let mut running = thread.spare_plans.take();
-        running.start(plan, self, thread.now);
-        let hits = self.take_turn(&mut running, is_blocked, view, thread);
+        running.start(self, thread.now);
+        running.is_blocked = self.blocks(&running.plan);
+        let hits = self.take_turn(running, view, thread);
         if !running.deferred.is_empty() && thread.overload.refuses_miss(priority, &self.load, thread.now) {
             thread.activity.shed.misses += steps as u64;
             self.shed_plan(steps, thread);
-            thread.spare_plans.give(running);
-            return Ok(());
+            return false;
         }
         thread.hit_counts.hits += hits;
         let text = &command.input[command.start..command.end];
-        if running.has_ended() {
-            running.run.write_reply(&running.plan, self.output.buffer(), self.protocol);
-            match running.run.has_errors() {
-                true => thread.commands.count(CommandId::PLAN, true, None),
-                false => thread.commands.count_immediate_read(CommandId::PLAN),
-            }
-            self.log_hit_if_slow(text, thread);
-            thread.spare_plans.give(running);
-        } else {
+        if !running.has_ended() {
             let reserved = self.output.reserve();
             debug_assert_eq!(reserved, running.place);
             self.await_replies(CommandId::PLAN, text, 0, Summary::default(), thread.stall);
-            self.suspend_plan(running, is_blocked, thread);
+            return true;
         }
-        Ok(())
+        running.run.write_reply(&running.plan, self.output.buffer(), self.protocol);
+        match running.run.has_errors() {
+            true => thread.commands.count(CommandId::PLAN, true, None),
+            false => thread.commands.count_immediate_read(CommandId::PLAN),
+        }
+        self.log_hit_if_slow(text, thread);
+        false
     }
 
     /// Whether the plan must wait for the connection's earlier writes.
@@ -98,7 +112,8 @@ impl Session {
         thread.commands.count(CommandId::PLAN, true, None);
     }
 
-    fn suspend_plan(&mut self, mut running: Box<RunningPlan>, is_blocked: bool, thread: &mut ThreadState) {
+    fn suspend_plan(&mut self, mut running: Box<RunningPlan>, thread: &mut ThreadState) {
+        let is_blocked = std::mem::take(&mut running.is_blocked);
         self.plans.reads += running.deferred.iter().map(|read| read.parts.len()).sum::<usize>();
         self.pass_on(&mut running.deferred, is_blocked, &mut thread.jobs, thread.now);
         self.plans.insert(running);
@@ -127,11 +142,11 @@ impl Session {
             && let Some(place) = self.next_plan(thread)
         {
             let mut running = self.plans.remove(place);
-            thread.hit_counts.hits += self.take_turn(&mut running, false, view, thread);
+            thread.hit_counts.hits += self.take_turn(&mut running, view, thread);
             if running.has_ended() {
                 self.finish_plan(running, thread);
             } else {
-                self.suspend_plan(running, false, thread);
+                self.suspend_plan(running, thread);
             }
             if thread.time_slice.is_over() {
                 break;
@@ -140,11 +155,10 @@ impl Session {
     }
 
     fn finish_plan(&mut self, running: Box<RunningPlan>, thread: &mut ThreadState) {
-        let mut reply = Vec::new();
-        running.run.write_reply(&running.plan, &mut reply, running.protocol);
-        self.note_reply_size(reply.len());
-        self.account_for_reply(running.place, running.run.has_errors(), &running.trace, thread);
-        self.output.fill(running.place, reply.into());
+        let RunningPlan { plan, run, place, .. } = &*running;
+        self.note_reply_size(run.answer_bytes());
+        self.account_for_reply(*place, run.has_errors(), &running.trace, thread);
+        self.output.fill_with(*place, |out| run.write_reply(plan, out, running.protocol));
         thread.spare_plans.give(running);
     }
 

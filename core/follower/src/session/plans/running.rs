@@ -22,6 +22,8 @@ pub struct RunningPlan {
     /// The indexes of the round's reads, [by item](Run::order_by_item), and how many of them have been looked for.
     pub order: Vec<u16>,
     pub looked_for: usize,
+    /// The first turn must wait for the connection's writes, so nothing is a hit. That turn has all of the first round.
+    pub is_blocked: bool,
     /// The present turn's misses.
     pub deferred: Vec<Box<ReadJob>>,
     /// The fold of the plan's options and of its answers in all rounds.
@@ -40,8 +42,7 @@ pub struct RunningPlan {
 impl RunningPlan {
     /// Begins the plan that is the session's present command.
     #[inline]
-    pub fn start(&mut self, plan: Plan, session: &Session, now: Now) {
-        self.plan = plan;
+    pub fn start(&mut self, session: &Session, now: Now) {
         self.run.start(&self.plan);
         self.begin_round();
         self.place = session.output.id_of_next_reservation();
@@ -86,6 +87,7 @@ impl RunningPlan {
 
     pub fn bytes(&self) -> usize {
         size_of::<RunningPlan>()
+            + self.plan.bytes()
             + self.run.bytes()
             + self.order.capacity() * size_of::<u16>()
             + self.deferred.capacity() * size_of::<Box<ReadJob>>()

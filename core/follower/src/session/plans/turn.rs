@@ -25,12 +25,10 @@ const ITEM_BYTES: usize = 1024;
 const _: () = assert!(liana_plan::MAX_STEPS * liana_plan::MAX_IDS <= MAX_IDS_ASKED);
 
 impl Session {
-    /// Leaves the misses in [`RunningPlan::deferred`], and returns the number of hits. If the plan `is_blocked` by its
-    /// connection's writes, nothing is a hit. Its first round fits in one batch, so no other round need wait for those.
+    /// Leaves the misses in [`RunningPlan::deferred`], and returns the number of hits.
     pub(super) fn take_turn(
         &mut self,
         running: &mut RunningPlan,
-        is_blocked: bool,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> u64 {
@@ -42,7 +40,7 @@ impl Session {
             }
             view.renew();
             self.bulk_loads.begin_batch(view.shared.bulk_loads.latest());
-            hits += self.look_for_batch(running, is_blocked, view, thread.now);
+            hits += self.look_for_batch(running, view, thread.now);
             running.advance();
             thread.time_slice.look_at_clock();
             if self.plans.must_stop() || thread.time_slice.is_over() {
@@ -52,13 +50,7 @@ impl Session {
         hits
     }
 
-    fn look_for_batch(
-        &mut self,
-        running: &mut RunningPlan,
-        is_blocked: bool,
-        view: &NodeView,
-        now: Now,
-    ) -> u64 {
+    fn look_for_batch(&mut self, running: &mut RunningPlan, view: &NodeView, now: Now) -> u64 {
         let order = std::mem::take(&mut running.order);
         let mut prefetched = PrefetchedItems::new();
         let mut ends = [0; BATCH_ITEMS];
@@ -67,7 +59,11 @@ impl Session {
         for (reads, its_end) in order[end..].chunk_by(|a, b| read(a).0 == read(b).0).zip(&mut ends) {
             let wants_links = |read: &&(Key, Query)| !matches!(read.1, Query::Count);
             let (key, query) = reads.iter().map(read).find(wants_links).unwrap_or(read(&reads[0]));
-            prefetched.push(if is_blocked { None } else { PrefetchedItem::new(*key, query, view, now) });
+            prefetched.push(if running.is_blocked {
+                None
+            } else {
+                PrefetchedItem::new(*key, query, view, now)
+            });
             end += reads.len();
             *its_end = end as u16;
         }

@@ -148,6 +148,17 @@ impl ReplyBuffer {
         self.fill_pending(reply_id, bytes);
     }
 
+    /// The same for the reply to a read, which `write` appends. That of a ticket is then never copied.
+    pub fn fill_with(&mut self, reply_id: ReplyId, write: impl FnOnce(&mut Vec<u8>)) {
+        if let Some((number, _)) = self.tickets.answer(reply_id) {
+            Reply::new(&mut self.open, Protocol::Resp3).push_ticket_reply(number, &[]);
+            return write(&mut self.open);
+        }
+        let mut reply = Vec::new();
+        write(&mut reply);
+        self.fill_pending(reply_id, reply.into());
+    }
+
     #[inline]
     fn add_pending(&mut self, written: usize) -> ReplyId {
         self.pending.push_back(PendingReply { at: self.end(), command: self.command, written, bytes: None });

@@ -129,6 +129,26 @@ fn a_reply_is_not_held_for_a_miss_that_is_slow() {
 }
 
 #[test]
+fn a_plan_on_the_beat_is_answered_although_each_of_its_rounds_misses() {
+    let env = TestEnv::new();
+    let dev = start(&env, 2);
+    let mut db = dev.client("a");
+    let mut crowd = Crowd::new(&dev, "CLIENT SLACK 4000\r\n");
+    db.call::<()>("LINK.DEFINE next");
+    let path = |id| [(id + 1000, id + 2000), (id + 2000, id + 3000), (id + 3000, id)];
+    db.write_all((0..CROWD).flat_map(path).map(|(from, to)| format!("LINK.ADD {from} next {to}")));
+    crowd.read_until_on_beat(CROWD);
+
+    let steps = "QUIET RANGE @1 next 0 1 QUIET RANGE @2 next 0 1 OBJ @3";
+    for (id, connection) in (1000..).zip(&mut crowd.connections) {
+        connection.send(&format!("PLAN QUIET RANGE {id} next 0 1 {steps}\r\n"));
+    }
+    for (id, connection) in crowd.connections.iter_mut().enumerate() {
+        assert_eq!(connection.data(), format!("own-{id}"));
+    }
+}
+
+#[test]
 fn a_connection_on_the_beat_can_send_and_take_more_than_its_socket_holds() {
     let env = TestEnv::new();
     let dev = start(&env, 1);

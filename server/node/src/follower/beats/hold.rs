@@ -9,6 +9,8 @@ pub enum Hold {
     None,
     /// Until no more replies are pending than before the input. An earlier command that waits for long thus holds nothing.
     Until { pending: usize },
+    /// The same, and the next beat does not end it, since only that beat sends the misses.
+    Prolonged { pending: usize },
     /// The replies have waited for a beat, so they must leave before any are held again.
     Expired,
 }
@@ -24,19 +26,26 @@ impl Hold {
         begins
     }
 
-    /// Returns whether replies were held.
-    pub fn expire(&mut self) -> bool {
-        let was_held = *self != Hold::None;
-        if was_held {
-            *self = Hold::Expired;
+    pub fn prolong(&mut self) {
+        if let Hold::Until { pending } = *self {
+            *self = Hold::Prolonged { pending };
         }
-        was_held
+    }
+
+    /// Notes a beat, and returns the hold as it is after that.
+    pub fn expire(&mut self) -> Hold {
+        *self = match *self {
+            Hold::None => Hold::None,
+            Hold::Prolonged { pending } => Hold::Until { pending },
+            Hold::Until { .. } | Hold::Expired => Hold::Expired,
+        };
+        *self
     }
 
     /// Returns whether the replies may be sent, and if so ends the hold.
     #[inline]
     pub fn release(&mut self, pending_now: usize) -> bool {
-        if matches!(*self, Hold::Until { pending } if pending_now > pending) {
+        if matches!(*self, Hold::Until { pending } | Hold::Prolonged { pending } if pending_now > pending) {
             return false;
         }
         *self = Hold::None;
@@ -54,6 +63,20 @@ mod tests {
         assert!(!hold.begin(1, 1) && hold.release(1));
         assert!(hold.begin(1, 3));
         assert_eq!([3, 2, 1].map(|pending| hold.release(pending)), [false, false, true]);
+    }
+
+    #[test]
+    fn a_prolonged_hold_outlasts_one_beat_and_no_more() {
+        let mut hold = Hold::default();
+        hold.begin(0, 1);
+        hold.prolong();
+        let is_sent = |()| {
+            hold.expire();
+            hold.release(1)
+        };
+        assert_eq!([(); 2].map(is_sent), [false, true]);
+        hold.prolong();
+        assert!(hold.release(1), "a ticket has left, so there is nothing to hold");
     }
 
     #[test]

@@ -10,6 +10,7 @@
 //! ```
 //!
 //! A reply with a miss in it is [held](Hold) until the fill or the next beat, which saves the packet for its ticket.
+//! A plan's later rounds send their misses at the next beat, as its client would if it sent one `READ` for each round.
 
 mod hold;
 mod period;
@@ -18,7 +19,7 @@ mod slack;
 use std::io;
 use std::time::{Duration, Instant};
 
-use liana_follower::Micros;
+use liana_follower::{Micros, PartitionJob};
 use liana_model::Now;
 use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
@@ -43,6 +44,8 @@ pub struct Beats {
     next: Instant,
     /// The keys of the clients whose replies have been held since the last beat.
     held: Vec<usize>,
+    /// The misses that wait for the next beat.
+    jobs: Vec<PartitionJob>,
 }
 
 impl Beats {
@@ -54,6 +57,7 @@ impl Beats {
             chooser: PeriodChooser::default(),
             next: Instant::now(),
             held: Vec::new(),
+            jobs: Vec::new(),
         })
     }
 
@@ -63,27 +67,31 @@ impl Beats {
 
     /// When the thread must begin an iteration, if any client depends on that.
     pub fn next(&self) -> Option<Instant> {
-        (self.connections > 0 || !self.held.is_empty()).then_some(self.next)
+        (self.connections > 0 || !self.held.is_empty() || !self.jobs.is_empty()).then_some(self.next)
     }
 
-    /// If a beat is due, makes those clients ready that have had events or whose replies are held.
+    /// If a beat is due, makes those clients ready that have had events or whose replies are held, and adds the misses that have
+    /// waited for it to `jobs`.
     pub fn take_events(
         &mut self,
         clients: &mut Slab<Client>,
         ready: &mut Vec<usize>,
+        jobs: &mut Vec<PartitionJob>,
         main: &Registry,
         now: Now,
     ) {
         if self.next().is_none_or(|next| Instant::now() < next) {
             return;
         }
-        for key in self.held.drain(..) {
-            if let Some(client) = clients.get_mut(key)
-                && client.hold.expire()
-            {
+        jobs.append(&mut self.jobs);
+        self.held.retain(|&key| {
+            let Some(client) = clients.get_mut(key) else { return false };
+            let hold = client.hold.expire();
+            if hold == Hold::Expired {
                 client.mark_ready(key, ready);
             }
-        }
+            matches!(hold, Hold::Until { .. })
+        });
         let mut events = std::mem::replace(&mut self.events, Events::with_capacity(0));
         // A poll that does not sleep fails only if a signal interrupts it. The beat then stays due, as after a full poll.
         if self.poll.poll(&mut events, Some(Duration::ZERO)).is_ok()
@@ -131,6 +139,12 @@ impl Beats {
         if client.is_on_beat && client.hold.begin(pending, client.session.pending_replies()) {
             self.held.push(key);
         }
+    }
+
+    /// Takes the misses of a later round of the plan for which a client on the beat waits.
+    pub fn put_off(&mut self, client: &mut Client, jobs: impl Iterator<Item = PartitionJob>) {
+        self.jobs.extend(jobs);
+        client.hold.prolong();
     }
 
     pub fn forget(&mut self, client: &Client) {

@@ -51,7 +51,7 @@ impl Auditor {
             return;
         };
         // The fill will replace the entry, so it must hold as many links.
-        let depth = if key.is_object() { 0 } else { List::decode(state).held.next_multiple_of(2) };
+        let depth = if key.is_object() { 0 } else { List::decode(state).held };
         context.send(view.topology.shard_of(key.id), &Message::Fetch { key, depth });
         self.awaited = Some(key);
     }

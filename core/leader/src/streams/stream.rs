@@ -256,8 +256,7 @@ impl Stream {
         context: &mut SendContext,
     ) {
         let may_be_hot = self.is_throttled && self.change_counts.get(&key).is_some_and(|&count| count > 1);
-        let Some(subscriber) = self.subscribers.prepare_for_fill(follower, key, depth, &self.buffer, context)
-        else {
+        let Some(subscriber) = self.subscribers.prepare_for_fill(follower, key, &self.buffer, context) else {
             return;
         };
         // A coalesced change replaces the follower's entry. If it held fewer links, the follower would miss again.

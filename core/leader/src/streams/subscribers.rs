@@ -142,16 +142,13 @@ impl Subscribers {
         &mut self,
         follower: NodeId,
         key: Key,
-        depth: u64,
         buffer: &ReplayBuffer,
         context: &mut SendContext,
     ) -> Option<&mut Subscriber> {
         let subscriber = self.subscribers.get_mut(&follower)?;
         subscriber.update_before_fill(follower, buffer, context);
         let slot = slot_of(key.id);
-        static SKIPS: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("LIANA_TRIAL_SIGHT").as_deref() == Ok("skip"));
-        if !(*SKIPS && depth % 2 == 1) && !subscriber.whole_slots.contains(slot) {
+        if !subscriber.whole_slots.contains(slot) {
             let is_first_in_slot = subscriber.subscriptions.insert(key);
             if is_first_in_slot {
                 self.by_slot.entry(slot).or_default().push(follower);

@@ -96,19 +96,12 @@ impl PartitionState {
     #[inline]
     fn on_fill(&mut self, shard: ShardId, fill: Fill, view: &mut PartitionView) {
         let Fill { key, ref state, as_of, .. } = fill;
-        let is_first_sight = fill.depth % 2 == 1;
-        if is_first_sight && *crate::reads::sightings::POLICY == crate::reads::sightings::Policy::Skip {
-            return self.fills.push(fill);
-        }
         // The fill for an audit does not show that any client wants the item.
         if !self.auditor.check(shard, key, state, view, &mut self.context) {
             view.subscribe(shard, key);
             self.context.active_shards.filled(shard);
         }
-        match is_first_sight {
-            true => view.cache.insert_for(liana_cache::Retention::Brief, shard, key, state),
-            false => view.fill(shard, key, state),
-        }
+        view.fill(shard, key, state);
         self.context.fallbacks.kept_items.note_state(key, state, as_of.version);
         self.needs_catalog &= key != Key::CATALOG;
         self.fills.push(fill);

@@ -79,7 +79,10 @@ impl Graph {
                 &self.state(key, usize::MAX),
                 None
             ));
-            run.answer_from_reply(plan, index, &reply);
+            match index % 2 {
+                0 => run.answer_from_reply(plan, index, &reply),
+                _ => run.answer_with(plan, index, |out| out.extend(reply)),
+            }
         }
     }
 }

@@ -156,50 +156,21 @@ impl Run {
     /// so it must be in the client's protocol.
     #[inline]
     pub fn answer_from_reply(&mut self, plan: &Plan, index: usize, reply: &[u8]) {
-        let start = self.text.len();
-        match self.take_reply(plan, index, reply) {
-            (at, Some(state), is_shown) => {
-                self.text.extend_from_slice(if is_shown { reply } else { &[] });
-                self.settle(at, state, start)
-            }
-            (at, None, _) => self.settle_malformed(at),
-        }
-    }
-
-    /// The same for a reply that `write` appends, which is then not copied.
-    #[inline]
-    pub fn answer_with(&mut self, plan: &Plan, index: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        let (start, mut text) = (self.text.len(), std::mem::take(&mut self.text));
-        write(&mut text);
-        let (at, state, is_shown) = self.take_reply(plan, index, &text[start..]);
-        if !is_shown {
-            text.truncate(start);
-        }
-        self.text = text;
-        match state {
-            Some(state) => self.settle(at, state, start),
-            None => self.settle_malformed(at),
-        }
-    }
-
-    /// Returns the read's place in `answers`, its state unless the reply is malformed, and whether the reply must be kept.
-    #[inline]
-    fn take_reply(&mut self, plan: &Plan, index: usize, reply: &[u8]) -> (usize, Option<State>, bool) {
-        let (at, step) = self.awaited(plan, index);
-        if reply.first() == Some(&b'-') {
-            return (at, Some(State::Failed), true);
-        }
-        let is_malformed = (step.ids_needed > 0 || step.hides_lists())
+        let ((at, step), start) = (self.awaited(plan, index), self.text.len());
+        let has_failed = reply.first() == Some(&b'-');
+        if !has_failed
+            && (step.ids_needed > 0 || step.hides_lists())
             && links_in_reply(reply)
                 .and_then(|(version, _, links)| self.take_links(at, step, version, links))
-                .is_err();
-        (at, (!is_malformed).then_some(State::Given), !is_malformed && step.shows_answers())
-    }
-
-    #[cold]
-    fn settle_malformed(&mut self, at: usize) {
-        let start = self.write_error(&Code::Unavailable.because("a follower's answer is malformed")).start;
-        self.settle(at, State::Failed, start);
+                .is_err()
+        {
+            self.write_error(&Code::Unavailable.because("a follower's answer is malformed"));
+            return self.settle(at, State::Failed, start);
+        }
+        if has_failed || step.shows_answers() {
+            self.text.extend_from_slice(reply);
+        }
+        self.settle(at, if has_failed { State::Failed } else { State::Given }, start);
     }
 
     /// Ends a round that has been answered. Returns whether there is another, which then has at least one read.

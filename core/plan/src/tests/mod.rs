@@ -79,10 +79,7 @@ impl Graph {
                 &self.state(key, usize::MAX),
                 None
             ));
-            match index % 2 {
-                0 => run.answer_from_reply(plan, index, &reply),
-                _ => run.answer_with(plan, index, |out| out.extend(reply)),
-            }
+            run.answer_from_reply(plan, index, &reply);
         }
     }
 }

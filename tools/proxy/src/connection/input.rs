@@ -289,7 +289,7 @@ impl Connection {
         if self.block.is_some() {
             let outline = outline.and_then(|mut outline| {
                 if matches!(outline.request, Some(Request::Plan)) {
-                    outline.link_types = plans::parse(&words[1..], &mut Default::default())?;
+                    outline.link_types = plans::parse(&words[1..])?.1;
                 }
                 Ok(outline)
             });

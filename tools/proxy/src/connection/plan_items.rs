@@ -2,9 +2,6 @@
 //!
 //! So followers see only `READ`s, and each id still goes to the follower that caches it.
 
-use std::cell::RefCell;
-use std::ops::{Deref, DerefMut};
-
 use liana_model::list::{Link, LinkPosition};
 use liana_model::query::Query;
 use liana_model::{Id, Key, Map, Version};
@@ -14,50 +11,8 @@ use smallvec::SmallVec;
 
 use super::encoded;
 
-/// A thread keeps this many finished plans for their allocations, if they are small.
-const MAX_SPARES: usize = 256;
-const MAX_SPARE_BYTES: usize = 32 << 10;
-/// The `read` of an item that only checks a type.
-const NO_READ: u16 = u16::MAX;
-
-thread_local! {
-    #[expect(clippy::vec_box, reason = "the box is one of the allocations that are kept")]
-    static SPARES: RefCell<Vec<Box<PlanItems>>> = RefCell::default();
-}
-
-/// A plan whose memory serves a later one, wherever it is dropped.
-pub struct PooledPlan(Option<Box<PlanItems>>);
-
-impl PooledPlan {
-    pub fn take() -> PooledPlan {
-        PooledPlan(Some(SPARES.with_borrow_mut(Vec::pop).unwrap_or_default()))
-    }
-}
-
-impl Drop for PooledPlan {
-    fn drop(&mut self) {
-        let items = self.0.take().filter(|items| items.bytes() <= MAX_SPARE_BYTES);
-        SPARES.with_borrow_mut(|spares| spares.extend(items.filter(|_| spares.len() < MAX_SPARES)));
-    }
-}
-
-impl Deref for PooledPlan {
-    type Target = PlanItems;
-
-    fn deref(&self) -> &PlanItems {
-        self.0.as_ref().expect("only dropping takes it")
-    }
-}
-
-impl DerefMut for PooledPlan {
-    fn deref_mut(&mut self) -> &mut PlanItems {
-        self.0.as_mut().expect("only dropping takes it")
-    }
-}
-
-#[derive(Default)]
 pub struct PlanItems {
-    pub plan: Plan,
+    plan: Plan,
     run: Run,
     protocol: Protocol,
     /// The names of the link types, one after the other, and where each ends. A type's id is its place here, from 1.
@@ -67,33 +22,37 @@ pub struct PlanItems {
     pub checks_types: bool,
     /// The most bytes of items and options in one command. A part can be far longer than its plan.
     pub room: usize,
-    /// Some id of this round has more items than fit in one command, so their versions must be compared.
-    pub is_divided: bool,
     /// The present round's items, in the order of its reads. Any checks of types come last.
-    items: Vec<Item>,
-}
-
-/// One item of a `READ`, which has no item for the links to several ids. So such a read is one item for each.
-#[derive(Clone, Copy)]
-struct Item {
-    key: Key,
-    /// The index of its read in the round, and which of that read's ids it asks for.
-    read: u16,
-    id2: u16,
-    /// It is its read's only item.
-    is_whole: bool,
+    items: Vec<(Key, Query)>,
 }
 
 impl PlanItems {
-    /// Prepares for the plan that has just been parsed.
-    pub fn prepare(&mut self, link_types: &[&[u8]], checks_types: bool, room: usize, protocol: Protocol) {
-        self.type_names.clear();
-        self.type_ends.clear();
+    pub fn new(
+        plan: Plan,
+        link_types: &[&[u8]],
+        checks_types: bool,
+        room: usize,
+        protocol: Protocol,
+    ) -> Box<PlanItems> {
+        let (mut type_names, mut type_ends) = (SmallVec::new(), SmallVec::new());
         for name in link_types {
-            self.type_names.extend_from_slice(name);
-            self.type_ends.push(self.type_names.len() as u16);
+            type_names.extend_from_slice(name);
+            type_ends.push(type_names.len() as u16);
         }
-        (self.checks_types, self.room, self.protocol) = (checks_types, room, protocol);
+        Box::new(PlanItems {
+            plan,
+            run: Run::default(),
+            protocol,
+            type_names,
+            type_ends,
+            checks_types,
+            room,
+            items: Vec::new(),
+        })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
     }
 
     /// Begins the first round, and forgets any answers.
@@ -102,15 +61,18 @@ impl PlanItems {
         self.list_items();
         if self.checks_types {
             let lists = (1..=self.type_ends.len()).map(|kind| Key::list(self.plan.first_id(), kind as _));
-            self.items.extend(lists.map(|key| Item { key, read: NO_READ, id2: 0, is_whole: false }));
+            self.items.extend(lists.map(|key| (key, Query::Count)));
         }
     }
 
+    /// `READ` has no item for the links to several ids, so such a read becomes one item for each.
     fn list_items(&mut self) {
         self.items.clear();
-        for (read, &(key, ref query)) in (0..).zip(self.run.reads()) {
-            let count = if let Query::ByIds(ids) = query { ids.len() as u16 } else { 1 };
-            self.items.extend((0..count).map(|id2| Item { key, read, id2, is_whole: count == 1 }));
+        for (key, query) in self.run.reads() {
+            match query {
+                Query::ByIds(ids) => self.items.extend(ids.iter().map(|&id| (*key, Query::by_ids([id])))),
+                query => self.items.push((*key, query.clone())),
+            }
         }
     }
 
@@ -119,7 +81,7 @@ impl PlanItems {
     }
 
     pub fn id(&self, item: usize) -> Id {
-        self.items[item].key.id
+        self.items[item].0.id
     }
 
     fn type_name(&self, key: Key) -> &[u8] {
@@ -129,8 +91,7 @@ impl PlanItems {
 
     /// Appends an item's words, and returns how many they are.
     pub fn encode(&self, item: usize, out: &mut Vec<u8>) -> usize {
-        let Item { key, read, id2, .. } = &self.items[item];
-        let query = self.run.reads().get(usize::from(*read)).map_or(&Query::Count, |read| &read.1);
+        let (key, query) = &self.items[item];
         let mut words = CommandWriter::without_header(out);
         let (keyword, numbers): (_, &[u64]) = match *query {
             Query::Object => {
@@ -143,63 +104,44 @@ impl PlanItems {
                 ("TIMERANGE", &[position.time, low, limit])
             }
             Query::After { position, limit, .. } => ("PAGE", &[position.time, position.id2, limit]),
+            Query::ByIds(ref id) => ("LINK", id),
             Query::FromEnd { offset, limit } => ("REVRANGE", &[offset, limit]),
             Query::Before { position, limit } => ("REVPAGE", &[position.time, position.id2, limit]),
             Query::Since { time, max } => ("SINCE", &[time, max]),
-            Query::ByIds(ref ids) => ("LINK", std::slice::from_ref(&ids[usize::from(*id2)])),
         };
         words.word(keyword).number(key.id).word(self.type_name(*key));
         numbers.iter().for_each(|&number| _ = words.number(number));
         3 + numbers.len()
     }
 
-    /// Whether [`PlanItems::answer`] may take the item's answer. Any other must be kept until the round ends.
-    #[inline]
-    pub fn takes_at_once(&self, item: usize) -> bool {
-        self.items[item].is_whole && !self.is_divided
-    }
-
-    /// Takes the answer that `write` appends.
-    #[inline]
-    pub fn answer(&mut self, item: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        self.run.answer_with(&self.plan, self.items[item].read.into(), write);
-    }
-
-    /// Ends the round, given the answers that have been kept. Returns whether there is another round.
-    pub fn end_round<'a>(&mut self, kept: impl Fn(usize) -> &'a [u8]) -> bool {
-        if !self.run.is_round_answered() {
-            self.take_kept_answers(kept);
+    /// Ends the round, given each item's answer. `was_divided` says that some id had more items than fit in one `READ`.
+    /// Returns whether there is another round.
+    pub fn take_answers<'a>(&mut self, answer: impl Fn(usize) -> &'a [u8], was_divided: bool) -> bool {
+        let torn = if was_divided { self.torn_ids(&answer) } else { Vec::new() };
+        let mut next = 0;
+        for index in 0..self.run.reads().len() {
+            let (key, query) = &self.run.reads()[index];
+            let items = next..next + if let Query::ByIds(ids) = query { ids.len() } else { 1 };
+            next = items.end;
+            if torn.contains(&key.id) {
+                let reason = "the item changed while the proxy read it in several commands; try again";
+                self.run.answer_from_reply(&self.plan, index, &encoded(&Code::Unavailable.because(reason)));
+            } else if items.len() == 1 {
+                self.run.answer_from_reply(&self.plan, index, answer(items.start));
+            } else {
+                self.run.answer_from_reply(&self.plan, index, &joined(items.map(&answer)));
+            }
         }
         let has_more = self.run.next_round(&self.plan);
         self.list_items();
         has_more
     }
 
-    fn take_kept_answers<'a>(&mut self, answer: impl Fn(usize) -> &'a [u8]) {
-        let torn = if self.is_divided { self.torn_ids(&answer) } else { Vec::new() };
-        let mut next = 0;
-        for of_read in self.items.chunk_by(|a, b| a.read == b.read) {
-            let (Item { key, read, .. }, items) = (of_read[0], next..next + of_read.len());
-            next = items.end;
-            if read == NO_READ || self.takes_at_once(items.start) {
-                continue;
-            }
-            let reason = "the item changed while the proxy read it in several commands; try again";
-            self.run.answer_with(&self.plan, read.into(), |out| match items.len() {
-                _ if torn.contains(&key.id) => out.extend(encoded(&Code::Unavailable.because(reason))),
-                1 => out.extend_from_slice(answer(items.start)),
-                _ => out.extend(joined(items.map(&answer))),
-            });
-        }
-    }
-
     /// The ids of which some object or list was answered in two versions.
     #[cold]
     fn torn_ids<'a>(&self, answer: impl Fn(usize) -> &'a [u8]) -> Vec<Id> {
         let (mut versions, mut torn) = (Map::<(Id, &[u8]), Option<Version>>::default(), Vec::new());
-        for (item, &Item { key, .. }) in
-            self.items.iter().enumerate().filter(|&(item, _)| answer(item)[0] != b'-')
-        {
+        for (item, &(key, _)) in self.items.iter().enumerate().filter(|&(item, _)| answer(item)[0] != b'-') {
             let mut reader = ReplyReader::new(answer(item));
             let version = reader.array().and_then(|_| reader.integer()).ok();
             if *versions.entry((key.id, self.type_name(key))).or_insert(version) != version
@@ -216,10 +158,7 @@ impl PlanItems {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<PlanItems>()
-            + self.plan.bytes()
-            + self.run.bytes()
-            + self.items.capacity() * size_of::<Item>()
+        size_of::<PlanItems>() + self.run.bytes() + self.items.capacity() * size_of::<(Key, Query)>()
     }
 }
 
@@ -254,16 +193,14 @@ mod tests {
     fn reply_with_versions(versions: [Version; 2]) -> String {
         let words =
             Vec::from_iter("QUIET RANGE 1 a 0 9 LINK 2 a @1 COUNT @1:0:1 a".split(' ').map(str::as_bytes));
-        let mut items = PooledPlan::take();
-        let link_types = super::super::plans::parse(&words, &mut items.plan).unwrap();
-        items.prepare(&link_types, false, usize::MAX, Protocol::Resp2);
+        let (plan, link_types) = super::super::plans::parse(&words).unwrap();
+        let mut items = PlanItems::new(plan, &link_types, false, usize::MAX, Protocol::Resp2);
         items.start();
-        items.is_divided = true;
         let list = b"*3\r\n:1\r\n:2\r\n*2\r\n*3\r\n:3\r\n:9\r\n$0\r\n\r\n*3\r\n:4\r\n:8\r\n$0\r\n\r\n";
-        assert!(items.end_round(|_| list));
+        assert!(items.take_answers(|_| list, false));
         let [first, second] = versions.map(|version| format!("*3\r\n:{version}\r\n:0\r\n*0\r\n"));
         let answers = [&first, &second, "*2\r\n:7\r\n:0\r\n"];
-        assert!(!items.end_round(|item| answers[item].as_bytes()));
+        assert!(!items.take_answers(|item| answers[item].as_bytes(), true));
         let mut reply = Vec::new();
         items.write_reply(&mut reply);
         String::from_utf8(reply).unwrap().replace("\r\n", " ")

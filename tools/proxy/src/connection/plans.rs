@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::Connection;
 use super::input::Step;
-use super::plan_items::PooledPlan;
+use super::plan_items::PlanItems;
 use super::queue::DEADLINE;
 use super::read::Read;
 use super::reads::read_of;
@@ -15,11 +15,11 @@ use crate::upstream::Upstream;
 
 type TypeNames<'w> = SmallVec<[&'w [u8]; 4]>;
 
-/// Parses the words that follow the command's name into `plan`. Returns the names of the plan's link types.
-pub(super) fn parse<'w>(words: &[&'w [u8]], plan: &mut Plan) -> Result<TypeNames<'w>, Error> {
+/// Parses the words that follow the command's name. Also returns the names of the plan's link types.
+pub(super) fn parse<'w>(words: &[&'w [u8]]) -> Result<(Plan, TypeNames<'w>), Error> {
     let mut link_types = SmallVec::new();
-    match plan.parse_from(words, &mut ReadParser::for_outline(&mut link_types)) {
-        Ok(()) => Ok(link_types),
+    match Plan::parse(words, &mut ReadParser::for_outline(&mut link_types)) {
+        Ok(plan) => Ok((plan, link_types)),
         Err(ParseError::Invalid(error)) => Err(error),
         Err(ParseError::UndefinedType(_) | ParseError::NoTokenKey) => unreachable!("neither is checked"),
     }
@@ -28,12 +28,16 @@ pub(super) fn parse<'w>(words: &[&'w [u8]], plan: &mut Plan) -> Result<TypeNames
 impl Connection {
     /// `words` follow the command's name.
     pub(super) fn take_plan(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
-        let mut items = PooledPlan::take();
-        match (parse(words, &mut items.plan), self.intake.refusal(true)) {
-            (Ok(link_types), None) => {
-                let (timeout, checks_types) =
-                    (items.plan.options.timeout, !upstream.knows_types(&link_types));
-                items.prepare(&link_types, checks_types, upstream.room_in_command(), self.protocol);
+        match (parse(words), self.intake.refusal(true)) {
+            (Ok((plan, link_types)), None) => {
+                let (timeout, checks_types) = (plan.options.timeout, !upstream.knows_types(&link_types));
+                let items = PlanItems::new(
+                    plan,
+                    &link_types,
+                    checks_types,
+                    upstream.room_in_command(),
+                    self.protocol,
+                );
                 self.take_read(Read::of_plan(items, words), timeout, upstream)
             }
             (Err(error), _) | (Ok(_), Some(error)) => {

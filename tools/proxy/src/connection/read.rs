@@ -13,7 +13,7 @@ use liana_plan::Plan;
 use liana_protocol::resp::{CommandWriter, MAX_ITEMS, Protocol, ReadRequest, Reply};
 use smallvec::{SmallVec, smallvec};
 
-use super::plan_items::PooledPlan;
+use super::plan_items::PlanItems;
 use crate::upstream::Tried;
 
 /// Room for a typical command and its answers, so that a read allocates once.
@@ -56,7 +56,7 @@ pub struct Read {
     pub restarts: u8,
     /// How often the parts have been replaced. Answers to earlier ones are ignored.
     pub round: u8,
-    plan: Option<PooledPlan>,
+    plan: Option<Box<PlanItems>>,
     /// The client's own `LOAD` option or `CLIENT LOAD`, which takes the place of the proxy's.
     pub own_load: Option<u64>,
 }
@@ -134,8 +134,8 @@ impl Read {
     }
 
     /// `words` are those from which the plan was parsed.
-    pub fn of_plan(mut items: PooledPlan, words: &[&[u8]]) -> Read {
-        let Plan { options, option_words, .. } = &items.plan;
+    pub fn of_plan(mut items: Box<PlanItems>, words: &[&[u8]]) -> Read {
+        let Plan { options, option_words, .. } = items.plan();
         let words = without_timeout(&words[words.len() - option_words..], options);
         let mut read =
             Read::without_parts(options.freshness.split_at_up_to(&words), options, items.checks_types);
@@ -222,9 +222,8 @@ impl Read {
         (self.unanswered_parts, self.sent_parts) = (self.parts.len(), 0);
     }
 
-    fn take_items(&mut self, mut items: PooledPlan) {
+    fn take_items(&mut self, items: Box<PlanItems>) {
         self.set_parts(items.len(), items.room, |at| items.id(at), |at, text| items.encode(at, text));
-        items.is_divided = self.parts.windows(2).any(|pair| pair[0].id == pair[1].id);
         self.plan = Some(items);
     }
 
@@ -235,7 +234,8 @@ impl Read {
     /// Replaces a plan's answered parts with those of its next round. Returns whether there is one.
     pub fn advance_plan(&mut self) -> bool {
         let mut items = self.plan.take().expect("the caller has seen a plan");
-        let has_more = items.end_round(|at| self.slice(&self.answers[at]));
+        let was_divided = self.parts.windows(2).any(|pair| pair[0].id == pair[1].id);
+        let has_more = items.take_answers(|at| self.slice(&self.answers[at]), was_divided);
         self.round = self.round.wrapping_add(1);
         self.take_items(items);
         has_more
@@ -309,14 +309,9 @@ impl Read {
         assert!(!std::mem::replace(&mut part.is_answered, true), "a part is answered once");
         self.unanswered_parts -= 1;
         for (index, item) in part.items.clone().enumerate() {
-            let position = usize::from(self.positions[usize::from(item)]);
-            if let Some(plan) = self.plan.as_mut().filter(|plan| plan.takes_at_once(position)) {
-                plan.answer(position, |out| write(index, out));
-                continue;
-            }
             let start = self.text.len() as u32;
             write(index, &mut self.text);
-            self.answers[position] = start..self.text.len() as u32;
+            self.answers[usize::from(self.positions[usize::from(item)])] = start..self.text.len() as u32;
         }
     }
 

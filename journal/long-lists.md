@@ -20,7 +20,9 @@ An answer from a leader is a list's state whose links are in the order of the re
 |---|---|
 | Turn the offset into one from the top | It walks the whole list: 0.2 s for a million links. |
 | Search the keys with forward scans | Up to 128 seeks, though no engine would change. |
-| **A reverse iterator** | Chosen. It begins where a capped list leaves its tombstones, so it reports a slow range as a forward scan does. |
+| **A reverse iterator** | Chosen. It begins where a capped list leaves its tombstones, so it reports a slow range as a forward scan does. After 58,000 evictions in a burst, such a read took 46 ms, and 0.4 ms three seconds later, once that range had been compacted. |
+
+On a list of 50,000 links, from Python on a busy machine, the oldest 20 took 0.7 ms, against 11 ms by offset. A count of up to 100 took 0.06 ms, and one of 10,000 took 2.6 ms.
 
 Leaders of format 12 cannot decode the new queries. Short lists could have been answered before the upgrade is finalised, but a command that works until a list grows is worse than one that is refused.
 

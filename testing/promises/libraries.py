@@ -10,7 +10,7 @@ import json
 import sys
 from pathlib import Path
 
-from clients import HOT, Workload, items_of
+from clients import HOT, TWO_WAY, Workload, items_of
 from load_readers import SIDE, counts, latest
 from wire import code, now
 
@@ -113,6 +113,15 @@ class Libraries(Workload):
             await self.read(driver, self.any_item, self.strict_options() if self.rng.random() < 0.1 else ())
             await self.pause(0.1)
 
+    async def planner(self, driver):
+        """A plan goes to one follower, and the client's other reads of the same items go to theirs."""
+        while self.is_running:
+            source, type = ["RANGE", self.rng.choice(HOT), self.rng.choice(TWO_WAY), 0, 10], self.rng.choice(TWO_WAY)
+            result, _, about = await driver.call("plan", source=source, type=type)
+            steps = [{"item": item, "quiet": False} for item in (source, ["OBJ", "@1"], ["COUNT", "@1", type])]
+            self.log.note({**about, "k": "planned", "steps": steps, "opts": [], "r": result})
+            await self.pause(0.1)
+
     async def load_viewer(self, driver):
         """A client may go back to before a load once a read has failed, so it then counts as a new connection."""
         failures = 0
@@ -144,7 +153,7 @@ class Libraries(Workload):
             if "load_reader" in (self.plan["steady"] or ()):
                 self.spawn(self.load_viewer(driver))
                 continue
-            for client in (self.author(driver, drivers), self.viewer(driver), self.viewer(driver)):
+            for client in (self.author(driver, drivers), self.viewer(driver), self.viewer(driver), self.planner(driver)):
                 self.spawn(client)
         while self.tasks:
             await asyncio.wait(list(self.tasks))

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use liana_client::{
-    ChangeOp, Client, Config, Error, Link, Page, Result, Session, Start, Write, Written, item, verb,
+    ChangeOp, Client, Config, Count, Error, Link, Object, Page, Result, Session, Start, Write, Written, each,
+    item, verb,
 };
 use serde_json::{Value, json};
 
@@ -30,6 +31,7 @@ async fn answer(client: &Client, call: &Value) -> Result<(Value, String)> {
     let writes = call["ws"].as_array().into_iter().flatten();
     let result = match text(&call["call"]) {
         "read" => read(client, &session, call).await?,
+        "plan" => plan(client, call).await?,
         "changes" => return changes(client, call).await,
         "each" => {
             let mut outcomes = Vec::new();
@@ -142,19 +144,36 @@ async fn read(client: &Client, session: &Session, call: &Value) -> Result<Value>
     }
     let (mut objects, (mut counts, mut pages)) = request.await?;
     let answers = items.iter().map(|it| match text(&it[0]) {
-        "OBJ" => objects.remove(0).map(|it| json!([it.version, it.kind, string(it.data)])).into(),
-        "COUNT" => {
-            let count = counts.remove(0);
-            json!([count.version, count.count])
-        }
-        _ => {
-            let Page { version, count, links } = pages.remove(0);
-            let links: Value =
-                links.into_iter().map(|it| json!([it.id2, it.time, string(it.data)])).collect();
-            json!([version, count, links])
-        }
+        "OBJ" => object(objects.remove(0)),
+        "COUNT" => count(counts.remove(0)),
+        _ => page(pages.remove(0)),
     });
     Ok(answers.collect())
+}
+
+/// Reads a range, and then the object and a count for each of its links.
+async fn plan(client: &Client, call: &Value) -> Result<Value> {
+    let at = |index: usize| number(&call["source"][index]);
+    let source = item::range(at(1), text(&call["source"][2]), at(3), at(4));
+    let ids = each(&source);
+    let (links, objects, counts) =
+        client.plan((source, ids.object(), ids.count(text(&call["type"])))).await?;
+    let objects: Value = objects.into_iter().map(|(id, it)| json!([id, object(it)])).collect();
+    let counts: Value = counts.into_iter().map(|(id, it)| json!([id, count(it)])).collect();
+    Ok(json!([page(links), objects, counts]))
+}
+
+fn object(object: Option<Object>) -> Value {
+    object.map(|it| json!([it.version, it.kind, string(it.data)])).into()
+}
+
+fn count(Count { version, count }: Count) -> Value {
+    json!([version, count])
+}
+
+fn page(Page { version, count, links }: Page) -> Value {
+    let links: Value = links.into_iter().map(|it| json!([it.id2, it.time, string(it.data)])).collect();
+    json!([version, count, links])
 }
 
 async fn changes(client: &Client, call: &Value) -> Result<(Value, String)> {

@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { Client, query } from "../../../clients/typescript/dist/src/index.js";
+import { Client, each, query } from "../../../clients/typescript/dist/src/index.js";
 
 const { LIANA_CA, LIANA_PASSWORD } = process.env;
 const client = new Client(process.argv[2], LIANA_CA ? { password: LIANA_PASSWORD, tls: { ca: readFileSync(LIANA_CA) } } : {});
@@ -44,6 +44,11 @@ async function answer(call) {
   if (call.call === "read") {
     const maxAgeMs = call.max_age === null ? undefined : Number(call.max_age);
     return [(await session.read(call.items.map(queryOf), { fresh: call.fresh, maxAgeMs })).map(answerOf), null];
+  }
+  if (call.call === "plan") {
+    const source = queryOf(call.source);
+    const [page, ...steps] = await session.plan([source, each(source).obj(), each(source).count(call.type)]);
+    return [[answerOf(page), ...steps.map((step) => [...step].map(([id, it]) => [id, answerOf(it)]))], null];
   }
   if (call.call === "changes") {
     const [feed, changes] = [await client.changes(call.cursor ?? undefined, { start: "beginning", pageSize: 100 }), []];

@@ -55,6 +55,10 @@ async def answer(client, call):
     if call["call"] == "read":
         values = await session.read(*map(query_of, call["items"]), fresh=call["fresh"], max_age_ms=call["max_age"] and int(call["max_age"]))
         return [*map(answer_of, values)], None
+    if call["call"] == "plan":
+        source = query_of(call["source"])
+        page, *steps = await session.plan(source, liana.each(source).obj(), liana.each(source).count(call["type"]))
+        return [answer_of(page), *([[id, answer_of(it)] for id, it in step.items()] for step in steps)], None
     if call["call"] == "changes":
         feed = await client.changes(call["cursor"], start="beginning", page_size=100)
         changes = [await anext(feed) for _ in range(int(call["count"]))]

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use super::{CLIENT_PORT, Cluster, HTTP_PORT, LEADER_HTTP_PORT};
-use crate::harness::{TestEnv, eventually, read_until_closed};
+use crate::harness::{TIMEOUT, TestEnv, eventually, read_until_closed};
 
 #[test]
 fn each_role_may_run_its_own_commands_and_those_of_lower_roles() {
@@ -252,4 +254,32 @@ async fn the_rust_client_resets_the_connections_that_it_gives_up_with_or_without
         let (_, end) = tokio::join!(Client::connect(config), end);
         assert_eq!(end.map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
     }
+}
+
+#[test]
+fn connections_on_the_beat_get_their_hits_and_misses_over_tls() {
+    const READERS: u64 = 32;
+    let env = TestEnv::new();
+    let cluster = Cluster::start_with(&env, "--threads 1");
+    let readers = Vec::from_iter((0..READERS).map(|_| cluster.client(&cluster.passwords[0])));
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for (first_id, mut db) in (1000..).zip(readers) {
+            let is_over = &is_over;
+            scope.spawn(move || {
+                db.call::<()>("CLIENT SLACK 4000");
+                let began = Instant::now();
+                for id in (first_id..).step_by(READERS as usize) {
+                    assert_eq!([db.data(1), db.data(id)], [Some("hello".into()), None]);
+                    if is_over.load(Relaxed) || began.elapsed() > TIMEOUT {
+                        break;
+                    }
+                }
+            });
+        }
+        eventually("all are on the beat", || {
+            cluster.metric(HTTP_PORT, "liana_client_connections_batched") == READERS
+        });
+        is_over.store(true, Relaxed);
+    });
 }

@@ -56,7 +56,7 @@ impl Connection {
         if age >= DEADLINE {
             self.hurry_read(number, age, upstream);
         } else {
-            upstream.gathering.note_read(&mut self.counted);
+            upstream.gathering.note_later_round(&mut self.counted);
             upstream.hedges.note_reads(read_of(&mut self.queue, number).items());
             // It goes before the reads that came after it, and demands the bulk load that its earlier rounds did.
             self.pacing.backlog.push_front(number);

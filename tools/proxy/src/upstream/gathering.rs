@@ -21,16 +21,21 @@ const CHECK_AFTER: Millis = 30_000;
 const SHORTEST_PAUSE: Millis = 1000;
 const LONGEST_PAUSE: Millis = 32_000;
 /// With a tick in proportion to the followers, a packet holds as many reads in a region of any size.
-const TICK_PER_FOLLOWER: Duration = Duration::from_micros(150);
+const TICK_PER_FOLLOWER: Duration = Duration::from_micros(220);
 const SHORTEST_TICK: Duration = Duration::from_millis(1);
-/// A page of three rounds then still takes under 30 ms, even if each round has a miss.
-const LONGEST_TICK: Duration = Duration::from_millis(4);
+/// A page of three rounds then still takes under 30 ms, even if two of them miss their tick.
+const LONGEST_TICK: Duration = Duration::from_millis(5);
+/// A plan's next round does not wait for the caller, so it misses a tick less often.
+const LONGEST_TICK_FOR_PLANS: Duration = Duration::from_millis(6);
+/// More would save a follower little, and would make more rounds miss their tick.
+const MOST_SLACK: Duration = Duration::from_millis(3);
 
 pub struct Gathering {
     /// The operator's choice of a tick.
     setting: Option<Duration>,
     window: Window,
     is_busy: bool,
+    has_mostly_plans: bool,
     state: State,
     pause: Millis,
 }
@@ -39,6 +44,8 @@ pub struct Gathering {
 struct Window {
     began: Millis,
     reads: u64,
+    /// The reads that are later rounds of plans.
+    later_rounds: u64,
     connections: usize,
 }
 
@@ -58,6 +65,7 @@ impl Gathering {
             setting,
             window: Window::default(),
             is_busy: false,
+            has_mostly_plans: false,
             state: State::Off { until: 0 },
             pause: SHORTEST_PAUSE,
         }
@@ -73,14 +81,15 @@ impl Gathering {
     }
 
     pub fn tick(&self, followers: usize) -> Duration {
-        self.setting.unwrap_or((TICK_PER_FOLLOWER * followers as u32).clamp(SHORTEST_TICK, LONGEST_TICK))
+        let longest = if self.has_mostly_plans { LONGEST_TICK_FOR_PLANS } else { LONGEST_TICK };
+        self.setting.unwrap_or((TICK_PER_FOLLOWER * followers as u32).clamp(SHORTEST_TICK, longest))
     }
 
     /// How long a follower may take to look at a read. A reply that comes before the next tick delays no later round, and the
     /// last quarter is for its misses.
     #[inline]
     pub fn slack(&self, followers: usize) -> Duration {
-        if self.is_on() { self.tick(followers) * 3 / 4 } else { Duration::ZERO }
+        if self.is_on() { MOST_SLACK.min(self.tick(followers) * 3 / 4) } else { Duration::ZERO }
     }
 
     #[inline]
@@ -88,6 +97,12 @@ impl Gathering {
         self.window.reads += 1;
         self.window.connections +=
             usize::from(connection.0.replace(self.window.began) != Some(self.window.began));
+    }
+
+    #[inline]
+    pub fn note_later_round(&mut self, connection: &mut Counted) {
+        self.window.later_rounds += 1;
+        self.note_read(connection);
     }
 
     /// Ends the window if that is due.
@@ -99,6 +114,7 @@ impl Gathering {
         let rate = ended.reads as f64 / (now - ended.began) as f64;
         let is_shared = ended.connections >= BUSY_CONNECTIONS;
         self.is_busy = is_shared && rate >= BUSY_READS_PER_MS;
+        self.has_mostly_plans = 2 * ended.later_rounds > ended.reads;
         self.state = match self.state {
             State::Off { until } if now >= until && self.is_busy && self.setting != Some(Duration::ZERO) => {
                 State::On { since: now, rate_before: rate }
@@ -165,6 +181,16 @@ mod tests {
     fn gathering_ends_with_the_load_and_outlasts_a_fall_in_it() {
         assert!((0.16..0.17).contains(&share(None, 100, |now, _| if now < 10_000 { 30 } else { 1 })));
         assert!(share(None, 100, |now, _| if now < 10_000 { 30 } else { 10 }) > 0.99);
+    }
+
+    #[test]
+    fn plans_get_a_longer_tick_and_followers_get_slack_only_while_the_thread_gathers() {
+        let mut gathering = Gathering::new(None);
+        let times = |it: &Gathering, followers| [it.tick(followers), it.slack(followers)].map(|it| it.as_micros());
+        assert_eq!(times(&gathering, 28), [5000, 0]);
+        (0..1000).for_each(|_| gathering.note_later_round(&mut Counted::default()));
+        gathering.keep_up(WINDOW);
+        assert_eq!([2, 28].map(|followers| times(&gathering, followers)), [[1000, 750], [6000, 3000]]);
     }
 
     #[test]

@@ -8,7 +8,7 @@
 #   BUILDS      `earlier` to run only that one
 #   RUNS        of each build, shape and count, each on a new cluster                   1
 #   RATE        renders/s                                                               see rate_for_core
-#   PLANS       if set, this build is sent each render as one PLAN
+#   PLANS       if set, this build is sent each render as one PLAN; with `both`, first without and then with, on one cluster
 #   SOCKETS     if set, the clients reach their proxies over Unix sockets
 #   HOST_RATE   the most renders/s through one proxy                                    6,000
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15
@@ -112,12 +112,17 @@ measure() {
         [ "$shape" = own ] || flags=(--stock-cluster)
     fi
 
-    [ "$1" = earlier ] || flags+=(${PLANS:+--plans})
+    if [ "$1" = earlier ] || [ "${PLANS:-both}" = both ]; then offer "$1"; fi
+    if [ "$1" = present ] && [ -n "${PLANS:-}" ]; then offer plans --plans; fi
+    delete_cluster
+}
 
+# offer NAME FLAGS... runs the load generators against the cluster that `measure` has started, and adds a row of that name.
+offer() {
     local number start_at=$(($(date +%s) + 2)) reports=() running=()
     for ((number = 0; number < generators; number++)); do
         reports+=("$scratch/report-$number.json")
-        "$liana" bench fleet --address "127.0.0.1:$port" "${graph[@]}" "${flags[@]}" --rate $((rate / generators)) \
+        "$liana" bench fleet --address "127.0.0.1:$port" "${graph[@]}" "${flags[@]}" "${@:2}" --rate $((rate / generators)) \
             --clients $((clients / generators)) --threads "$(ceil $((rate / generators)) ${thread_rate[$shape]})" \
             --start-at $start_at --warm-up "$warm_up" --seconds "$length" --json "${reports[-1]}" >/dev/null &
         running+=($!)
@@ -127,7 +132,6 @@ measure() {
     for number in "${running[@]}"; do wait "$number"; done
     "$liana" bench merge "${reports[@]}" --json "$scratch/report.json"
     benchmarks/python/fleet_cost.py row "$1" "$shape" ${#follower_cpus[@]} "$scratch/usage.json" "$scratch/report.json" >>"$scratch/table"
-    delete_cluster
 }
 
 benchmarks/python/fleet_cost.py header >"$scratch/table"

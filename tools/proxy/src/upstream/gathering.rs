@@ -186,7 +186,8 @@ mod tests {
     #[test]
     fn plans_get_a_longer_tick_and_followers_get_slack_only_while_the_thread_gathers() {
         let mut gathering = Gathering::new(None);
-        let times = |it: &Gathering, followers| [it.tick(followers), it.slack(followers)].map(|it| it.as_micros());
+        let times =
+            |it: &Gathering, followers| [it.tick(followers), it.slack(followers)].map(|it| it.as_micros());
         assert_eq!(times(&gathering, 28), [5000, 0]);
         (0..1000).for_each(|_| gathering.note_later_round(&mut Counted::default()));
         gathering.keep_up(WINDOW);

@@ -15,7 +15,7 @@ another shard's clock dates later, that shard's index moves up to include the wr
 | `Age`, in each row | An object's deadline |
 | `Settled` | An idle shard's age at the moment, and that the shard is in format 12 |
 | `Inverse`, once in a delivery and before each spared link | Which links were still on their way to a purge's shard |
-| `Unchanged`, `ClearedEmpty` | The writes that found nothing |
+| `Unchanged`, `Emptied` | The writes that found nothing |
 | `Undoing` | Which links an earlier run of an undo has brought back |
 
 ## Options that lost

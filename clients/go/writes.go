@@ -169,6 +169,16 @@ func ClearLinks(id1 int64, linkType string) *Write[Cleared] {
 	return &Write[Cleared]{words: []any{"LINK.CLEAR", id1, linkType}, decode: decode}
 }
 
+// ReplaceLinks makes these links the whole list, in one step. The type must have no inverse. It is not for blocks.
+func ReplaceLinks(id1 int64, linkType string, links []Link) *Write[Cleared] {
+	write := ClearLinks(id1, linkType)
+	write.words = []any{"LINK.REPLACE", id1, linkType, len(links)}
+	for _, link := range links {
+		write.words = append(write.words, link.ID2, link.Time, link.Data)
+	}
+	return write
+}
+
 func added(words ...any) *Write[Added] {
 	return &Write[Added]{words: words, decode: func(id, version int64) Added { return Added{id, version} }}
 }

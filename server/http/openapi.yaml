@@ -146,11 +146,19 @@ paths:
       operationId: clearList
       summary: Delete a list's links and their inverses, in the background (LINK.CLEAR)
       parameters: [*session, *once, *priority, *timeout]
-      responses:
+      responses: &listWritten
         "200":
           description: How many links the list had.
           content: {application/json: {schema: {allOf: [*writtenSchema, {required: [count], properties: {count: {type: integer}}}]}}}
         <<: *errors
+    put:
+      operationId: replaceList
+      summary: Make these links the whole list, in one step (LINK.REPLACE)
+      parameters: [*session, *once, *priority, *timeout]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewList"}}}
+      responses: *listWritten
 
   /v1/lists/{id1}/{type}/count:
     parameters: *list
@@ -690,6 +698,21 @@ components:
       pattern: "^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$"
     Offset: {type: integer, minimum: 0, maximum: 9223372036854775807, default: 0}
     Limit: {type: integer, minimum: 0, maximum: 10000, default: 100}
+    NewList:
+      type: object
+      description: The type must have no inverse, and the list at most 10,000 links.
+      additionalProperties: false
+      required: [links]
+      properties:
+        links:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [id2, time]
+            properties: {id2: *decimal, time: *decimal, <<: *data}
+            not: {required: [data, data_base64]}
     NewObject:
       type: object
       description: The data is up to 1 MiB.

@@ -60,6 +60,7 @@ mod proxy;
 mod purges;
 mod reconfigure;
 mod recover;
+mod replaced_lists;
 mod rust_client;
 mod rust_client_writes;
 mod scans;

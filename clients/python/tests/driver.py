@@ -25,6 +25,9 @@ def arguments(fields, **names):
 
 def write(writer, call, **fields):
     names = {"id": "id1"} if "link" in call else {"data": "patch"} if call == "merge_object" else {}
+    if call == "replace_links":
+        links = [(int(it["id2"]), int(it["time"]), it["data"]) for it in fields.pop("links")]
+        return writer.replace_links(links=links, **arguments(fields, **names))
     return getattr(writer, call)(**arguments(fields, **names))
 
 

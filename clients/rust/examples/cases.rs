@@ -88,6 +88,18 @@ macro_rules! with_write {
             "check_object" => then!(client.check_object(id, it["exists"] == true)),
             "check_version" => then!(client.check_version(id, number(it, "version"))),
             "clear_links" => then!(client.clear_links(id, kind)),
+            "replace_links" => {
+                let link = |it: &Value| Link {
+                    id2: number(it, "id2"),
+                    time: number(it, "time"),
+                    data: text(it, "data").into(),
+                };
+                then!(client.replace_links(
+                    id,
+                    kind,
+                    &Vec::from_iter(it["links"].as_array().unwrap().iter().map(link))
+                ))
+            }
             "purge_object" => then!(client.purge_object(id)),
             other => panic!("there is no call {other}"),
         }

@@ -8,7 +8,7 @@ use redis::{Cmd, FromRedisValue, Value};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::feed::{Changes, Start};
-use crate::graph::{Id, LinkType, Version};
+use crate::graph::{Id, Link, LinkType, Version};
 use crate::hedging::Counts;
 use crate::pool::{Deadline, Pool, earlier};
 use crate::read::{Batch, Dependent, List, Plan, Read};
@@ -158,6 +158,12 @@ impl Client {
     /// Deletes all of a list's links, and their inverses, in the background. The result is how many links it had.
     pub fn clear_links(&self, id1: Id, kind: &str) -> Write<'_, ClearLinks> {
         Write::new(self, id1, ("LINK.CLEAR", id1, kind))
+    }
+
+    /// Makes these links the whole list, in one step. The type must have no inverse. The result is how many links it had.
+    pub fn replace_links(&self, id1: Id, kind: &str, links: &[Link]) -> Write<'_, ClearLinks> {
+        let words = Vec::from_iter(links.iter().map(|link| (link.id2, link.time, &link.data[..])));
+        Write::new(self, id1, ("LINK.REPLACE", id1, kind, links.len(), words))
     }
 
     /// Deletes an object at once, and clears all of its lists in the background. The result is whether it was found.

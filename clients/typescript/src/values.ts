@@ -52,7 +52,7 @@ export interface Changed {
 }
 
 export interface Cleared {
-  /** How many links the list had. They are deleted in the background. */
+  /** How many links the list had. A clear deletes them in the background. */
   count: number;
   version: bigint;
 }

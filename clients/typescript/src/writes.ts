@@ -145,6 +145,19 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
     return this.submit(options, () => write("LINK.CLEAR", id1, [type], options, cleared));
   }
 
+  /** Makes these links the whole list, in one step. The type must have no inverse. Not for blocks. */
+  replaceLinks(
+    id1: Int,
+    type: string,
+    links: readonly { id2: Int; time: Int; data?: Data }[],
+    options: Write = {},
+  ): Returns<Cleared>[Mode] {
+    const words = () => links.flatMap(({ id2, time, data = "" }) => [exact(id2), exact(time), data]);
+    return this.submit(options, () =>
+      write("LINK.REPLACE", id1, [type, String(links.length), ...words()], options, cleared),
+    );
+  }
+
   /** Deletes an object at once, and clears all of its lists in the background. Not for blocks. */
   purgeObject(id: Int, options: Write = {}): Returns<Changed>[Mode] {
     return this.submit(options, () => write("OBJ.PURGE", id, [], options, changed));

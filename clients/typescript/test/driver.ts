@@ -35,7 +35,7 @@ function options(it: Fields): Fields {
 function write(writer: any, it: Fields): unknown {
   const method = it.call.replace(/_(.)/, (_: string, letter: string) => letter.toUpperCase());
   if (method === "addLink") return writer.addLink(it.id, it.type, it.id2, { ...options(it), data: it.data });
-  const given = [it.id, it.version, it.type, it.id2, it.new_type, it.delta, it.data];
+  const given = [it.id, it.version, it.type, it.id2, it.new_type, it.delta, it.data, it.links];
   return writer[method](...given.filter((word) => word !== undefined), options(it));
 }
 

@@ -195,6 +195,7 @@ impl Applier<'_> {
                 unreachable!("the caller handles these")
             }
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
+            Operation::Replace(replacement) => self.replace_list(replacement)?.into(),
             Operation::Purge(target) => self.start_purge(target)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref(), None)?.into(),
             Operation::DefineLost { name, inverse, number } => {

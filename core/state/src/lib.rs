@@ -48,6 +48,7 @@ mod link_checks;
 mod link_watches;
 mod links;
 mod list_repair;
+mod list_replacement;
 pub(crate) mod list_rows;
 mod list_tails;
 pub(crate) mod lists;

@@ -26,8 +26,8 @@ use super::list_tails::Tail;
 
 /// A head holds no more than this, since every write to the list rewrites it.
 pub const HEAD_CAPACITY: Capacity = Capacity { links: 64, bytes: 4 << 10 };
-/// What each link that `KEEP` deletes adds to its entry's cost.
-const COST_PER_EXCESS_LINK: usize = 128;
+/// What each link that `KEEP` or a replacement deletes adds to its entry's cost.
+pub(super) const COST_PER_DELETED_LINK: usize = 128;
 
 impl Applier<'_> {
     pub fn list_version(&self, list: Key) -> Result<Version> {
@@ -120,7 +120,7 @@ impl Applier<'_> {
         // The deletes are stored first. Otherwise a list that just fills its head would outgrow it at every add.
         let mut head = Cow::Borrowed(&row[..]);
         for last in std::iter::from_fn(|| tail.positions.pop_back()).take(excess) {
-            *self.cost += COST_PER_EXCESS_LINK;
+            *self.cost += COST_PER_DELETED_LINK;
             self.end_watch(key, last.id2);
             self.record_in_feed(version, feed_change(key, last.id2, &None));
             if added.take_if(|_| last == position).is_none() {
@@ -134,7 +134,7 @@ impl Applier<'_> {
     }
 
     /// Changes the link rows and tells the caches. Returns the new head, which the caller must save.
-    fn change_list(
+    pub(super) fn change_list(
         &mut self,
         key: Key,
         old: &Head,
@@ -218,7 +218,7 @@ impl Applier<'_> {
     }
 }
 
-fn feed_change(list: Key, id2: Id, added: &Option<(LinkPosition, Bytes)>) -> FeedChange {
+pub(super) fn feed_change(list: Key, id2: Id, added: &Option<(LinkPosition, Bytes)>) -> FeedChange {
     match added {
         Some((position, data)) => FeedChange::Link { list, id2, time: position.time, data: data.clone() },
         None => FeedChange::Unlink { list, id2 },

@@ -45,7 +45,7 @@ impl Applier<'_> {
         if length > 0 {
             self.add_purge(target, length, false);
         } else {
-            self.mark_if_strict(Mark::ClearedEmpty(target));
+            self.mark_if_strict(Mark::Emptied(target));
         }
         Ok(Outcome::Done(self.receipt(length, self.list_version(list)?)))
     }

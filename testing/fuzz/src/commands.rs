@@ -54,6 +54,8 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.DEL id type id write",
     "LINK.RETYPE id type id type write",
     "LINK.CLEAR id type write",
+    "LINK.REPLACE id type 2 id n data n n data write",
+    "LINK.REPLACE id type n write",
     "OBJ.PURGE id write",
     "XREAD STREAMS stream position",
     "XREAD COUNT n BLOCK n STREAMS changes:0 changes:1 position position",

@@ -7,6 +7,7 @@
 //! With `--bulk`, the rows are sorted and ingested instead, by the module `bulk`. That adds all of them or none, and replaces nothing.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -51,6 +52,13 @@ pub struct Args {
     /// and only new objects and new lists. The cluster refuses all clients while it ingests
     #[arg(long, conflicts_with_all = ["replace_other_types", "keep_existing"])]
     bulk: bool,
+    /// Make the rows of each id1 its whole list, in one step for each list. Lists that the files do not name stay as they are. The
+    /// type must have no inverse
+    #[arg(long, conflicts_with_all = ["objects", "inverse", "keep_existing", "bulk", "end_bulk"])]
+    replace_lists: bool,
+    /// With --replace-lists, write at most this many links a second
+    #[arg(long, value_name = "N", requires = "replace_lists")]
+    rate: Option<NonZeroU64>,
     /// Read no file, and finish or undo a bulk import or a restore that was interrupted
     #[arg(long, group = "RowType", conflicts_with_all = ["files", "bulk", "inverse", "no_inverse"])]
     end_bulk: bool,
@@ -123,6 +131,9 @@ pub fn run(args: Args) -> Result<()> {
         if args.columns.has_hashed_keys() {
             KeyRegistry::prepare(&cluster.client).await?;
             registry = Some(KeyRegistry::new(&cluster.client, args.in_flight.limit()));
+        }
+        if args.replace_lists {
+            return replace_lists(cluster, readers, registry, &args, &progress).await;
         }
         let mut counts = RowCounts::default();
         for reader in readers {
@@ -213,12 +224,7 @@ async fn load(
     };
     let mut claimed = VecDeque::new();
     let end = loop {
-        if let Some(registry) = &mut registry
-            && claimed.is_empty()
-        {
-            claimed = read_and_claim(&mut reader, registry).await?;
-        }
-        match claimed.pop_front().unwrap_or_else(|| reader.next()) {
+        match next_row(&mut reader, registry.as_deref_mut(), &mut claimed).await? {
             Ok(Some((line, Ok(row)))) => {
                 while let Some(outcome) = loader.wait_if_full().await {
                     count(outcome)?;
@@ -235,6 +241,53 @@ async fn load(
         count(outcome)?;
     }
     end.map(drop)
+}
+
+/// As [`Reader::next`], whose result is the inner one. With a registry, `claimed` keeps the rows that have been read ahead.
+async fn next_row(
+    reader: &mut Reader<'_>,
+    registry: Option<&mut KeyRegistry>,
+    claimed: &mut VecDeque<Result<Option<NumberedRow>>>,
+) -> Result<Result<Option<NumberedRow>>> {
+    if let Some(registry) = registry.filter(|_| claimed.is_empty()) {
+        *claimed = read_and_claim(reader, registry).await?;
+    }
+    Ok(claimed.pop_front().unwrap_or_else(|| reader.next()))
+}
+
+async fn replace_lists(
+    cluster: &Cluster,
+    readers: Vec<Reader<'_>>,
+    mut registry: Option<KeyRegistry>,
+    args: &Args,
+    progress: &Progress,
+) -> Result<()> {
+    let (kind, types) = (args.row_type.kind(), link_types_to_load(cluster, args).await?);
+    ensure!(types[kind].is_none(), "--replace-lists needs a link type without an inverse");
+    let mut sorter = Sorter::new(1, &types, &args.sorting)?;
+    for mut reader in readers {
+        announce(&reader, args, progress);
+        let mut claimed = VecDeque::new();
+        while let Some((line, row)) =
+            next_row(&mut reader, registry.as_mut(), &mut claimed).await?.context("nothing was imported")?
+        {
+            match row.and_then(|row| sorter.check(kind, row)) {
+                Ok(row) => sorter.put(row)?,
+                Err(reason) => bail!("nothing was imported: {}:{line}: {reason}", reader.name()),
+            }
+            progress.add_rows(1);
+        }
+    }
+    let replaced =
+        bulk::replace_lists(&cluster.client, kind, sorter.finish()?, (args.in_flight, args.rate), progress)
+            .await?;
+    println!("Replaced {} lists of {kind} {}", HumanCount(replaced.lists), progress.finish());
+    ensure!(
+        replaced.refused == 0,
+        "lists were left as they were: {}, listed above",
+        HumanCount(replaced.refused)
+    );
+    Ok(())
 }
 
 /// Returns the next results of [`Reader::next`], once their keys have their ids. A row whose key cannot have its id is invalid.

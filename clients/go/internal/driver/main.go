@@ -225,6 +225,12 @@ func write(w fields) (liana.AnyWrite, send) {
 		return withOptions(liana.CheckObject(id, w["exists"] == true), w)
 	case "check_version":
 		return withOptions(liana.CheckVersion(id, w.number("version")), w)
+	case "replace_links":
+		var links []liana.Link
+		for _, it := range w.list("links") {
+			links = append(links, liana.Link{ID2: it.number("id2"), Time: it.number("time"), Data: it.bytes("data")})
+		}
+		return withOptions(liana.ReplaceLinks(id, kind, links), w)
 	case "clear_links":
 		return withOptions(liana.ClearLinks(id, kind), w)
 	}

@@ -68,7 +68,7 @@ class Changed:
 
 @dataclass(frozen=True, slots=True)
 class Cleared:
-    """`count` is how many links the list had. They are deleted in the background."""
+    """`count` is how many links the list had. A clear deletes them in the background."""
 
     count: int
     version: int

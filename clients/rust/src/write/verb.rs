@@ -12,7 +12,7 @@ pub struct AddLink;
 pub struct EditLink;
 /// A write that adds to a link's time.
 pub struct IncrementLink;
-/// A write that deletes all the links of a list.
+/// A write that deletes or replaces all the links of a list.
 pub struct ClearLinks;
 /// A write that deletes an object and all of its lists.
 pub struct PurgeObject;

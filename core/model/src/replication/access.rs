@@ -28,6 +28,8 @@ use crate::{Id, Key, ShardId};
 
 /// A generous estimate of the bytes that a write takes besides its data.
 pub(super) const WRITE_HEADER_BYTES: usize = 64;
+/// The most that a link's id2, time and length take.
+const LINK_HEADER_BYTES: usize = 24;
 /// The memory that a node needs to track an unanswered write, beyond the write's own size.
 const OVERHEAD: usize = 448;
 
@@ -144,6 +146,14 @@ impl Operation {
                 may_be_turned_away: true,
                 cost: Cost::of_write(0),
                 format: Format::FIRST,
+            },
+            Operation::Replace(replacement) => SingleAccess {
+                target: Target::Purge(replacement.target()),
+                action: if replacement.links.is_empty() { Action::Delete } else { Action::Store },
+                is_conditional: false,
+                may_be_turned_away: true,
+                cost: Cost::of_write(replacement.data_len() + replacement.links.len() * LINK_HEADER_BYTES),
+                format: Format::EXACT,
             },
             Operation::Fenced { fence: _, write } => {
                 let write = write.access();

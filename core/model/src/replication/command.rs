@@ -15,6 +15,7 @@ pub use super::outbox::{
     InverseWrite, Lineage, LinkAssignment, OutboxNote, OutboxPayload, OutboxWrite, VersionRequest,
 };
 pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal, Report, ReportedOutcome};
+pub use super::replacement::Replacement;
 use crate::expiry::Expiry;
 use crate::format::Format;
 use crate::pipeline::{Handling, Pipelining};

@@ -47,8 +47,8 @@ pub enum Mark {
     Settled,
     /// A write has named this object, with the id 0, or this list's link to this id, and has left it as it was.
     Unchanged(Key, Id),
-    /// This list has been cleared while it was empty, which begins no purge.
-    ClearedEmpty(PurgeTarget),
+    /// This list has been emptied without a purge: it was cleared while it was empty, or it has been replaced.
+    Emptied(PurgeTarget),
     /// An inverse write that sets a link has arrived from this shard, where it has this version. It marks the first such write of
     /// each delivery, and each one that is [spared](Mark::Spared). They arrive in order, so that tells which have yet to come.
     Inverse(ShardId, Version),

@@ -21,6 +21,7 @@ pub mod origin;
 pub mod pipeline;
 pub mod purge;
 pub mod recovery;
+mod replacement;
 pub mod scan;
 pub mod seal;
 pub mod subscriptions;

@@ -91,6 +91,8 @@ pub enum Operation {
     Watched { watch: u64, write: Box<BlockWrite> },
     /// A block that is [isolated](crate::isolation). It is new in format 13.
     Isolated(Block),
+    /// `LINK.REPLACE`, which is new in format 13.
+    Replace(super::replacement::Replacement),
 }
 
 /// The writes of a block, in the order in which the client sent them.
@@ -358,6 +360,7 @@ impl BlockWrite {
             Operation::Block(_)
             | Operation::Isolated(_)
             | Operation::Purge(_)
+            | Operation::Replace(_)
             | Operation::Place(_)
             | Operation::Fenced { .. }
             | Operation::Watched { .. }

@@ -91,6 +91,7 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
             let write = write.to_operation();
             write.takes_watch() && is_valid_operation(&write, topology)
         }
+        Operation::Replace(replacement) => replacement.check().is_ok(),
         Operation::Purge(target) => target.id <= MAX_NUMBER && target.kind != Some(0),
         Operation::Define { name, inverse } | Operation::DefineLost { name, inverse, .. } => {
             is_name(name) && inverse.as_deref().is_none_or(is_name)

@@ -89,6 +89,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.incr", 5, WRITE, 1),
     command("link.check", 5, WRITE, 1),
     command("link.clear", 3, WRITE, 1),
+    command("link.replace", 4, WRITE, 1),
     command("link.define", 2, WRITE, 1),
     command("link.types", 1, READ, 0),
     command("obj.scan", 3, READ, 1),

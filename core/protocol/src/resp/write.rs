@@ -5,7 +5,8 @@ use std::mem::take;
 use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
-use liana_model::command::{Expected, Fence, LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{Expected, Fence, LinkEdit, ObjectEdit, Operation, Replacement};
+use liana_model::list::LinkPosition;
 use liana_model::list::{Link, MAX_KEEP};
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
@@ -94,6 +95,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
             id: arguments.number("id1")?,
             kind: Some(arguments.link_type()?.id),
         }),
+        b"LINK.REPLACE" => replacement(arguments)?,
         b"LINK.DEFINE" => definition(arguments)?,
         b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE"
         | b"SHARD.FENCE" | b"SHARD.WATCH" | b"SHARD.OPENCUT" | b"SHARD.READCUT" | b"SHARD.HISTORY"
@@ -121,6 +123,22 @@ fn definition(arguments: &mut Arguments) -> Parsed<Operation> {
         Some(Ok(number)) => Ok(Operation::DefineLost { name, inverse, number }),
         Some(Err(_)) => Err(invalid(format!("a type's number is at most {}", TypeId::MAX))),
     }
+}
+
+fn replacement(arguments: &mut Arguments) -> Parsed<Operation> {
+    let (id1, kind) = (arguments.number("id1")?, arguments.link_type()?);
+    if kind.inverse.is_some() {
+        return Err(invalid("LINK.REPLACE needs a link type without an inverse"));
+    }
+    let mut links = Vec::new();
+    for _ in 0..arguments.number("the number of links")? {
+        let (id2, time) = (arguments.number("id2")?, arguments.number("the time")?);
+        links.push((LinkPosition { time, id2 }, arguments.data("the data", Link::MAX_DATA)?));
+    }
+    links.sort_unstable_by_key(|(position, _)| *position);
+    let replacement = Replacement { id1, kind: kind.id, links };
+    replacement.check().map_err(invalid)?;
+    Ok(Operation::Replace(replacement))
 }
 
 fn object_data(arguments: &mut Arguments) -> Parsed<Bytes> {

@@ -87,7 +87,7 @@ impl<'a> Locks<'a> {
             Operation::Link { edit, .. } => operation.access().writes().fold(self, |locks, write| {
                 locks.and_target(write.target, write.action, concerns_whole_list(edit))
             }),
-            Operation::Object { .. } | Operation::Purge(_) => operation
+            Operation::Object { .. } | Operation::Purge(_) | Operation::Replace(_) => operation
                 .access()
                 .writes()
                 .fold(self, |locks, write| locks.and_target(write.target, write.action, false)),

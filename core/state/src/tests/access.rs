@@ -43,6 +43,11 @@ fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
             id2: id,
             edit: LinkEdit::AddLimited { time: None, data: data(), if_absent: false, limit: 1 },
         },
+        Operation::Replace(liana_model::command::Replacement {
+            id1: id,
+            kind: ONE_WAY.id,
+            links: vec![(liana_model::list::LinkPosition { time: 1, id2: id }, data())],
+        }),
         Operation::Purge(PurgeTarget { id, kind: None }),
         Operation::Purge(PurgeTarget { id, kind: Some(FOLLOWS.id) }),
     ]

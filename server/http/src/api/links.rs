@@ -82,6 +82,23 @@ pub struct NewType {
     kind: Name,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewList {
+    links: Vec<ListedLink>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListedLink {
+    id2: Decimal,
+    time: Decimal,
+    #[serde(default, deserialize_with = "not_null")]
+    data: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
+    data_base64: Option<String>,
+}
+
 pub fn default_limit() -> u64 {
     100
 }
@@ -202,7 +219,24 @@ pub async fn clear(
     list: ListPath,
     Query(_, options): Query<NoParameters, WriteOptions>,
 ) -> Result<Response> {
-    let written = WriteResult::from_reply(follower.send(options.add_to(on_list("LINK.CLEAR", list))).await?)?;
+    write_list(follower, options.add_to(on_list("LINK.CLEAR", list))).await
+}
+
+pub async fn replace(
+    follower: Follower,
+    list: ListPath,
+    Query(_, options): Query<NoParameters, WriteOptions>,
+    Body(NewList { links }): Body<NewList>,
+) -> Result<Response> {
+    let mut command = on_list("LINK.REPLACE", list).number(links.len() as u64);
+    for ListedLink { id2, time, data, data_base64 } in links {
+        command = command.word(id2).word(time).word(values::bytes(data, data_base64)?.unwrap_or_default());
+    }
+    write_list(follower, options.add_to(command)).await
+}
+
+async fn write_list(follower: Follower, command: Command) -> Result<Response> {
+    let written = WriteResult::from_reply(follower.send(command).await?)?;
     Ok(Json(Merged { first: json!({ "count": written.result }), second: written }).into_response())
 }
 

@@ -47,7 +47,7 @@ pub fn routes() -> Router<Arc<Gateway>> {
         )
         .route("/v1/objects/{id}/data", put(objects::update))
         .route("/v1/objects/{id}/purge", post(objects::purge))
-        .route("/v1/lists/{id1}/{type}", get(links::range).delete(links::clear))
+        .route("/v1/lists/{id1}/{type}", get(links::range).put(links::replace).delete(links::clear))
         .route("/v1/lists/{id1}/{type}/count", get(links::count))
         .route("/v1/lists/{id1}/{type}/timerange", get(links::time_range))
         .route("/v1/lists/{id1}/{type}/page", get(links::page))

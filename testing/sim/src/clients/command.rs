@@ -158,6 +158,17 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         Operation::Purge(PurgeTarget { id, kind: Some(kind) }) => {
             words.data("LINK.CLEAR").word(id).data(name(*kind))
         }
+        Operation::Replace(replacement) => {
+            words
+                .data("LINK.REPLACE")
+                .word(replacement.id1)
+                .data(name(replacement.kind))
+                .word(replacement.links.len());
+            for (position, data) in &replacement.links {
+                words.word(position.id2).word(position.time).data(data);
+            }
+            words
+        }
         Operation::NewId => words.data("OBJ.NEWID"),
         Operation::Place(_) => unreachable!("only a follower makes a placement"),
         Operation::Block(_) | Operation::Isolated(_) => unreachable!("a block is several commands"),

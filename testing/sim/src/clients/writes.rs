@@ -63,7 +63,9 @@ pub fn must_wait_for(earlier: &Operation, later: &Operation) -> bool {
 pub fn can_share_path(earlier: &Operation, later: &Operation) -> bool {
     let can_follow = match later {
         Operation::Block(block) => !block.0.iter().any(|write| write.is_conditional() || write.is_new_id()),
-        Operation::Object { edit: ObjectEdit::Merge(_), .. } | Operation::Purge(_) => false,
+        Operation::Object { edit: ObjectEdit::Merge(_), .. }
+        | Operation::Purge(_)
+        | Operation::Replace(_) => false,
         _ => true,
     };
     let can_lead = matches!(earlier, Operation::Block(block) if !block.0[0].is_new_id());
@@ -74,7 +76,9 @@ pub fn can_share_path(earlier: &Operation, later: &Operation) -> bool {
 pub fn may_be_rerouted(operation: &Operation) -> bool {
     let needs_own_shard = match operation {
         Operation::Block(block) => block.0.iter().any(|write| write.is_conditional()),
-        Operation::Object { edit: ObjectEdit::Merge(_), .. } | Operation::Purge(_) => true,
+        Operation::Object { edit: ObjectEdit::Merge(_), .. }
+        | Operation::Purge(_)
+        | Operation::Replace(_) => true,
         _ => false,
     };
     !needs_own_shard
@@ -108,11 +112,16 @@ pub fn longest_time_to_commit(
 }
 
 fn is_purge_of(purge: &Operation, other: &Operation) -> bool {
-    let Operation::Purge(target) = purge else { return false };
+    let target = match purge {
+        Operation::Purge(target) => *target,
+        Operation::Replace(replacement) => replacement.target(),
+        _ => return false,
+    };
     single_writes(other).into_iter().any(|write| match write {
         Operation::Object { id, .. } => id == target.id && target.kind.is_none(),
         Operation::Link { id1, id2, .. } => id1 == target.id || id2 == target.id,
         Operation::Purge(other) => other.id == target.id,
+        Operation::Replace(other) => other.id1 == target.id,
         _ => false,
     })
 }

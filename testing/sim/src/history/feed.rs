@@ -79,6 +79,7 @@ fn max_unchanged(operation: &Operation) -> u64 {
     match operation {
         Operation::Block(block) => block.0.iter().map(|write| max_unchanged(&write.to_operation())).sum(),
         Operation::Link { edit: LinkEdit::Retype(_), .. } => 2,
+        Operation::Replace(replacement) => 1 + replacement.links.len() as u64,
         Operation::Link { edit: LinkEdit::Delete | LinkEdit::AddWith { if_absent: true, .. }, .. }
         | Operation::Object {
             edit: ObjectEdit::Update(_) | ObjectEdit::Merge(_) | ObjectEdit::Delete, ..

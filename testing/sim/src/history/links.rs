@@ -6,7 +6,9 @@
 //! moment at which it is applied.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{InverseWrite, Lineage, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
+use liana_model::command::{
+    InverseWrite, Lineage, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite, Replacement,
+};
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -71,6 +73,34 @@ impl Model {
             self.enqueue(shard, far, Pending::Inverse(write, named, far_edits, version));
         }
         effect
+    }
+
+    /// Returns `None` if the list is too long.
+    pub(super) fn replace_list(
+        &mut self,
+        write: WriteId,
+        shard: ShardId,
+        replacement: &Replacement,
+    ) -> Option<Effect> {
+        let list = replacement.target().key();
+        let old = self.items.latest(list).links().to_vec();
+        if old.len() > 10_000 {
+            return None;
+        }
+        let edit = |id2, link| ListEdit { list, id2, link, applies: true };
+        let new = replacement.links.iter().map(|(at, _)| Link { time: at.time, id2: at.id2, data: write });
+        let gone = old.iter().rev().filter(|link| new.clone().all(|it| it.id2 != link.id2));
+        let edits = Vec::from_iter(
+            gone.map(|link| edit(link.id2, None)).chain(new.clone().map(|it| edit(it.id2, Some(it)))),
+        );
+        let version = self.items.latest(list).version;
+        let mut effect =
+            Effect { result: old.len() as u64, version, items: vec![(list, version)], ..Effect::default() };
+        if !edits.is_empty() {
+            let version = self.next_version(shard);
+            self.apply_edits(&edits, list, version, &mut effect);
+        }
+        Some(effect)
     }
 
     pub(super) fn enqueue(&mut self, from: ShardId, to: ShardId, pending: Pending) {

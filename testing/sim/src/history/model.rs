@@ -288,6 +288,7 @@ impl Model {
             | Operation::Load(_) => {
                 unreachable!("`apply` skips the operations that change no item")
             }
+            Operation::Replace(replacement) => self.replace_list(id, shard, &replacement),
             Operation::Purge(target) => Some(self.start_purge(shard, target)),
             Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
             Operation::Isolated(_) => unreachable!("the model has no isolated blocks"),

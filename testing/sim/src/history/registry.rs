@@ -166,6 +166,10 @@ impl WriteRegistry {
 /// The data that the write gives to a link which it creates.
 fn data_added_by(operation: &Operation) -> Option<&Bytes> {
     static EMPTY: Bytes = Bytes::new();
+    // The simulator's clients give all the links of one replacement the same data.
+    if let Operation::Replace(replacement) = operation {
+        return replacement.links.first().map(|(_, data)| data);
+    }
     let Operation::Link { edit, .. } = operation else { return None };
     match edit {
         LinkEdit::Add { data, .. }

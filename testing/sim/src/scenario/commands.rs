@@ -4,8 +4,9 @@
 use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
-use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation, Replacement};
 use liana_model::format::Format;
+use liana_model::list::LinkPosition;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 
@@ -122,10 +123,22 @@ impl CommandGenerator {
         Operation::Block(Block(writes))
     }
 
-    /// Draws a `LINK.CLEAR` or an `OBJ.PURGE`.
-    pub fn purge(&mut self) -> Operation {
+    /// Draws a `LINK.CLEAR`, an `OBJ.PURGE` or a `LINK.REPLACE`.
+    pub fn purge(&mut self, model: &Model) -> Operation {
         let (id, kind) = self.list();
-        Operation::Purge(PurgeTarget { id, kind: if self.random.one_in(3) { None } else { Some(kind.id) } })
+        let is_of_object = self.random.one_in(3);
+        let mut random = Random::new(self.data_count);
+        if is_of_object || kind.inverse.is_some() || model.first_format() < Format::EXACT || random.one_in(3)
+        {
+            return Operation::Purge(PurgeTarget { id, kind: (!is_of_object).then_some(kind.id) });
+        }
+        let (data, length) = (self.data(), random.pick(&[0, 1, 3, 3, 70, 140]));
+        let ids = (1..=2 * length).filter(|_| random.one_in(2)).collect::<Vec<_>>();
+        let mut links = Vec::from_iter(
+            ids.into_iter().map(|id2| (LinkPosition { time: random.in_range(..TIMES), id2 }, data.clone())),
+        );
+        links.sort_unstable();
+        Operation::Replace(Replacement { id1: id, kind: kind.id, links })
     }
 
     /// Draws another write to the same object or link as `operation`.
@@ -137,6 +150,9 @@ impl CommandGenerator {
                 let kind = kind.map_or_else(|| self.random.pick(&KINDS), |kind| KINDS[usize::from(kind) - 1]);
                 let id2 = self.link_in(Key::list(id, kind.id), model).id2;
                 self.edit_link(id, kind, id2, model)
+            }
+            Operation::Replace(ref replacement) => {
+                self.write_like(&Operation::Purge(replacement.target()), model)
             }
             Operation::Block(ref block) => {
                 let index = self.random.in_range(..block.0.len() as u64) as usize;

@@ -123,7 +123,7 @@ impl Traffic {
             last = match self.random.in_range(..40) {
                 0 => self.commands.write(&cluster.model),
                 1 => self.commands.block(Some(last), &cluster.model),
-                2 if self.has_purges => self.commands.purge(),
+                2 if self.has_purges => self.commands.purge(&cluster.model),
                 3 => {
                     self.retry(client, region, cluster);
                     continue;
@@ -174,7 +174,7 @@ impl Traffic {
                     last = self.send_new(block, client, region, cluster);
                 }
                 9 if may_write && self.has_purges => {
-                    let purge = self.commands.purge();
+                    let purge = self.commands.purge(&cluster.model);
                     last = self.send_new(purge, client, region, cluster);
                 }
                 10 if may_write && self.defines_types && self.random.one_in(8) => {

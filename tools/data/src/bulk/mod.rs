@@ -8,6 +8,7 @@
 mod confirm;
 mod coordinator;
 mod keys;
+mod lists;
 mod presence;
 mod runs;
 mod sorter;
@@ -19,6 +20,7 @@ use std::path::PathBuf;
 pub use self::confirm::ConfirmArgs;
 pub use self::coordinator::{check_cluster, check_link_types, end_interrupted, finish_interrupted, load};
 pub use self::keys::KeySorter;
+pub use self::lists::replace_lists;
 pub use self::sorter::Sorter;
 pub use self::status::Statuses;
 

@@ -2,7 +2,7 @@
 
 import random
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 from ..values import Added, Changed, Cleared, Incremented, Put
@@ -168,6 +168,20 @@ class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT, IncrementedT]):
     ) -> ClearedT:
         """Deletes all of a list's links, and their inverses, in the background. Not for blocks."""
         return cast(ClearedT, self._submit(Write(id1, ("LINK.CLEAR", id1, type), once, Cleared), timeout))
+
+    def replace_links(
+        self,
+        id1: int,
+        type: str,
+        links: Iterable[tuple[int, int, Data]],
+        *,
+        once: str | None = None,
+        timeout: float | None = None,
+    ) -> ClearedT:
+        """Makes these `(id2, time, data)` the whole list, in one step. Not for inverses or blocks."""
+        fields = [field for id2, time, data in links for field in (id2, time, data)]
+        words = ("LINK.REPLACE", id1, type, len(fields) // 3, *fields)
+        return cast(ClearedT, self._submit(Write(id1, words, once, Cleared), timeout))
 
     def purge_object(self, id: int, *, once: str | None = None, timeout: float | None = None) -> ChangedT:
         """Deletes an object at once, and clears all of its lists in the background. Not for blocks."""

@@ -4,11 +4,14 @@
 //! number, because its name is in the catalog, which may be lost too.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
 use liana_model::block::BlockWrite;
 use liana_model::command::{
     Command, Expected, LinkAssignment, LinkEdit, ObjectEdit, Operation, OutboxPayload, OutboxWrite,
+    Replacement,
 };
 use liana_model::isolation::{Share, Step};
+use liana_model::list::LinkPosition;
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::UnappliedWrite;
 use liana_model::{Id, TypeId};
@@ -99,6 +102,13 @@ fn of_operation(operation: Operation) -> Vec<Value> {
         Operation::Purge(PurgeTarget { id, kind: None }) => object("OBJ.PURGE", id),
         Operation::Purge(PurgeTarget { id, kind: Some(kind) }) => {
             json!({ "command": "LINK.CLEAR", "id1": id.to_string(), "type_number": kind })
+        }
+        Operation::Replace(Replacement { id1, kind, links }) => {
+            let link = |(position, data): &(LinkPosition, Bytes)| {
+                with_data(json!({ "id2": position.id2.to_string(), "time": position.time.to_string() }), data)
+            };
+            let links = Vec::from_iter(links.iter().map(link));
+            json!({ "command": "LINK.REPLACE", "id1": id1.to_string(), "type_number": kind, "links": links })
         }
         Operation::Define { name, inverse } => {
             json!({ "command": "LINK.DEFINE", "type": name, "inverse": inverse })

@@ -214,7 +214,7 @@ impl Plan {
                     planned.watched_at = Some(event.made);
                 }
             }
-            What::Mark(Mark::PurgeBegun(_, target) | Mark::ClearedEmpty(target)) if is_later => {
+            What::Mark(Mark::PurgeBegun(_, target) | Mark::Emptied(target)) if is_later => {
                 self.purged_since.insert((target.id, target.kind), event.made);
             }
             _ => {}

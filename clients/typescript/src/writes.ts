@@ -152,7 +152,7 @@ export abstract class Writes<Mode extends "sends" | "collects"> {
     links: readonly { id2: Int; time: Int; data?: Data }[],
     options: Write = {},
   ): Returns<Cleared>[Mode] {
-    const words = () => links.flatMap(({ id2, time, data = "" }) => [exact(id2), exact(time), data]);
+    const words = () => links.flatMap(({ id2, time, data = "" }) => [exact(id2), exact(time), bytes(data)]);
     return this.submit(options, () =>
       write("LINK.REPLACE", id1, [type, String(links.length), ...words()], options, cleared),
     );

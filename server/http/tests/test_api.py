@@ -54,6 +54,15 @@ def test_a_list_is_cleared_and_an_object_is_purged(server):
         time.sleep(0.05)
 
 
+def test_a_list_is_replaced(server):
+    server("PUT", "/v1/link-types/replaced", {})
+    links = [{"id2": LARGEST, "time": "2", "data_base64": "/w=="}, {"id2": "1", "time": "1", "data": ""}]
+    assert server("PUT", "/v1/lists/960/replaced", {"links": [{"id2": "5", "time": "0"}]}).json()["count"] == 0
+    assert server("PUT", "/v1/lists/960/replaced", {"links": links[::-1]}).json()["count"] == 1
+    assert server("GET", "/v1/lists/960/replaced").json()["links"] == links
+    assert server("PUT", "/v1/lists/960/replaced", {"links": links * 2}).status_code == 422
+
+
 def scan(server, path, **options):
     items, page = [], {"cursor": "0"}
     while page["cursor"] is not None:

@@ -167,7 +167,7 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
             for (position, data) in &replacement.links {
                 words.word(position.id2).word(position.time).data(data);
             }
-            words
+            &mut words
         }
         Operation::NewId => words.data("OBJ.NEWID"),
         Operation::Place(_) => unreachable!("only a follower makes a placement"),

@@ -82,5 +82,8 @@ The old and the new client alternated in slices of 0.1 s or less against one sta
 A job at first cost a read about 6 µs, or 12% with 32 tasks. Printing a command's words in one pass and giving the job slots won back about half. Fewer calls and lists in the read's plan then brought it to 215,000 instructions under Valgrind, against the old 216,000.
 We had expected the time to follow, and for asyncio it has not quite. Its writes gained because each no longer has a task of its own.
 
+Later work on the Python client's reads, for [the timeline](../docs/benchmarks.md#a-hydrated-timeline), closed that gap. Measured in the same way against d8c3579b's client, asyncio went from 95%, 95% and 98% to 101%, 97% and 101% with one task.
+With 32 tasks it gave 103%, 104% and 103%, by the thread's CPU time. One greenlet gave 124% to 126%, but that harness had never shown gevent's loss.
+
 In Rust, 512 tasks at first reached 94%, 94% and 95%, with every attempt nested in two more futures. The deadline and the check of an idle connection now have a boxed path of their own.
 Rust's writes waited for a disk that others were using, and their rate varied fourfold between runs. An earlier three runs of the same code gave 99%, 99% and 93%, so we cannot rule out a small loss.

@@ -35,6 +35,6 @@ Leaders of format 12 cannot decode the new queries. Short lists could have been 
 | Put each answer in the cache of items | Most lookups in a popular post's likes are never repeated, and would push out items. |
 | **A small cache of answers, each with its list's version** | Chosen. |
 
-We reasoned these out, and built only the last. An answer counts only while the list's cached state has its version, so the stream need not touch it, and the gate judges the state as it always does. The cache of items is not touched either, so its hit rate cannot fall.
+We reasoned these out, and built only the last. An answer counts only while the list's cached state has its version, so the stream need not touch it, and the gate judges the state as it always does. The cache of items is not touched either. On a small copy of the feed benchmark (one region, 10,000 users, 4,000 renders a second), 89.5% of reads hit in both of two runs, against d8c3579b's 89.5% and 89.7%.
 
 The price is that any change to a list forgets all its answers. After each like, the viewer's next page asks the leader once, for all its ids together. Carrying answers over a change would need an entry for each list, which a popular list would rewrite on every lookup.

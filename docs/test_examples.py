@@ -69,7 +69,8 @@ def test_the_examples_run_one_after_another_on_one_server():
     assert block_response.count('"result":"1"') == 2
 
     assert re.fullmatch(r"7 \d+\n", run_python("clients/python/README.md"))
-    assert re.fullmatch(r"Hello 1 true\n7n \d+n\n", run_javascript("clients/typescript/README.md"))
+    # Its plan prints the new post first, and then those that the earlier examples liked.
+    assert re.fullmatch(r"Hello 1 true\nHello 1\n(.+ 1\n)+7n \d+n\n", run_javascript("clients/typescript/README.md"))
 
     # The examples agree with the tutorial, which defines these types.
     types = dict(server.execute_command("LINK.TYPES"))

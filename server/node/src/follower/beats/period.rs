@@ -13,6 +13,9 @@ pub const STEP: Micros = 500;
 /// A beat must replace this many wake-ups to be worth its delay. The present period needs fewer, so that it does not flap.
 const INPUTS_TO_BEGIN: u64 = 3;
 const INPUTS_TO_GO_ON: u64 = 2;
+/// More inputs for a beat would save next to nothing. They would only slow a program that loops on many connections, whose
+/// pauses are its own queue.
+const ENOUGH_INPUTS: u64 = 24;
 
 #[derive(Default)]
 pub struct PeriodChooser {
@@ -38,13 +41,16 @@ impl PeriodChooser {
         if now < self.began + BEAT_WINDOW {
             return;
         }
+        let beats = |steps: usize| (now - self.began) * 1000 / (steps as u64 * STEP);
+        let inputs = |steps: usize| self.inputs[steps..].iter().sum::<u64>();
         let saving = |steps: usize| {
             let period = steps as u64 * STEP;
             let price = if self.period == Some(period) { INPUTS_TO_GO_ON } else { INPUTS_TO_BEGIN };
-            let inputs: u64 = self.inputs[steps..].iter().sum();
-            Some((inputs.checked_sub(price * (now - self.began) * 1000 / period)?, period))
+            Some((inputs(steps).checked_sub(price * beats(steps))?, period))
         };
-        let period = (1..self.inputs.len()).filter_map(saving).max().map(|(_, period)| period);
+        let most = self.inputs.len() - 1;
+        let longest = (1..most).find(|&steps| inputs(steps) >= ENOUGH_INPUTS * beats(steps)).unwrap_or(most);
+        let period = (1..=longest).filter_map(saving).max().map(|(_, period)| period);
         *self = PeriodChooser { period, began: now, ..Self::default() };
     }
 }
@@ -74,6 +80,14 @@ mod tests {
         assert_eq!(chosen(None, &[(5000, 3000), (100_000, 0)]), Some(3000));
         assert_eq!(chosen(None, &[(5000, 3000), (100, 1000)]), Some(3000));
         assert_eq!(chosen(None, &[(5000, 3000), (20_000, 1400)]), Some(1000));
+    }
+
+    #[test]
+    fn a_heavy_load_gets_no_longer_a_period_than_fills_its_beats() {
+        assert_eq!(
+            [50_000, 30_000, 10_000].map(|rate| chosen(None, &[(rate, 4000)])),
+            [500, 1000, 2500].map(Some)
+        );
     }
 
     #[test]

@@ -134,6 +134,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Sleeping between iterations to form larger batches](pacing.md): our first way to save CPU on threads that are not saturated. Superseded.
 - [Pacing a follower's packets by its leader's replies](packet-pacing.md): why a small leader was just as busy under less load. Superseded.
 - [Batching by load, and not by sleeping](batching-by-load.md): what replaced the two entries above, and the two delays that are still worth their cost.
+- [Sharing a follower's wake-ups among a fleet](beats.md): delaying only the connections that can wait, the proxy's tick, and where the memory goes.
 - [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.
 - [The cost of a render far below the peak](low-rates.md): batching a load once it has proved to be an open loop, and why we removed that.
 - [Scaling a follower across cores](follower-partitions.md): cache partitions whose readers never wait, and a missed target.

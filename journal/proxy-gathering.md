@@ -31,6 +31,8 @@ Callers in a loop got the same rate from both rules, within a wide noise: 1.1 to
 
 ## What remains
 
+The followers have since gained [beats](beats.md), and the tick has grown.
+
 **The target was 0.5 of the servers' cost, and this gives 0.58.** The leader's 19 µs hardly depend on the proxy. The followers' 57 come with 3.4 packets, which is three for each link and tick. The floor is two, a request and a reply, and we take the third to be
 the pushes that answer misses. With a backlog, and one packet for a render, followers cost 22 to 26 µs on another machine. A longer tick would get there only at the price of latency, so the rest must come from the follower, which at this rate holds neither its misses nor its wake-ups.
 

@@ -107,3 +107,42 @@ fn the_ids_of_waiting_reads_are_bounded_even_if_their_connections_have_closed() 
     thread.jobs.clear();
     assert_eq!(shared.large_queries.total(), 0);
 }
+
+#[test]
+fn under_overload_a_new_plan_is_shed_whole_and_one_that_has_begun_goes_on() {
+    let (shared, thread) = (follower(), &mut ThreadState::default());
+    let plan = "PLAN RANGE 1 likes 0 9 OBJ @1 PRIORITY 0\r\n";
+    let mut begun = send(plan, &shared, thread);
+    let JobKind::Read(first) = thread.jobs.remove(0).0 else { panic!("not a read") };
+    for _ in 0..10 {
+        thread.now.steady += 100;
+        thread.note_iteration(100, &shared);
+    }
+
+    let new = send(plan, &shared, thread);
+    assert!(new.sendable().next().unwrap().starts_with(b"-OVERLOADED") && thread.jobs.is_empty());
+    let list = b"*3\r\n:1\r\n:1\r\n*1\r\n*3\r\n:2\r\n:0\r\n$0\r\n\r\n".to_vec();
+    begun.deliver_to_plan(first.parts[0].0, list.into(), Default::default(), &Trace::default());
+    begun.continue_plans(&mut NodeView::open(&shared, 0), thread);
+    assert!(matches!(&thread.jobs[..], [job] if matches!(&job.0, JobKind::Read(read) if read.key.id == 2)));
+}
+
+#[test]
+fn a_connection_whose_plans_have_too_many_misses_continues_only_its_oldest() {
+    let (shared, thread) = (follower(), &mut ThreadState::default());
+    thread.pipeline_limits = PipelineLimits::within(1 << 20);
+    let mut session = send(&"PLAN RANGE 1 likes 0 600 OBJ @1\r\n".repeat(20), &shared, thread);
+    let links = String::from_iter((0..600).map(|id2| format!("*3\r\n:{id2}\r\n:0\r\n$0\r\n\r\n")));
+    let list = format!("*3\r\n:1\r\n:600\r\n*600\r\n{links}").into_bytes();
+    for job in std::mem::take(&mut thread.jobs) {
+        let JobKind::Read(read) = job.0 else { panic!("not a read") };
+        session.deliver_to_plan(read.parts[0].0, list.clone().into(), Default::default(), &Trace::default());
+    }
+    while session.can_continue_plans(thread) {
+        session.continue_plans(&mut NodeView::open(&shared, 0), thread);
+    }
+    assert_eq!((thread.jobs.len(), session.planned_items()), (1200, 1220));
+
+    thread.now.steady += 5000;
+    assert!(session.can_continue_plans(thread), "the others must still be answered in time");
+}

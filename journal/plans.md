@@ -17,6 +17,8 @@ A plan that misses has one pending reply, and its jobs' ids name it. We consider
 A plan's cost is not known when it is taken either. Charging each plan the most that it could read would have let two wide plans, stuck on one shard, stop a connection that has tickets.
 Instead, a connection with too many jobs or unsent bytes continues only its oldest plan.
 
+That does not bound many connections together. A hundred that each sent plans of 19,000 reads took over 128 MiB, and the follower closed 65 of them. It now sheds its largest plans first, and closed none.
+
 A later round's jobs have the plan's deadline, but their own time of arrival. Otherwise a third round would be hedged at once, and its wait would look like an overload.
 If one read waits until the deadline, the other steps' later rounds get 150 ms more, so that an item still fails alone.
 

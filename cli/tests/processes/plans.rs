@@ -278,3 +278,29 @@ fn a_cluster_port_lists_the_key_of_a_plan_and_never_redirects_one() {
         db.call::<Value>(&format!("PLAN OBJ {id}"));
     }
 }
+
+#[test]
+fn wide_plans_that_outgrow_the_clients_memory_are_shed_and_keep_their_connections() {
+    let env = TestEnv::new();
+    let cluster = DevCluster::start(
+        &env,
+        &["a"],
+        0,
+        "--survive nothing --followers 1 --threads 1 --follower-memory 64MiB",
+    );
+    let mut db = cluster.client("a");
+    db.call::<()>("LINK.DEFINE likes");
+    db.write_all((1..=1000).map(|id| format!("LINK.ADD 5000 likes {id}")));
+    db.call::<Value>("PLAN QUIET RANGE 5000 likes 0 1000 QUIET COUNT @1 likes");
+    // Each plan keeps over 2 MiB while its one miss waits.
+    cluster.fault("pause a-leader-1");
+    let plan = format!(
+        "PLAN QUIET RANGE 5000 likes 0 1000 OBJ @1:0:1{}\nQUIT\n",
+        " QUIET COUNT @1 likes".repeat(19)
+    );
+    let sockets = Vec::from_iter((0..100).map(|_| send(&env.address(), &plan)));
+    let replies = Vec::from_iter(sockets.into_iter().map(read_until_closed));
+    assert!(replies.iter().all(|reply| reply.ends_with("+OK\r\n")), "a connection was closed");
+    let shed = replies.iter().filter(|reply| reply.starts_with("-OVERLOADED")).count();
+    assert!((1..100).contains(&shed), "{shed} were shed");
+}

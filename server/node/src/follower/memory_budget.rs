@@ -26,6 +26,9 @@ const MIN_ALLOWANCE: usize = 256 << 10;
 /// However small a worker's share is, clients that have not logged in may hold this much, so that they can log in.
 const MIN_STRANGERS_BYTES: usize = 1 << 20;
 
+/// A short command can make a plan far larger than this, so such plans are shed before any connection is closed.
+const LARGE_PLAN: usize = 64 << 10;
+
 /// One worker's account of its clients' memory.
 pub struct MemoryBudget<'a> {
     /// The limit for the whole node, and this worker's equal share of it.
@@ -87,7 +90,7 @@ impl<'a> MemoryBudget<'a> {
         self.enforce(clients);
     }
 
-    /// Frees memory while the limit is exceeded. First all clients give up their spare capacity. Then those that have
+    /// Frees memory while the limit is exceeded. First all clients give up their spare capacity, and large plans are shed. Then those that have
     /// not logged in are closed. Then the largest client replaces its seen versions with one floor for each shard,
     /// and is disconnected if that is not enough.
     #[inline]
@@ -114,6 +117,11 @@ impl<'a> MemoryBudget<'a> {
     fn shrink(&mut self, clients: &mut Slab<Client>) {
         if self.spare > self.share / PRECISION {
             return self.free_spare_bytes(clients);
+        }
+        let planning = clients.iter_mut().map(|(_, client)| (client.session.largest_plan_bytes(), client));
+        if let Some((LARGE_PLAN.., client)) = planning.max_by_key(|it| it.0) {
+            client.session.shed_largest_plan();
+            return self.recount(client);
         }
         let (_, largest) = clients
             .iter_mut()

@@ -12,7 +12,7 @@
 //! to the plan, since [their ids](read_id) name it.
 //!
 //! A plan is shed only in its first turn. After that it has cost too much to be wasted, and it goes before the connection's
-//! new commands.
+//! new commands. The exception is a large plan, if the node would otherwise have to close connections for lack of memory.
 
 pub(super) mod pending;
 pub(super) mod read_id;
@@ -119,6 +119,18 @@ impl Session {
         self.plans.insert(running);
     }
 
+    /// The memory of the session's largest pending plan.
+    pub fn largest_plan_bytes(&self) -> usize {
+        self.plans.largest().map_or(0, |(_, bytes)| bytes)
+    }
+
+    /// Frees that memory. The plan is answered with `OVERLOADED` when the session's plans are next continued.
+    pub fn shed_largest_plan(&mut self) {
+        if let Some((place, _)) = self.plans.largest() {
+            self.plans.change(place, RunningPlan::shed);
+        }
+    }
+
     /// Whether [`Session::continue_plans`] has work. The caller must ask after each answer, each send and each tick.
     #[inline]
     pub fn can_continue_plans(&self, thread: &ThreadState) -> bool {
@@ -142,6 +154,10 @@ impl Session {
             && let Some(place) = self.next_plan(thread)
         {
             let mut running = self.plans.remove(place);
+            if running.is_shed {
+                self.fill_reply(place, error_reply(&too_busy()).into(), &running.trace, thread);
+                continue;
+            }
             thread.hit_counts.hits += self.take_turn(&mut running, view, thread);
             if running.has_ended() {
                 self.finish_plan(running, thread);

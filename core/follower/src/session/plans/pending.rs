@@ -42,8 +42,9 @@ impl PendingPlans {
         running
     }
 
+    /// Does nothing if the plan has been shed.
     pub fn change(&mut self, place: ReplyId, change: impl FnOnce(&mut RunningPlan)) {
-        let running = self.by_place.get_mut(&place).expect("a plan is pending until its reads are answered");
+        let Some(running) = self.by_place.get_mut(&place).filter(|running| !running.is_shed) else { return };
         self.answer_bytes -= running.run.answer_bytes();
         self.bytes -= running.bytes();
         change(running);
@@ -52,6 +53,11 @@ impl PendingPlans {
         if running.is_ready() {
             self.ready.insert(place);
         }
+    }
+
+    /// The place and the memory of the plan that has the most.
+    pub fn largest(&self) -> Option<(ReplyId, usize)> {
+        self.by_place.iter().map(|(&place, running)| (place, running.bytes())).max_by_key(|it| it.1)
     }
 
     #[inline]

@@ -24,6 +24,8 @@ pub struct RunningPlan {
     pub looked_for: usize,
     /// The first turn must wait for the connection's writes, so nothing is a hit. That turn has all of the first round.
     pub is_blocked: bool,
+    /// It has given up its memory, and only waits to be refused.
+    pub is_shed: bool,
     /// The present turn's misses.
     pub deferred: Vec<Box<ReadJob>>,
     /// The fold of the plan's options and of its answers in all rounds.
@@ -43,6 +45,7 @@ impl RunningPlan {
     /// Begins the plan that is the session's present command.
     #[inline]
     pub fn start(&mut self, session: &Session, now: Now) {
+        self.is_shed = false;
         self.run.start(&self.plan);
         self.begin_round();
         self.place = session.output.id_of_next_reservation();
@@ -78,6 +81,10 @@ impl RunningPlan {
     #[inline]
     pub fn has_reads_to_look_for(&self) -> bool {
         self.looked_for < self.order.len()
+    }
+
+    pub fn shed(&mut self) {
+        *self = RunningPlan { place: self.place, trace: self.trace, is_shed: true, ..RunningPlan::default() };
     }
 
     /// Whether a turn would get anywhere.

@@ -58,7 +58,7 @@ Fifty pipelined follows, each with a check of its pair and an increment of one c
 | **Let the counter's shard open and decide each, and ask for their other locks at once** | It was chosen. |
 
 The votes arrive together, and one entry then commits the blocks in their order. The model needed one flag for it, and no new rule. A line begins only behind six unanswered writes of its item, since its blocks take locks that plain ones do not.
-A block with a `ONCE` key joins none, because its retries must meet it. The simulator's reference model has no locks, so lines are off in the runs that use it, and on in the contests and the stories of isolated blocks.
+A block with a `ONCE` key first asks its own coordinator to record the line's shard as its delegate, as a plain one does for a chain. We had left those out, and then 22 of 50 were made through the proxy, which gives each a key. The simulator's reference model has no locks, so lines are off in the runs that use it, and on in the contests and the stories of isolated blocks.
 
 ## What the tests found
 

@@ -49,10 +49,14 @@ impl Applier<'_> {
         self.decide(block, (once, key), None)
     }
 
-    /// Executes an isolated block that [takes one step](Block::takes_one_step).
-    pub fn decide_in_one_step(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+    /// Executes an isolated block that [takes one step](Block::takes_one_step). `keys` are its digest, and that of its decision.
+    pub fn decide_in_one_step(
+        &mut self,
+        block: Block,
+        keys: (Option<Digest>, Option<Digest>),
+    ) -> Result<CommandResult> {
         let other_end = block.0[0].shards(self.topology).1;
-        let result = self.decide(block, (once, once), other_end)?;
+        let result = self.decide(block, keys, other_end)?;
         let (CommandResult::Final(refusal @ Outcome::CheckFailed(_)), Some(to)) = (&result, other_end) else {
             return Ok(result);
         };

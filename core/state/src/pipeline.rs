@@ -30,7 +30,7 @@ impl Applier<'_> {
             Handling::InLine | Handling::Relayed { .. } if self.has_expired(&write) => {
                 Outcome::Refused(Refusal::Expired).into()
             }
-            Handling::InLine => self.open_in_line(write),
+            Handling::InLine => self.open_in_line(write)?,
             Handling::Relayed { to, expires } => {
                 let payload = OutboxPayload::Relayed(Box::new(Write { expires, ..write }));
                 let parts = vec![(to, self.push_to_outbox(to, payload))];

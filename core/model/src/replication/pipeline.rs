@@ -27,7 +27,7 @@
 //! A block with conditions cannot be delegated, so a pipeline of them that all write one item would take a round trip for each. The
 //! follower sends a long one to that item's shard instead, as a *line*. That shard commits each as an [isolated](crate::isolation)
 //! block which it both opens and decides. It asks for their other locks at once, so only the item's own lock is taken in turn, and that
-//! needs no message. A block with a key must go where its retries will, and so joins no line.
+//! needs no message. A block with a key first has that shard recorded as its delegate, so its retries follow it.
 
 use serde::{Deserialize, Serialize};
 

@@ -3,10 +3,11 @@
 //! A retry with the block's `ONCE` key joins it while it is open, and afterwards gets the reply that was remembered.
 
 use liana_engine::Result;
-use liana_model::block::{Block, BlockReceipt, BlockWrite};
+use liana_model::block::{Block, BlockReceipt, BlockWrite, digest_at_delegate};
 use liana_model::command::{Digest, LinkEdit, Operation, Outcome, Refusal, Write};
 use liana_model::format::Format;
 use liana_model::isolation::{Attempt, MAX_WAIT, Share, Step, Ticket, Verdict};
+use liana_model::once::strong_digest;
 
 use super::lock_table::PieceId;
 use super::records::{Opened, Piece, Way};
@@ -19,37 +20,42 @@ impl Applier<'_> {
         if !self.is_well_formed(&block) {
             return Ok(Outcome::Invalid("the block is malformed".into()).into());
         }
+        if let Some(delegate) = once.map(|digest| self.renew_delegation(digest)).transpose()?.flatten() {
+            return Ok(Outcome::Delegated(delegate).into());
+        }
         if block.takes_one_step(self.topology) {
-            return self.decide_in_one_step(block, once);
+            return self.decide_in_one_step(block, (once, once));
         }
-        if let Some(first) = once.map(|digest| self.first_attempt(digest)).transpose()?.flatten() {
-            return Ok(first);
-        }
-        Ok(self.open(block, once, Way::Ordinary))
+        self.open(block, once, Way::Ordinary)
     }
 
     /// Executes a block that has [`Handling::InLine`](liana_model::pipeline::Handling::InLine).
-    pub fn open_in_line(&mut self, Write { operation, once, .. }: Write) -> CommandResult {
-        let is_isolated = matches!(operation, Operation::Isolated(_));
+    pub fn open_in_line(&mut self, Write { operation, once, .. }: Write) -> Result<CommandResult> {
+        let is_valid = |block: &&Block| self.is_well_formed(block) && self.applied.format >= Format::EXACT;
+        let Some(block) = operation.block().filter(is_valid).cloned() else {
+            return Ok(Outcome::Invalid("the block is malformed".into()).into());
+        };
+        let once = once.map(|once| strong_digest(once, &operation));
         let is_own = |write: &BlockWrite| write.shards(self.topology).0 == self.prefix.shard;
-        let is_valid = |block: &&Block| {
-            once.is_none() && self.is_well_formed(block) && self.applied.format >= Format::EXACT
-        };
-        let Some(block) = operation.block().filter(is_valid) else {
-            return Outcome::Invalid("the block is malformed".into()).into();
-        };
-        let takes_one_step = block.0.iter().all(is_own) && !operation.takes_locks(self.topology);
-        self.open(
-            block.clone(),
-            None,
-            if takes_one_step { Way::InOneStep { is_isolated } } else { Way::Eager },
-        )
+        if block.0.iter().all(is_own) && !operation.takes_locks(self.topology) {
+            // A retry takes its own turn, and finds the key then.
+            self.open(
+                block,
+                None,
+                Way::InOneStep { is_isolated: matches!(operation, Operation::Isolated(_)), once },
+            )
+        } else {
+            self.open(block, once.map(digest_at_delegate), Way::Eager)
+        }
     }
 
-    fn open(&mut self, mut block: Block, once: Option<Digest>, way: Way) -> CommandResult {
+    fn open(&mut self, mut block: Block, once: Option<Digest>, way: Way) -> Result<CommandResult> {
+        if let Some(first) = once.map(|digest| self.first_attempt(digest)).transpose()?.flatten() {
+            return Ok(first);
+        }
         let own_locks = block.0.iter().fold(self.no_locks(), |locks, write| locks.and_write(write));
         if !self.isolation.has_room_for_piece(&own_locks) || !self.admit_multi_shard_write() {
-            return Outcome::Refused(Refusal::Overloaded).into();
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         self.date_links(&mut block);
         let (ticket, since) = (self.next_version(), self.lock_clock());
@@ -65,7 +71,7 @@ impl Applier<'_> {
             shards,
             receipt: BlockReceipt::default(),
         });
-        CommandResult::Deferred(ticket)
+        Ok(CommandResult::Deferred(ticket))
     }
 
     /// A line keeps its order by its blocks' ages, so those must rise even if the clock has gone back.
@@ -120,14 +126,19 @@ impl Applier<'_> {
     }
 
     /// Makes a block of a line whose turn has come, and which needs no vote.
-    pub(super) fn make_in_one_step(&mut self, id: PieceId, is_isolated: bool) -> Result<()> {
+    pub(super) fn make_in_one_step(
+        &mut self,
+        id: PieceId,
+        is_isolated: bool,
+        once: Option<Digest>,
+    ) -> Result<()> {
         let ticket = id.attempt.ticket;
         self.isolation.remove_piece(id);
         let block = self.isolation.remove_opened(ticket).and_then(|opened| opened.block).unwrap_or_default();
         let result = match self.load.status.phase.is_closed() {
             true => Outcome::Refused(Refusal::Loading).into(),
-            false if is_isolated => self.decide_in_one_step(block, None)?,
-            false => self.decide_block(block, None)?,
+            false if is_isolated => self.decide_in_one_step(block, (once, once.map(digest_at_delegate)))?,
+            false => self.decide_delegated_block(block, once)?,
         };
         // The rest of its line has been opened, so the follower must not send it again.
         let is_turned_away = matches!(result, CommandResult::Final(Outcome::Refused(Refusal::Overloaded)));

@@ -55,8 +55,8 @@ impl Applier<'_> {
             return Ok(());
         }
         let way = self.way_of_own(id);
-        if let Some(Way::InOneStep { is_isolated }) = way {
-            return self.make_in_one_step(id, is_isolated);
+        if let Some(Way::InOneStep { is_isolated, once }) = way {
+            return self.make_in_one_step(id, is_isolated, once);
         }
         let (targets, writes): (Vec<_>, _) = match &self.isolation.pieces[&id].share {
             Share::Writes(writes) => {

@@ -142,7 +142,7 @@ pub(crate) enum Way {
     /// It is in a [line](liana_model::pipeline). The other shards are asked at once, and the opener decides.
     Eager,
     /// It is in a line, and this shard orders all of its writes. At its turn, it is made as if it had just come.
-    InOneStep { is_isolated: bool },
+    InOneStep { is_isolated: bool, once: Option<Digest> },
 }
 
 impl Piece {

@@ -128,15 +128,15 @@ impl ReadSet<'_> {
             self.add_once(&run.digest());
         }
         match handling {
-            Handling::Own | Handling::InLine => self.add_write(write),
-            Handling::Delegated => self.add_passed_on(write),
+            Handling::Own => self.add_write(write),
+            Handling::Delegated | Handling::InLine => self.add_passed_on(write),
             Handling::Relayed { .. } => None,
         }
     }
 
     /// Adds a write that has been relayed or delegated to this shard.
     fn add_passed_on(&mut self, write: &Write) -> Option<Digest> {
-        if let (Some(once), Operation::Block(_)) = (write.once, &write.operation) {
+        if let (Some(once), Some(_)) = (write.once, write.operation.block()) {
             self.add_once(&digest_at_delegate(strong_digest(once, &write.operation)));
         }
         self.add_write(write)

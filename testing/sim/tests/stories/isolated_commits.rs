@@ -203,26 +203,39 @@ fn before_the_upgrade_is_finalised_each_way_to_isolate_a_block_says_so() -> Chec
     Ok(())
 }
 
-/// Every seventh is blocked, and the last are unfollowed by the same pipeline.
 #[test]
 fn three_hundred_pipelined_follows_that_raise_one_counter_are_made_in_their_order() -> Checked {
+    follow_many(300, "")?;
+    follow_many(300, "ONCE key")
+}
+
+/// One whose link the counter's shard orders holds the counter until the inverse is locked. So only about seventy fit in the time.
+#[test]
+fn fifty_five_pipelined_follows_that_are_isolated_are_made_in_their_order() -> Checked {
+    follow_many(55, "ISOLATED")?;
+    follow_many(55, "ISOLATED ONCE key")
+}
+
+/// Every seventh is blocked, and the last are unfollowed by the same pipeline.
+fn follow_many(blocks: u64, options: &str) -> Checked {
+    let end = 1000 + blocks;
     let mut setup = three_regions();
     setup.spec.shards = 6;
     setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = 80.0);
     let (mut cluster, [_, user, _]) = start(setup)?;
     call(
         &mut cluster,
-        &String::from_iter((1000..1300).step_by(7).map(|other| format!("LINK.ADD {other} follows {user};"))),
+        &String::from_iter((1000..end).step_by(7).map(|other| format!("LINK.ADD {other} follows {user};"))),
     )?;
     let client = cluster.connect(HOME.follower);
     let follow = |other| {
         format!(
-            "LINK.CHECK {user} followed_by {other} ABSENT; LINK.ADD {user} follows {other}; LINK.INCR {user} tally 0 1"
+            "LINK.CHECK {user} followed_by {other} ABSENT; LINK.ADD {user} follows {other}; LINK.INCR {user} tally 0 1 {options}"
         )
     };
-    let follows = Vec::from_iter((1000..1300).map(|other| send_on(&mut cluster, client, &follow(other))));
-    let unfollows =
-        [1298, 1299].map(|other| send_on(&mut cluster, client, &format!("LINK.DEL {user} follows {other}")));
+    let follows = Vec::from_iter((1000..end).map(|other| send_on(&mut cluster, client, &follow(other))));
+    let unfollows = [end - 2, end - 1]
+        .map(|other| send_on(&mut cluster, client, &format!("LINK.DEL {user} follows {other}")));
     let mut made = 0;
     for (place, command) in follows.into_iter().enumerate() {
         let reply = cluster.reply(command)?;
@@ -234,6 +247,57 @@ fn three_hundred_pipelined_follows_that_raise_one_counter_are_made_in_their_orde
         );
     }
     succeed(&mut cluster, unfollows)?;
+    if options.contains("ONCE") {
+        // The retries come alone, and then as another pipeline.
+        for other in [1001, 1030, 1031, 1032, end - 2] {
+            assert_eq!(call(&mut cluster, &follow(other))?.code(), None);
+        }
+        let retries = Vec::from_iter((end - blocks / 3..end).filter(|other| other % 7 != 1000 % 7));
+        let retries =
+            Vec::from_iter(retries.into_iter().map(|other| send_on(&mut cluster, client, &follow(other))));
+        succeed(&mut cluster, retries)?;
+    }
     assert_eq!((tally(&mut cluster, user)?, count(&mut cluster, user, "follows")?), (made, made - 2));
     assert_nothing_is_held(&mut cluster)
+}
+
+/// The retries come from other regions, while the first attempts may still be running, and in another order.
+#[test]
+fn whenever_a_leader_loses_its_disk_under_a_line_with_keys_the_retries_leave_each_block_made_once() -> Checked
+{
+    let moments = [HOME, NEAR, FAR]
+        .into_iter()
+        .flat_map(|region| [100, 400, 700, 1000, 1400].map(|delay| (region, delay)));
+    for (region, delay) in moments {
+        let (mut cluster, [_, user, _]) = start(three_regions())?;
+        let follow = |other: &u64| {
+            format!(
+                "LINK.CHECK {other} tally 0 ABSENT; LINK.ADD {user} follows {other}; LINK.INCR {user} tally 0 1 ONCE key"
+            )
+        };
+        let mut unmade = Vec::from_iter(1000..1040);
+        let send_all = |cluster: &mut Cluster, follower, others: &[u64]| {
+            let client = cluster.connect(follower);
+            Vec::from_iter(others.iter().map(|other| send_on(cluster, client, &follow(other))))
+        };
+        let first = send_all(&mut cluster, HOME.follower, &unmade);
+        cluster.run_for(delay * MS)?;
+        cluster.world.swap_disk(region.leader, MemoryEngine::default());
+        for follower in [FAR.follower, NEAR.follower, HOME.follower].into_iter().cycle().take(12) {
+            unmade.reverse();
+            let retries = send_all(&mut cluster, follower, &unmade);
+            let replies =
+                retries.into_iter().map(|retry| cluster.reply(retry)).collect::<Checked<Vec<_>>>()?;
+            let mut has_failed = replies.iter().map(|reply| reply.code().is_some());
+            unmade.retain(|_| has_failed.next() == Some(true));
+            cluster.run_for(SECOND)?;
+        }
+        assert_eq!(unmade, [0; 0]);
+        first.into_iter().try_for_each(|attempt| cluster.reply(attempt).map(drop))?;
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        assert_nothing_is_held(&mut cluster)?;
+        assert_eq!((tally(&mut cluster, user)?, count(&mut cluster, user, "follows")?), (40, 40));
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@
 
 use liana_model::ShardId;
 use liana_model::access::{Action, Target};
+use liana_model::block::Block;
 use liana_model::format::Format;
 
 use super::queues::Predecessor;
@@ -21,15 +22,20 @@ impl BlockOrder {
         earlier: &[Predecessor],
         cluster: &Cluster,
     ) -> Option<Chain> {
-        let is_allowed =
-            !self.forms_no_lines && cluster.topology.format() >= Format::EXACT && job.request.once.is_none();
-        let block = job.request.operation.block().filter(|block| is_allowed && block.can_be_in_line())?;
+        let block =
+            job.request.operation.block().filter(|_| job.is_in_line() || self.may_line_up(job, cluster))?;
+        // A block that has its delegate can go nowhere else.
+        let is_possible = |&(_, via): &(Target, ShardId)| !job.is_in_line() || via == job.shard;
         let written = block.0.iter().filter(|write| write.access().action != Action::Nothing);
-        let mut written = written.map(|write| (write.access().target, write.shards(cluster.topology).0));
-        let mut chains =
-            earlier.iter().filter_map(|predecessor| self.writes[&predecessor.reply_id].chain.as_ref());
+        let mut written = written
+            .map(|write| (write.access().target, write.shards(cluster.topology).0))
+            .filter(is_possible);
+        let candidates =
+            std::iter::once(job.reply_id).chain(earlier.iter().map(|predecessor| predecessor.reply_id));
+        let mut chains = candidates.filter_map(|reply_id| self.writes[&reply_id].chain.as_ref());
         let line = match chains.rfind(|chain| written.clone().any(|(target, _)| chain.line == Some(target))) {
             Some(line) => line.clone(),
+            None if job.is_in_line() => self.new_line(written.next()?.0, job.shard),
             None if self.takes_turn(job, earlier, cluster) => {
                 let (target, via) = written.find(|&(target, _)| {
                     self.queues.has_before(job.group, target, job.reply_id, LONG_QUEUE)
@@ -38,8 +44,22 @@ impl BlockOrder {
             }
             None => return None,
         };
-        (job.path, job.shard) = (Path::InLine, line.via);
+        match job.request.once {
+            None => (job.path, job.shard) = (Path::InLine, line.via),
+            Some(_) if job.is_in_line() => {}
+            Some(_) => job.path = Path::Delegating(line.via),
+        }
         Some(line)
+    }
+
+    /// The retry of a block that can be relayed would reach its delegate as a plain one, and new ids with a key may have to be placed.
+    fn may_line_up(&self, job: &WriteJob, cluster: &Cluster) -> bool {
+        let operation = &job.request.operation;
+        let may_ask = || !job.has_asked && !operation.can_be_relayed() && operation.new_ids() == 0;
+        !self.forms_no_lines
+            && cluster.topology.format() >= Format::EXACT
+            && operation.block().is_some_and(Block::can_be_in_line)
+            && (job.request.once.is_none() || may_ask())
     }
 
     /// Whether the block can follow the write before it by no other path, while that is still waiting for its own turn.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use liana_follower::ClientId;
 use liana_isolation::{Contender, Contest, Request, Ticket};
 use liana_model::cluster::Role;
+use liana_model::format::Format;
 use liana_model::{NodeId, RegionId};
 
 use crate::clients::{CommandId, Reply};
@@ -56,7 +57,8 @@ impl Contenders {
         });
         let mut clients = Vec::from_iter(clients);
         let longest_pause = random.pick(&[60 * MS, 200 * MS, 800 * MS]);
-        if random.one_in(4) && contest.crowd_one_object() {
+        let has_lines = cluster.world.topology().format() >= Format::EXACT;
+        if random.one_in(3) && has_lines && contest.crowd_one_object() {
             let region = clients[0].region;
             clients.extend((0..CROWD).map(|_| Client::new(region, true)));
         }
@@ -77,7 +79,11 @@ impl Contenders {
         let end = cluster.world.now() + time;
         while cluster.world.now() < end {
             (0..self.clients.len()).for_each(|client| self.receive(client, cluster));
-            (0..self.clients.len()).for_each(|client| self.send(client, cluster));
+            // A crowd sends all at once.
+            let crowd = self.clients.len().checked_sub(CROWD).unwrap_or(self.clients.len());
+            let is_ready = |it: &Client| it.waiting.is_none() && it.next_at <= cluster.world.now();
+            let senders = if self.clients[crowd..].iter().all(is_ready) { self.clients.len() } else { crowd };
+            (0..senders).for_each(|client| self.send(client, cluster));
             cluster.run_for(POLL_INTERVAL.min(end - cluster.world.now()))?;
         }
         Ok(())

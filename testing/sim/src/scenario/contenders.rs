@@ -19,7 +19,7 @@ const POLL_INTERVAL: Micros = 3 * MS;
 /// How much longer a client waits after an error.
 const BACKOFF: Micros = 100 * MS;
 /// This many clients of one connection make its pipeline long enough for a [line](liana_model::pipeline).
-const CROWD: usize = 14;
+const CROWD: usize = 24;
 
 pub struct Contenders {
     pub contest: Contest,

@@ -23,6 +23,8 @@ use crate::write::{Key, MAX_IDS, Write};
 /// The search gives up after this many states in a row that are no further than an earlier one. A history that has an order needs
 /// far fewer, but one that has none could otherwise take very long.
 const MAX_STATES_WITHOUT_PROGRESS: usize = 200_000;
+/// Versions count microseconds.
+const FAR_VERSIONS: u64 = 1_000_000;
 
 #[derive(Clone, Hash)]
 struct State {
@@ -44,12 +46,19 @@ struct Search<'a> {
     units: Vec<Unit<'a>>,
     feed: Feed<'a>,
     claims: Claims<'a>,
+    /// A wrong guess among many concurrent units can take too long to undo. So a search that has failed is made again with
+    /// other guesses: the earliest answer goes first, and no unit relies on a delete whose version is far beyond its own.
+    is_second: bool,
 }
 
 /// Returns what each transaction has written in the order that was found, or says where the longest order ends.
 pub fn find_order(history: &History) -> Result<Written, String> {
+    search(history, false).or_else(|reason| search(history, true).map_err(|_| reason))
+}
+
+fn search(history: &History, is_second: bool) -> Result<Written, String> {
     let units = units::of(history);
-    let search = Search { claims: Claims::of(&units), units, feed: Feed::of(history) };
+    let search = Search { claims: Claims::of(&units), units, feed: Feed::of(history), is_second };
     let start = search.admit(State { graph: Graph::empty(), open: Vec::new(), first_closed: 0 });
     let mut furthest = (0, start.clone());
     let mut untried = vec![(0, Step { state: start, transaction: None, changes: Vec::new() })];
@@ -139,6 +148,10 @@ impl<'a> Search<'a> {
         }
         // Versions are near the times of their commits.
         steps.sort_by_key(|step| step.changes.first().map_or(u64::MAX, |change| change.version));
+        if self.is_second {
+            let taken = |step: &Step| state.open.iter().find(|it| !step.state.open.contains(it));
+            steps.sort_by_key(|step| taken(step).map_or(u64::MAX, |&unit| self.units[unit].ended));
+        }
         if self.urgent(state).is_none()
             && let links @ [_, ..] = &self.fading(state, related)[..]
         {
@@ -167,7 +180,9 @@ impl<'a> Search<'a> {
                 (step, deletes) = (better, fewer);
             }
         }
-        Some(step)
+        let version = step.changes.iter().map(|change| change.version).max().unwrap_or(u64::MAX);
+        let is_far = deletes.iter().any(|delete| delete.version.saturating_sub(version) > FAR_VERSIONS);
+        Some(step).filter(|_| !(self.is_second && is_far))
     }
 
     /// The urgent unit's keys, and those of every step that shares a key with it, even by way of others.

@@ -3,12 +3,15 @@
 use liana_isolation::Mix;
 use liana_sim::{Checked, Promise, simulate_isolation};
 
+/// In about one seed in seven, no blocks happen to mix. Any change to the simulator changes which those are.
 #[test]
 fn plain_blocks_do_not_pass_for_isolated_ones() {
-    for seed in [18, 20, 21] {
-        let violation = simulate_isolation(seed, false, Mix::PlainJudgedAsIsolated).expect_err("blocks mix");
-        assert_eq!(violation.promise, Promise::Isolation, "seed {seed}: {violation}");
-        assert!(violation.detail.contains("no serial order"), "seed {seed}: {violation}");
+    let judge = |seed| simulate_isolation(seed, false, Mix::PlainJudgedAsIsolated).err();
+    let violations = Vec::from_iter((18..26).filter_map(judge).take(3));
+    assert_eq!(violations.len(), 3);
+    for violation in violations {
+        assert_eq!(violation.promise, Promise::Isolation, "{violation}");
+        assert!(violation.detail.contains("no serial order"), "{violation}");
     }
 }
 

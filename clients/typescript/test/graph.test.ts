@@ -132,7 +132,7 @@ test("the README runs, and then lets the process end", async () => {
     const script = ["--input-type=module", "--eval", code.replace("127.0.0.1:7379", LIANA_ADDR)];
     outputs.push((await promisify(execFile)(process.execPath, script, { timeout: 60_000 })).stdout);
   }
-  match(outputs[0]!, /^Hello 1 true\n7n \d+n\n$/);
+  match(outputs[0]!, /^Hello 1 true\nHello 1\n7n \d+n\n$/);
   match(outputs[1]!, /^0 failed\n(.*\n)*put \d+n post\n$/);
 });
 

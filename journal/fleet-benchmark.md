@@ -31,4 +31,5 @@ So the benchmark runs all five regions, sends each its writes, and counts one. H
 - **We expected one thread of d8c3579b's proxy to carry 10,000 renders a second.** It was 64% to 77% busy, and with 400 clients it never worked off the backlog of a cold start: renders took 4 s.
   On another machine of the same kind it was 92% busy at 7,500 a second, and late whenever the host took a tenth of the cores. The caches are now warmed first, and a proxy gets 6,000 a second.
 - **We set the rates from a run in which the proxies had that backlog.** Their packets were fuller, and the followers cost 26 µs. Without it they cost 58, and their cores were 87% busy. Lowering the rate did not help, since d8c3579b's proxy then gathers less: they are half busy only behind [the present proxy](proxy-gathering.md).
+  Each follower now has a core to itself, at the same rate.
 - **We first kept 28 followers in every region.** The 104 that nothing used took over a core between them, and are now stopped.

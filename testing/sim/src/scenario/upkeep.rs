@@ -231,8 +231,12 @@ fn check_survive(config: &Topology) -> Checked {
         let voters = &config.group(shard).voters;
         let count =
             |region: RegionId| voters.iter().filter(|&&voter| config.region_of(voter) == region).count();
-        let has_lapsed_votes =
-            config.spec().controller.forget_after().is_some() && ![3, 5].contains(&voters.len());
+        // Only an absent replica's vote lapses, and it comes back in steps once that has returned.
+        let may_have_lapsed = config.is_changing()
+            || config.group(shard).replicas().any(|it| config.is_muted(it) || config.upkeep().is_away(it));
+        let has_lapsed_votes = config.spec().controller.forget_after().is_some()
+            && may_have_lapsed
+            && ![3, 5].contains(&voters.len());
         let holds = match config.spec().survive {
             // Such a shard has had its fault, and must still commit on two disks, or in two regions.
             Survive::Region if has_lapsed_votes => {

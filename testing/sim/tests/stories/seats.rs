@@ -219,6 +219,21 @@ fn a_seat_is_awaited_while_a_silent_leader_may_still_serve_it() -> Checked {
 }
 
 #[test]
+fn the_status_warns_of_a_vacant_seat_that_is_not_yet_forgotten() -> Checked {
+    let (mut cluster, _) = start()?;
+    cluster.clients.allow_failures();
+    // No seat is forgotten while a leader is silent.
+    cluster.world.kill(cluster.world.tier(Role::Leader)[1]);
+    cluster.world.kill(SEAT);
+    await_vacancy(&mut cluster)?;
+    assert!(!cluster.world.topology().is_forgotten(SEAT));
+    let name = cluster.world.topology().node(SEAT).name.clone();
+    let warnings = cluster.world.status(&cluster.world.others(&[SEAT])).warnings;
+    assert!(warnings.iter().any(|it| it.contains("reboot now") && it.contains(&name)), "{warnings:?}");
+    Ok(())
+}
+
+#[test]
 fn a_reboot_at_any_moment_of_a_seat_s_return_needs_no_operator() -> Checked {
     for delay in (0..2000).step_by(200) {
         let (mut cluster, id) = start()?;

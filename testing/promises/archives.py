@@ -227,7 +227,9 @@ class Archives(Drills):
             time.sleep(6)
             moment, changes = now(), self.files("changes")
             time.sleep(LONGEST_LAG)
-        needed = self.rng.sample(self.files("full"), 6) + [path for path in changes if path.exists()][-3:]
+        # The mark `COMPLETE` has no byte to harm, and a restore does not need it.
+        full = [path for path in self.files("full") if path.name != "COMPLETE"]
+        needed = self.rng.sample(full, 6) + [path for path in changes if path.exists()][-3:]
         for path, harm in zip(needed, itertools.cycle(["flip", "cut", "remove"])):
             copy = Path(shutil.copytree(self.place, self.place.with_name("damaged")))
             victim, data = copy / path.relative_to(self.place), bytearray(path.read_bytes())

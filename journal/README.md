@@ -283,6 +283,7 @@ Each entry says whether its bug is fixed.
 - [Idle listeners behind a proxy starved the feed's other consumers](bugs/proxy-listeners-starve-feed.md)
 - [A burst of logins at a new proxy failed](bugs/proxy-login-burst-fails.md)
 - [One cut-off follower failed deep pipelines of reads through a proxy](bugs/proxy-cut-follower-fails-pipeline.md)
+- [One cut-off follower failed plans through a proxy](bugs/proxy-plan-waits-in-each-round.md)
 - [An idle proxy shed the reads of some pipelines](bugs/proxy-sheds-reads-without-load.md)
 - [A long pause beside a lost leader stops writes](bugs/pause-beside-lost-leader-stops-writes.md)
 - [After a power cut, one dead follower keeps the cluster from serving](bugs/power-cut-waits-for-dead-follower.md)

@@ -41,3 +41,18 @@ fn a_plan_outlives_a_follower() {
     cluster.fault("kill a-follower-2");
     assert_eq!(client.call::<Value>(&plan), before);
 }
+
+#[test]
+fn a_plan_waits_only_once_for_a_follower_that_is_cut_off_from_the_leaders() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    let client = &mut proxy.client();
+    let ids = Vec::from_iter(ids_of(&cluster, "a-follower-2").take(11));
+    client.write_all(ids.windows(2).map(|pair| format!("LINK.ADD {} likes {}", pair[0], pair[1])));
+    let later_rounds = String::from_iter((1..10).map(|step| format!(" RANGE @{step} likes 0 1")));
+    // No `FRESH` read is hedged, or answered from the cache.
+    let plan = format!("PLAN RANGE {} likes 0 1{later_rounds} FRESH", ids[0]);
+    let before: Value = client.call(&plan);
+    cluster.fault("isolate a-follower-2");
+    assert_eq!(client.try_call::<Value>(&plan), Ok(before));
+}

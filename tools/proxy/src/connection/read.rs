@@ -50,6 +50,8 @@ pub struct Read {
     pub is_unpaced: bool,
     /// A part has waited so long that it was sent to another follower too.
     pub was_stuck: bool,
+    /// The follower that sat on a part which another then answered. A plan has no time to wait for it again in each round.
+    pub shunned: Option<u16>,
     pub is_started: bool,
     /// The [bulk load](super::bulk_loads) that all parts demand, and how often that has changed.
     pub bulk_load: u64,
@@ -168,6 +170,7 @@ impl Read {
             is_private,
             is_unpaced: false,
             was_stuck: false,
+            shunned: None,
             is_started: false,
             bulk_load: 0,
             restarts: 0,

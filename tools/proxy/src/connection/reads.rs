@@ -8,7 +8,7 @@ use super::input::{MAX_BYTES, Step};
 use super::queue::{DEADLINE, Queue, State};
 use super::read::Read;
 use super::{Connection, bulk_loads, encoded, unreachable_follower};
-use crate::upstream::{Answer, LinkId, Upstream, Waiter, code_of};
+use crate::upstream::{Answer, LinkId, Tried, Upstream, Waiter, code_of};
 
 /// A follower that gives a ticket and then no answer for this long may be cut off from its leaders. Even a read that crosses
 /// regions seldom takes as long, and that follower's own refusal would come too late to ask another.
@@ -134,14 +134,18 @@ impl Connection {
         }
         // A thread that is not busy cannot overload the owner of a hot id.
         let spreads = upstream.gathering.is_busy();
-        let (part, followers) = (&read_of(&mut self.queue, number).parts[at], &upstream.followers);
+        let read = read_of(&mut self.queue, number);
+        let (part, followers) = (&read.parts[at], &upstream.followers);
         let first = match spreads {
             true => followers.routes.for_read(part.id, rand::random::<u32>() as usize),
             false => followers.routes.owner(part.id),
         };
-        let follower = followers
-            .choose(part.id, Some(first), &self.pacing.shunned)
-            .expect("fewer are shunned than may be tried");
+        let shunned = match read.shunned {
+            Some(follower) if self.pacing.shunned.is_empty() => &Tried::from_slice(&[follower]),
+            _ => &self.pacing.shunned,
+        };
+        let follower =
+            followers.choose(part.id, Some(first), shunned).expect("fewer are shunned than may be tried");
         self.send_part(number, at, follower, upstream);
     }
 
@@ -213,10 +217,13 @@ impl Connection {
             {
                 return;
             }
-        } else if read.was_stuck && self.intake.has_backlog() {
+        } else if read.was_stuck {
             let tried = &read.parts[at].tried;
             if let Some(overtaken @ 1..) = tried.iter().position(|&it| usize::from(it) == follower) {
-                self.pacing.shunned = tried[..overtaken].into();
+                read.shunned = Some(tried[0]);
+                if self.intake.has_backlog() {
+                    self.pacing.shunned = tried[..overtaken].into();
+                }
             }
         }
         if fails_whole_read {

@@ -24,7 +24,7 @@ pub(crate) struct Draw {
     pub mix: Mix,
     /// The version that each object had in the latest reply, or 0 if it was absent.
     pub versions: [u64; MAX_IDS],
-    /// Most blocks check some link and write one object, with no key.
+    /// Most blocks check some link and write one object.
     pub has_busy_object: bool,
     ids: usize,
     /// The types of most links. Contests differ in them, and in having purges and expiry, so that each mixture gets its turn.
@@ -85,7 +85,7 @@ impl Draw {
             writes,
             is_block: true,
             is_isolated: self.random.bool(),
-            has_key: false,
+            has_key: self.random.bool(),
             attempts: Vec::new(),
         }
     }

@@ -6,7 +6,7 @@
 
 The simulator's model applies each log entry as the server does. With locks in it, it would have been a second copy of the protocol, and would have shared its mistakes.
 So `tools/isolation` knows only the contract. It takes the clients' replies and the change feed, and searches for one serial order that respects real time and gives both.
-It does no I/O, so the simulator and `liana verify` run the same workload and the same check. When it judged plain blocks as if they were isolated, most seeds failed, and a story keeps three of them.
+It does no I/O, so the simulator and `liana verify` run the same workload and the same check. When it judged plain blocks as if they were isolated, most seeds failed, and a story demands three such among eight.
 
 The feed fixes the order of each key's changes, so the search has little to choose. Purges were the difficulty: a reply does not say which links a purge has found, and their deletes come later, from no client.
 
@@ -15,12 +15,15 @@ The feed fixes the order of each key's changes, so the search has little to choo
 | Give a purge the first place at which it fits, or the last | Either is wrong in some real history, and the search learnt of it hundreds of steps later. |
 | Make each background delete a step of its own | The orders of the deletes multiplied, and the search ran out of states on good histories. |
 | Let any link that ever raced with a purge vanish | That would have hidden a purge that deletes a newer link. |
-| **Put each delete off until some write needs it, and then make the fewest** | Kept. A history of 1,000 transactions takes milliseconds, and every order is tried. |
+| **Put each delete off until some write needs it, and then make the fewest** | Kept. A history of 1,000 transactions usually takes milliseconds. |
 
 Its limits:
 
 - Where a write of a link overlaps a purge in time, the purge may delete the link although it comes first in the order. It may never spare a link that comes before it, as one does that was added under `OBJ.CHECK ... EXISTS`.
-- Plain blocks in the workload have no conditions, since each of their writes has a place of its own.
+- The search gives up after 200,000 states without progress, tries once more with other guesses, and then reports a violation "of many orders". That may be a false alarm.
+  One history, of a crowd on one connection during an upgrade, has an order that only a limit of a million finds. Crowds now form only in format 13, where they can make lines.
+- At first one contest in 50 failed although it had an order, and before the last fix one in 600. Most lacked a step that the search did not try, for a write in doubt or an expiry beside a purge. More such may remain, so read a failure's history before blaming the server.
+- The only conditions of plain blocks are the crowd's checks of one link.
 - A contest that a recovery interrupts may lose writes, so it is only checked for locks that are left.
 
 ## Backups
@@ -34,6 +37,17 @@ A commit reaches each shard as a part of a plain block does, so cuts, moments, u
 - **A missing inverse is in one of the two shards' outboxes.** It may be in a third shard's, and `liana check` would have called the link broken. It now first sends a `LINK.CHECK`, which waits for the lock.
 
 `liana recover` also lists a block whose lost decider had only a check, although all of its writes may have been made. An undo restores earlier states, and takes no notice of a `LIMIT`.
+
+## The cost to other writes
+
+These compare a standalone server with 20 shards before isolated blocks (b177e92f) and after (028a7722), which also has other changes. Each write had a `ONCE` key, and they came in pipelines.
+The machine was busy, and took turns between the two servers. `make measure-write-cpu` is for an idle one, where it has not yet been run; on the busy one, its pairs of runs differed by -26% to +21%.
+
+| | Thousands of instructions, before | After | CPU time after, over that before |
+|---|---|---|---|
+| An object | 181, 189 | 183, 185 | 1.07, 0.98, 1.07 |
+| A link with an inverse | 318, 301 | 322, 309 | 1.09, 1.04, 1.02 |
+| A plain block of two objects | 414 | 413, 392 | 0.98, 1.03, 1.10 |
 
 ## The clients
 

@@ -19,7 +19,7 @@ cluster, and its number seeds the victims and their stops. Every answer is check
     EARLIER   another `liana`, whose runs alternate with this build's. It brings its own proxy and Rust client
     BUILDS    any of `earlier`, `present`, and `paused`, which is this build with its balancing paused
     RUNS      how many, or a range such as 2-3                                    3
-    RATE      renders/s; for `lost`, give 70% of the highest                      6000
+    RATE      renders/s; `lost` searches for the highest, and offers 70% of it    6000
     LENGTH    seconds, counted from the moment at which the starving begins       45
     USERS     the graph's size                                                    40000
     KEEP      a folder, to keep each run's logs and report in
@@ -38,6 +38,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cache
 from itertools import product
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -56,6 +57,7 @@ WARM_UP_SECONDS = 6
 # The renders before and after this second are also counted apart, since taking work from a node takes time.
 ONSET_SECONDS = 20
 LOST_SECONDS = 15
+FOUR_FOLLOWERS = Layout(leaders=1, followers=4, copies=1, shards=4)
 MOST_LATE_IN_CONTROL = 0.0005
 
 LIANA = os.environ.get("LIANA", f"{os.environ.get('CARGO_TARGET_DIR', 'target')}/release/liana")
@@ -106,17 +108,17 @@ def new_cluster(trial: Trial, layout: Layout) -> Iterator[Cluster]:
 
 
 @contextmanager
-def renders(cluster: Cluster, shape: str) -> Iterator[int]:
+def renders(cluster: Cluster, shape: str, rate: int = RATE, seconds: int = SECONDS) -> Iterator[int]:
     """Gives the Unix time at which the renders begin to count. Their report goes to the cluster's folder."""
-    hosts = min(len(CLIENT_CPUS), -(-RATE // RENDERS_PER_HOST))
+    hosts = min(len(CLIENT_CPUS), -(-rate // RENDERS_PER_HOST))
     if shape == "proxy":
         proxies = [cluster.start_proxy(number, CLIENT_CPUS) for number in range(hosts)]
         command = [LIANA, "bench", "fleet", "--proxy", ",".join(proxies)]
     else:
         command = [cluster.liana, "bench", "fleet", "--rust-client"]
     start = int(time.time()) + 1
-    command += ["--address", cluster.address, *GRAPH, f"--threads={hosts}", f"--rate={RATE}"]
-    command += [f"--start-at={start}", f"--warm-up={WARM_UP_SECONDS}", f"--seconds={SECONDS}"]
+    command += ["--address", cluster.address, *GRAPH, f"--threads={hosts}", f"--rate={rate}"]
+    command += [f"--start-at={start}", f"--warm-up={WARM_UP_SECONDS}", f"--seconds={seconds}"]
     command += [f"--json={cluster.folder}/report.json"]
     generator = subprocess.Popen(pinned(CLIENT_CPUS, *command), stdout=subprocess.DEVNULL)
     try:
@@ -126,6 +128,7 @@ def renders(cluster: Cluster, shape: str) -> Iterator[int]:
     finally:
         generator.kill()
         generator.wait()
+        cluster.kill(*(name for name in cluster.processes if name not in cluster.http))
 
 
 def victims_of(trial: Trial, cluster: Cluster) -> list[str]:
@@ -166,15 +169,29 @@ def like_one_post(trial: Trial) -> tuple[Any, str]:
         return report_of(cluster), re.findall(r"likes: +(\d+)/s", said)[0] + " likes/s saved, "
 
 
+@cache
+def highest_rate(shape: str) -> int:
+    """The rate rises by a quarter at a time, for as long as this build is 99.9% on time."""
+    with new_cluster(Trial("lost", shape, 0, "present"), FOUR_FOLLOWERS) as cluster:
+        passed, rate = 0, RENDERS_PER_HOST * len(CLIENT_CPUS)
+        while True:
+            with renders(cluster, shape, rate, 3):
+                pass
+            if late(report_of(cluster)["regions"]["r"]["seconds"]) > 0.001:
+                return passed or sys.exit(f"error: even {rate} renders/s were late")
+            passed, rate = rate, rate * 5 // 4
+
+
 def lose_follower(trial: Trial) -> tuple[Any, str]:
-    with new_cluster(trial, Layout(leaders=1, followers=4, copies=1, shards=4)) as cluster:
+    rate = RATE if "RATE" in os.environ else highest_rate(trial.shape) * 70 // 100
+    with new_cluster(trial, FOUR_FOLLOWERS) as cluster:
         victim = random.Random(trial.run).choice(cluster.followers[1:])
-        with renders(cluster, trial.shape) as start:
+        with renders(cluster, trial.shape, rate) as start:
             sleep_until(start + ONSET_SECONDS - LOST_SECONDS)
             cluster.kill(victim)
             sleep_until(start + ONSET_SECONDS)
             cluster.start(victim)
-        return report_of(cluster), ""
+        return report_of(cluster), f"{rate} renders/s, "
 
 
 def measure(trial: Trial) -> list[float]:

@@ -43,7 +43,7 @@ class Cluster:
         subprocess.run([self.liana, *map(str, words)], check=True, stdout=subprocess.DEVNULL)
 
     def spawn(self, name: str, *words: object) -> None:
-        with (self.folder / f"{name}.log").open("a") as log:
+        with (self.folder / f"{name}.log").open("w") as log:
             command = pinned(self.cpus[name], self.liana, *words)
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 

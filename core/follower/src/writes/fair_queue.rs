@@ -59,6 +59,9 @@ impl<T> FairQueue<T> {
         let mut taken = Vec::new();
         self.turns.retain(|_, client| {
             let line = self.lines.get_mut(client).expect("a turn has a line");
+            // The oldest items are usually the only ones, and then the others need not be moved.
+            let first_to_stay = line.iter().position(|item| !wanted(item)).unwrap_or(line.len());
+            taken.extend(line.drain(..first_to_stay));
             if line.iter().any(&wanted) {
                 // A line can be megabytes long, so it is filtered in place.
                 let mut items = Vec::from(std::mem::take(line));
@@ -96,6 +99,9 @@ mod tests {
         queue.push_front(2, 399);
         queue.push_back(3, 7);
         assert_eq!(queue.take(|&size| size == 7 || size == 1003), [7, 1003]);
+        [5, 6, 8, 9].into_iter().for_each(|size| queue.push_back(4, size));
+        assert_eq!(queue.take(|&size| matches!(size, 5 | 6 | 9)), [5, 6, 9]);
+        assert_eq!(queue.take(|&size| size == 8), [8]);
 
         let served = Vec::from_iter(std::iter::from_fn(|| queue.pop(|&size| size)));
         assert_eq!(served, [399, 400, 401, 1001, 402, 403, 1002, 1004]);

@@ -9,6 +9,8 @@ use crate::event::ReplyAddress;
 
 /// Commands join one entry until it is this large.
 const ENTRY_BYTES: usize = 128 << 10;
+/// An entry is applied in one piece, and every miss at its leader waits meanwhile. This many small writes take about 2 ms.
+const ENTRY_COMMANDS: usize = 256;
 /// Commands of this size fill a packet, so to hold them back would save nothing.
 const MAX_HELD_BYTES: usize = 32 << 10;
 /// A replica with this many bytes of undecided commands refuses further commands.
@@ -33,7 +35,9 @@ pub struct ProposalBatch {
 
 impl ProposalBatch {
     fn is_full(&self) -> bool {
-        self.bytes >= ENTRY_BYTES || self.retypes >= RETYPES_PER_BATCH
+        self.bytes >= ENTRY_BYTES
+            || self.commands.len() >= ENTRY_COMMANDS
+            || self.retypes >= RETYPES_PER_BATCH
     }
 }
 
@@ -235,5 +239,13 @@ mod tests {
         assert_eq!(decided.committed, []);
         assert_eq!(decided.superseded, [client(5), client(6), client(7)]);
         assert!(!proposals.has_any_up_to(2) && proposals.bytes == 0);
+    }
+
+    #[test]
+    fn a_burst_of_small_commands_makes_several_entries() {
+        let mut proposals = Proposals::default();
+        (0..600).for_each(|_| proposals.push(1, None, Command::Barrier));
+        let entries = std::iter::from_fn(|| proposals.pop_queued()).map(|(_, batch)| batch.commands.len());
+        assert_eq!(Vec::from_iter(entries), [256, 256, 88]);
     }
 }

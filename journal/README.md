@@ -157,6 +157,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Short iterations beside greedy clients](short-iterations.md): time slices, replies in pieces, and the cost of page faults.
 - [Keeping writes visible under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
 - [Hedged reads in the clients](hedging.md): asking a second follower, without ever returning an older version.
+- [Taking work from slow machines](slow-machines.md): why earlier hedges lost, the signal of slowness, lent slots, and a hot shard.
 - [Using a region's second copy when a leader is slow](second-copy.md): hedging and diverting misses, and what the copy costs.
 - [Keeping renders on time through faults](on-time-through-faults.md): renders were late when a node returned, and not when it failed. Also the soak test.
 

@@ -35,6 +35,7 @@ A commit reaches each shard as a part of a plain block does, so cuts, moments, u
 - **A part is made when it arrives.** It may now wait behind a lock, so `SHARD.SETTLE` alone would not prove a moment complete. The first design lowered the time that `SETTLE` returns, but a continuous backup takes that for
   a clock that has gone back, and starts a full backup. Now `SETTLE` waits behind such parts, and the tools are unchanged.
 - **A missing inverse is in one of the two shards' outboxes.** It may be in a third shard's, and `liana check` would have called the link broken. It now first sends a `LINK.CHECK`, which waits for the lock.
+  A paused shard refuses that, and the check then goes on without it, so it could still report such a link.
 
 `liana recover` also lists a block whose lost decider had only a check, although all of its writes may have been made. An undo restores earlier states, and takes no notice of a `LIMIT`.
 

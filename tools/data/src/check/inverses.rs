@@ -200,7 +200,8 @@ async fn await_commit(cluster: &Cluster, LinkPair([low, high]): &LinkPair) -> Re
     let mut block = cluster.client.block();
     block.push(cluster.client.check_link(ordering.0, &ordering.1, other.0, true));
     match block.commit(&mut Session::default()).await {
-        Ok(_) | Err(Error::Conflict(_)) => Ok(()),
+        // A paused shard takes no block. A late commit may then be reported as a difference, but a repair's watches see it.
+        Ok(_) | Err(Error::Conflict(_) | Error::Overloaded(_)) => Ok(()),
         Err(error) => Err(error.into()),
     }
 }

@@ -18,7 +18,9 @@
 **An edit that moves the data.** An independent test spread an export's data into its row, or renamed the field. The import succeeded, also with `--if-unchanged`, put `ttl_ms` into the data, and cancelled the TTL. The first fix refused a row that had both an export's version and a `ttl_ms`, so an edit that also dropped `version` still lost its TTL. No row can show whose `ttl_ms` it is.
 Now any row in which one of the two would go into the data, or `ttl_ms` would be dropped, is refused until `--metadata` says whose they are. That costs a table with its own `ttl_ms` one flag.
 
-**What is left.** Rounding cannot be told if the result is printed in full, as Python's `int(float(id))` does, or below 10^16, or in a file that also has exact numbers. CSV is text, and only its forms such as `1.13E+17` are refused.
+**Names in capitals.** A second test wrote an export's JSON fields as `ID`, `VERSION`, `TTL_MS` and `DATA`. The id was found whatever its case, but the refusal looked only for the exact names, so the import cancelled the TTLs and succeeded. It now ignores case too, as it did for CSV.
+
+**What is left.** In a CSV file without a header, nothing names the third column, so `import --no-header --data 2` drops the TTLs of an `export --no-header` unless it has `--ttl 3`. Rounding cannot be told if the result is printed in full, as Python's `int(float(id))` does, or below 10^16, or in a file that also has exact numbers. CSV is text, and only its forms such as `1.13E+17` are refused.
 
 **Other outputs.** `liana changes` and HTTP have ids, times, counters and versions as strings.
 

@@ -134,8 +134,8 @@ impl<'l> Fields<'l> {
 
     /// The version that an export has given the object.
     pub(super) fn version(&self) -> Parsed<Version> {
-        let json = self.0.get(VERSION).ok_or("it has no field 'version', which --if-unchanged needs")?;
-        number(VERSION, json.get().trim_matches('"').as_bytes())
+        let json = self.json(VERSION).ok_or("it has no field 'version', which --if-unchanged needs")?;
+        number(VERSION, json.trim_matches('"').as_bytes())
     }
 
     /// The JSON of a field, if there is just one of that name.
@@ -164,7 +164,7 @@ impl<'l> Fields<'l> {
             };
             let has_exports_version =
                 self.version().is_ok_and(|version| version >= 10u64.pow(VERSION_DIGITS as u32 - 1));
-            let is_unclear = (named_ttl.is_none() && self.0.contains_key(TTL))
+            let is_unclear = (named_ttl.is_none() && self.find(TTL) != Ok(None))
                 || (columns.data.is_none() && has_exports_version);
             let is_exported = match columns.metadata {
                 None if is_unclear && !is_data_whole => return Err(UNCLEAR_METADATA.into()),
@@ -176,7 +176,7 @@ impl<'l> Fields<'l> {
                 self.data(columns)?
             } else {
                 let mut fields = with_key.unwrap_or(self.0);
-                fields.retain(|name, value| !(is_exported && is_metadata(name, value)));
+                fields.retain(|name, value| !(is_exported && is_metadata(&name.to_ascii_lowercase(), value)));
                 fields.sort_keys();
                 serde_json::to_vec(&fields).expect("it was JSON")
             };

@@ -515,6 +515,24 @@ mod tests {
     }
 
     #[test]
+    fn an_export_whose_names_have_become_capitals_is_refused_until_a_flag_keeps_its_ttl() {
+        for (text, ttl) in [
+            (r#"{"ID":"7","TTL_MS":500,"DATA":"x"}"#, Some(500)),
+            (r#"{"ID":"7","VERSION":"1798776000000001","DATA":"x"}"#, None),
+        ] {
+            let mut columns = Columns::default();
+            assert!(first_row(text, &columns).is_err_and(|it| it.contains("--metadata")), "{text}");
+            columns.metadata = Some(true);
+            assert_eq!(
+                first_row(text, &columns),
+                Ok(Row::Object { id: 7, data: r#"{"DATA":"x"}"#.into(), ttl })
+            );
+            columns.data = Some("data".into());
+            assert_eq!(first_row(text, &columns), Ok(Row::Object { id: 7, data: "x".into(), ttl }));
+        }
+    }
+
+    #[test]
     fn an_export_whose_data_has_left_its_field_is_refused_until_a_flag_keeps_its_ttl() {
         for text in
             [r#"{"id":"7","version":"1798776000000001","ttl_ms":500,"body":"x"}"#, "id,body,ttl_ms\n7,x,500"]

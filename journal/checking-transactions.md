@@ -20,9 +20,9 @@ The feed fixes the order of each key's changes, so the search has little to choo
 Its limits:
 
 - Where a write of a link overlaps a purge in time, the purge may delete the link although it comes first in the order. It may never spare a link that comes before it, as one does that was added under `OBJ.CHECK ... EXISTS`.
-- The search gives up after 200,000 states without progress, tries once more with other guesses, and then reports a violation "of many orders". That may be a false alarm.
-  One history, of a crowd on one connection during an upgrade, has an order that only a limit of a million finds. Crowds now form only in format 13, where they can make lines.
-- At first one contest in 50 failed although it had an order, and before the last fix one in 600. Most lacked a step that the search did not try, for a write in doubt or an expiry beside a purge. More such may remain, so read a failure's history before blaming the server.
+- The search gives up after a million states without progress, tries once more with other guesses, and then reports a violation "of many orders". That may be a false alarm.
+  With 200,000 it gave up on two histories that have an order, each of a crowd on one connection. They now take about 25 s each.
+- At first one contest in 50 failed although it had an order, and before the last fix one in 400. Most lacked a step that the search did not try, for a write in doubt or an expiry beside a purge. More such may remain, so read a failure's history before blaming the server.
 - The only conditions of plain blocks are the crowd's checks of one link.
 - A contest that a recovery interrupts may lose writes, so it is only checked for locks that are left.
 

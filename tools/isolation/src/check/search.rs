@@ -22,7 +22,7 @@ use crate::write::{Key, MAX_IDS, Write};
 
 /// The search gives up after this many states in a row that are no further than an earlier one. A history that has an order needs
 /// far fewer, but one that has none could otherwise take very long.
-const MAX_STATES_WITHOUT_PROGRESS: usize = 200_000;
+const MAX_STATES_WITHOUT_PROGRESS: usize = 1_000_000;
 /// Versions count microseconds.
 const FAR_VERSIONS: u64 = 1_000_000;
 

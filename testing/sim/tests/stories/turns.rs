@@ -60,8 +60,10 @@ fn blocks_follow_the_merges_between_them() -> Checked {
 /// Nearly every block follows two others that have nothing to do with each other.
 #[test]
 fn blocks_on_random_pairs_of_objects_wait_only_once() -> Checked {
-    for once in [false, true] {
+    // The moment of sending decides the order in which keyed blocks learn of their delegates.
+    for (once, delay) in [(false, 0), (true, 0), (true, 7), (true, 14), (true, 21), (true, 28)] {
         let mut cluster = start_with_round_trips(280.0)?;
+        cluster.run_for(delay * liana_sim::MS)?;
         let id = |draw| mix64(draw) % 100;
         let blocks = (0..1000).map(|n| block([put(id(2 * n), n), put(id(2 * n + 1), format!("and {n}"))]));
         save_pipeline(&mut cluster, blocks, once)?;

@@ -50,7 +50,9 @@ impl BlockOrder {
         });
         let waiting =
             self.chain_of_waiting_writes(job.group, job.reply_id).filter(|_| !follows && !earlier.is_empty());
-        let mut choices = waiting.into_iter().chain(chains.iter().rev().map(|&(_, chain)| chain));
+        // Delegates are learnt in any order, and the writes behind this one have been planned on its chain.
+        let own = live_chain(&self.writes[&job.reply_id]).filter(|_| job.has_asked);
+        let mut choices = own.into_iter().chain(waiting).chain(chains.iter().rev().map(|&(_, chain)| chain));
         let wanted = choices
             .clone()
             .map(|chain| chain.via)

@@ -272,13 +272,6 @@ def test_a_form_cannot_write_even_from_a_browser_that_names_no_origin(server):
     assert requests.post(server.url + "/v1/objects", data=body, headers=headers).status_code == 415
 
 
-def test_the_server_keeps_to_its_openapi_document(server, tmp_path):
-    program, settings = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
-    command = [program, "--config-file", settings, "run", server.url + "/openapi.json", "--checks", "all"]
-    environment = os.environ | {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("schemathesis_hooks.py"))}
-    assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path, env=environment).returncode == 0
-
-
 def test_the_change_feed_is_read_from_saved_positions(server):
     shards = range(server("GET", "/v1/changes").json()["shards"])
     after = {str(n): server("GET", f"/v1/changes/{n}/info").json()["latest_position"] for n in shards}
@@ -291,3 +284,11 @@ def test_the_change_feed_is_read_from_saved_positions(server):
     assert server("GET", f"/v1/changes/{shard}", start=position).json() == {"changes": [change]}
     assert server("POST", "/v1/changes/read", {"after": {str(shard): position}}).json() == {"changes": []}
     assert server("POST", "/v1/changes/read", {"after": {"5000": "0"}}).status_code == 422
+
+
+def test_the_server_keeps_to_its_openapi_document(server, tmp_path):
+    """This comes last, since its objects go on expiring, which the tests of the feed would see."""
+    program, settings = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
+    command = [program, "--config-file", settings, "run", server.url + "/openapi.json", "--checks", "all"]
+    environment = os.environ | {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("schemathesis_hooks.py"))}
+    assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path, env=environment).returncode == 0

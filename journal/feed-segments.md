@@ -13,7 +13,7 @@ A write adds about 340 bytes to the feed. The counts are how often those are wri
 |---|---|---|
 | As it was | 4.9 times with growing buffers, and about 6 without | |
 | Files of our own, outside RocksDB; not built | 1 | A second file in every sync, or a Raft log that is kept until the feed's sync and can rebuild it. That log holds commands, whose effects cannot be computed again. Also a new inspection, repair, salvage, scrub and snapshot, a conversion, and a second disk in the simulator. |
-| RocksDB's blob files (`TRIAL_FEED` at TRIAL_1) | 2.03 | The files took **twice the retention**, since each has rows of every shard, and goes only when compactions have dropped all their keys. A bad checksum names no file, and RocksDB's repair tool ignores them. Earlier releases refuse the MANIFEST. |
+| RocksDB's blob files (`TRIAL_FEED` at 04b7b4f4) | 2.03 | The files took **twice the retention**, since each has rows of every shard, and goes only when compactions have dropped all their keys. A bad checksum names no file, and RocksDB's repair tool ignores them. Earlier releases refuse the MANIFEST. |
 | Merge each flush at once, and move it on (options alone, at that commit) | 5.4 | Worse. Tables spanned two shards, or took in a trim, and were rewritten. |
 | **Merge 16 flushes into a table for each shard, and move those to the last level** | 3.4 | Nothing: [they are ordinary tables](../server/table-io/src/linux/segments.rs). |
 
@@ -28,8 +28,8 @@ These are the bytes of the feed's tables for each write, from the MANIFEST of `S
 
 | | Flushed | Compacted |
 |---|---|---|
-| No segments (`TRIAL_NO_SEGMENTS`) | 343 | 983 |
-| The first design, at SEGMENTS_1 | 344, 342, 341 | 775, 761, 761 |
+| No segments (`TRIAL_NO_SEGMENTS` at cd4dc312) | 343 | 983 |
+| The first design, at 22df344b | 344, 342, 341 | 775, 761, 761 |
 | **Without RocksDB's rewrite of the last level** | 346, 344, 344 | **462, 487, 512** |
 
 So the segments save 0.5 KB of a write's 8. The feed had an eighth of the store's size, and a longer one would gain more.

@@ -9,7 +9,7 @@ The floor is about 2.4 KB and 20 µs, for a log of rows with a hash index, which
 ## What each change gains
 
 Each row is one run of `SCALE=256 RATE=12000 THREADS=1 make bench-deep`, on four cores of a machine with a load average of 60, without link-time optimization. So compare the bytes, which vary by about 0.4 KB between runs.
-The variables of TRIAL_1 chose the settings. The store grows during a run, and its lists fill, so the longer runs are a little dearer.
+The variables of 04b7b4f4 chose the settings. The store grows during a run, and its lists fill, so the longer runs are a little dearer.
 
 | | KB: compaction | flushes | all | µs: compaction | flushes | Stalls | GB: at first, at last, at most | A cold miss, µs |
 |---|---|---|---|---|---|---|---|---|
@@ -27,7 +27,7 @@ The variables of TRIAL_1 chose the settings. The store grows during a run, and i
 
 ## A second round
 
-The variables of TRIAL_2 chose these, on top of growing buffers and segments. Each is one run as above, two at a time. The graph's bytes come from the MANIFEST, and swing by 400 with the phase at which a run ends.
+The variables of cd4dc312 and c9455994 chose these, on top of growing buffers and segments. Each is one run as above, two at a time. The graph's bytes come from the MANIFEST, and swing by 400 with the phase at which a run ends.
 
 | | The graph's bytes for a write: flushed | compacted | µs of compaction and flushes | Verdict |
 |---|---|---|---|---|

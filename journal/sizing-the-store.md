@@ -44,7 +44,7 @@ The variables of cd4dc312 and c9455994 chose these, on top of growing buffers an
 
 ## The failed writes
 
-The first floods with growing buffers failed 900 to 1,600 writes each, and the earlier build's none. We suspected that the compactions delayed the syncs. They did not: **one shard was two seconds behind, and the others were current.**
+The first floods with growing buffers failed 900 to 1,600 writes each, and the earlier build's none. We suspected that the compactions delayed the syncs. But in a flood on four cores, **one shard was two seconds behind, and the others were current.**
 
 Without the stalls, the limit had moved to the prefetch. It serves the shards in turn, so the 24,576 writes that the flood keeps in flight all gathered at the busiest shard, and waited there past their deadline.
 And that limit was far too low. Each object counted as if it had a megabyte, so each of 16 workers could have only eight at the disk.
@@ -63,15 +63,18 @@ The next limit was the disk's reads. These floods ran for 20 s each on 32 cores,
 
 A batch of 20 lookups took 8 ms, and no thread was over 57% busy. **So we did not take `unordered_write`, nor build several databases**: both relieve RocksDB's write group, which was not the limit. The last row shows about where it would be.
 
-The stalls in that table were our own doing. We had cut the compactions' readahead to 64 KiB, and behind the prefetch's queue such reads could not keep up. RocksDB then slowed writes to 16 MB a second, at which the flood's backlog takes three seconds.
-The readahead is now 512 KiB or more, and the slowed rate grows with the buffers.
+Those floods had a readahead of 64 KiB, and we blamed their stalls and failures on that, and on RocksDB's slowing writes to 16 MB a second. So the readahead is 512 KiB or more again, and the slowed rate grows with the buffers.
+
+**That did not remove the failures.** In [the published floods](../docs/benchmarks.md#a-deep-store), which begin on a store that has aged, 1,976 to 6,742 writes failed, and an error named shard 0. Neither change has a gain of its own to show.
+The prefetch's took the rate from 33,000 to 41,000 a second to 40,000 to 45,000, in runs that did not alternate.
+Whenever the reads are the limit, turns among the shards leave the whole backlog to the busiest one. To serve the oldest lookups first would spread it, but would let one flooded shard delay the others. That has not been tried.
 
 ## The memory
 
 The model peaked at 300 to 350 MiB with a setting of 192. Each of eight threads reads 512 KiB ahead in each of 24 or more tables, and the model cannot scale that, so it is 96 MiB or more in a setting of any size.
 At 1 to 256 and with four threads, a readahead of 128 KiB took the peak from 264 to 315 MiB down to 218 and 230.
 
-A real store had a smaller form of the fault: its readahead of 2 MiB could take 1 GiB, where the budget left 450 MiB. It is now divided among the threads, and takes 256 MiB at most.
+A real store had a smaller form of the fault: its readahead of 2 MiB could take 1 GiB, where the budget left 450 MiB. It is now divided among the threads, and takes 256 MiB at most, by arithmetic. The model's peak is as high as before, and no real grown store's has been measured.
 
 ## The rule
 

@@ -140,8 +140,10 @@ impl Applier<'_> {
         let (result, version) = self.load.status.to_reply();
         let receipt = self.receipt(result, version);
         let drains = is_close && self.load.status.phase == Phase::Closed;
+        // The other shards close only after this answer, and until then their blocks keep taking locks here.
+        let closes_first = shard == 0 && own_phase == Some(Phase::Staging);
         // The follower asks again, until the blocks that have voted here have ended. No other is accepted now.
-        if drains && self.isolation.has_locks() {
+        if drains && !closes_first && self.isolation.has_locks() {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         Ok(if drains { self.after_outbox_has_drained(receipt) } else { receipt.into() })

@@ -3,6 +3,7 @@
 use liana_model::command::AdminCommand;
 use liana_model::cut::LateWrite;
 use liana_model::expiry::{Expiry, OVERDUE_AFTER};
+use liana_model::load::{Load, LoadCommand};
 use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::purge::{PurgeCursor, PurgeStep};
 
@@ -98,6 +99,23 @@ fn a_backup_waits_for_a_parked_write_that_its_cut_or_its_moment_includes() {
     assert!(matches!(net.outcome(&settle), Outcome::Done(_)));
     let late = block_of([put(a, "plain")]).0.into_iter().map(LateWrite::OfBlock).collect();
     assert_eq!(admin(&mut net, 0, read), Outcome::LateWrites(late));
+}
+
+#[test]
+fn a_load_closes_its_first_shard_despite_a_lock_and_then_waits_for_that() {
+    let (mut net, [a, ..]) = with_lock();
+    let is_refused = |net: &mut Network, command| {
+        let operation = Operation::Load(Load { shard: 0, number: 1, command });
+        let write = Command::Write(Write { operation, once: None, expires: Millis::MAX });
+        matches!(net.apply(0, vec![write], 0)[0], CommandResult::Final(Outcome::Refused(_)))
+    };
+    let close = || LoadCommand::Close { chunks: 0, types: Vec::new() };
+    assert!(!is_refused(&mut net, LoadCommand::Begin(0)));
+    assert!(!is_refused(&mut net, close()), "the open shards could keep it locked for ever");
+    assert!(is_refused(&mut net, close()));
+    net.settle();
+    assert!(!is_refused(&mut net, close()));
+    assert_eq!(net.data(a).unwrap(), "block");
 }
 
 #[test]

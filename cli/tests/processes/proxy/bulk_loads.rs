@@ -55,10 +55,10 @@ fn a_plan_starts_again_if_a_later_round_meets_a_load_that_its_first_has_missed()
     let [reached, cut_off] =
         ["a-follower-1", "a-follower-2"].map(|name| ids_of(&cluster, name).next().unwrap());
     let mut client = proxy.client();
-    client.call::<()>("LINK.DEFINE next");
-    client.write(&format!("LINK.ADD {cut_off} next {reached}"));
+    // With a type that is new to the proxy, one follower would answer every round.
+    client.write(&format!("LINK.ADD {cut_off} liked_by {reached}"));
     let mut counts = || {
-        let plan = format!("PLAN COUNT {cut_off} likes QUIET RANGE {cut_off} next 0 1 COUNT @2 liked_by");
+        let plan = format!("PLAN COUNT {cut_off} likes QUIET RANGE {cut_off} liked_by 0 1 COUNT @2 liked_by");
         type Count = (u64, u64);
         let ((_, likes), (), fans): (Count, (), Vec<(u64, Count)>) = client.call(&plan);
         [likes, fans[0].1.1]

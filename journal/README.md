@@ -266,6 +266,7 @@ Each entry says whether its bug is fixed.
 - [A leader that hung until its queue of connections was full counted as down](bugs/full-accept-queue-looks-like-dead-leader.md)
 - [The getter's test failed on a busy disk](bugs/getter-test-depends-on-scheduling.md)
 - [A test of the proxy took a token for an error](bugs/test-takes-token-for-error.md)
+- [A seed checks a shard's members while the controller moves it](bugs/seed-checks-members-during-a-move.md)
 - [Waiting HTTP consumers of the feed shed every other HTTP request](bugs/http-long-polls-shed-others.md)
 - [`liana import` refused the header `id,id` with text keys](bugs/import-refuses-repeated-header.md)
 - [`liana reconfigure` removed the last running follower of its own region](bugs/last-follower-check-counts-absent-ones.md)

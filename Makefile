@@ -9,7 +9,7 @@ SLOW_TESTS += a_purge_that_waits_for_an_unreachable_shard no_block_fails_while_b
 SLOW_TESTS += no_miss_leaves_its_region_or_waits no_miss_waits_while_each_leader_restarts
 SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_primary a_thousand_nodes_in_zones one_leader_grows_to_five_regions
 SLOW_TESTS += expiries::a_burst_of the_cluster_ends_a_load_whose_tool_has_gone
-SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
+SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests:: backup::bucket::
 SLOW_TESTS += disk::rocks::tests::segments::
 
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
@@ -135,7 +135,7 @@ test-cluster-clients: build ## Test all five Redis Cluster clients, including th
 	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test/clients.sh cluster java
 
 test-backup: build ## Test continuous backups against an S3 server and lost regions, and restore 200 moments of a minute of failovers
-	@scripts/install.sh seaweedfs
+	@scripts/install.sh s3
 	LIANA_FAULTS=9 LIANA_MOMENTS=200 cargo test $(CARGO_FLAGS) --test processes -- --include-ignored backup_continuous backup_moments
 
 test-dist: dist ## Install and run each part of a release, as root; it needs containers

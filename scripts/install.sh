@@ -103,13 +103,16 @@ postgres)
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
-seaweedfs)
-    folder=$HOME/.cache/liana/seaweedfs
-    if ! has weed && [ ! -x "$folder/bin/weed" ]; then
-        echo "Installing SeaweedFS in $folder."
-        conda=$(command -v micromamba || command -v conda) || fail "SeaweedFS is missing; put its weed on the PATH, or install micromamba"
-        "$conda" create --yes --quiet --prefix "$folder" --override-channels --channel conda-forge seaweedfs >/dev/null
-    fi
+s3)
+    for server in seaweedfs:weed:seaweedfs minio:minio:minio-server; do
+        IFS=: read -r name program package <<<"$server"
+        folder=$HOME/.cache/liana/$name
+        if ! has "$program" && [ ! -x "$folder/bin/$program" ]; then
+            echo "Installing $package in $folder."
+            conda=$(command -v micromamba || command -v conda) || fail "$program is missing; put it on the PATH, or install micromamba"
+            "$conda" create --yes --quiet --prefix "$folder" --override-channels --channel conda-forge "$package" >/dev/null
+        fi
+    done
     ;;
 defects)
     has ip || install iproute2 iproute2 iproute iproute2mac
@@ -137,6 +140,6 @@ shells)
     has fish || install fish fish fish fish
     ;;
 *)
-    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|fleet|stalls|compare|postgres|seaweedfs|defects|deb|image|containers|shells"
+    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|fleet|stalls|compare|postgres|s3|defects|deb|image|containers|shells"
     ;;
 esac

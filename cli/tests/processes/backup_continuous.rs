@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use crate::backup::count;
 use crate::harness::{
-    Client, DevCluster, Process, Seaweed, TestEnv, eventually, incompressible, scrape, wait_for,
+    Client, DevCluster, Process, S3, TestEnv, eventually, incompressible, scrape, wait_for,
 };
 
 /// In Unix microseconds.
@@ -266,7 +266,7 @@ fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
 #[ignore = "make test-backup runs it"]
 fn backups_go_to_s3_and_back_through_errors_lost_replies_and_an_outage() {
     let env = TestEnv::new();
-    let (_server, s3) = (env.serve(""), Seaweed::start(&env));
+    let (_server, s3) = (env.serve(""), S3::seaweed(&env));
     let mut db = Client::connect(&env.address());
     let run = |arguments: String| {
         let (has_succeeded, output) = s3.run(&env, &arguments);
@@ -313,4 +313,35 @@ fn backups_go_to_s3_and_back_through_errors_lost_replies_and_an_outage() {
     assert!(!s3.run(&env, &format!("restore s3://backups/nothing {connect}")).0);
     run(format!("restore s3://backups/daily {connect}"));
     assert_eq!(restored.data(1).unwrap(), "tuesday");
+}
+
+#[test]
+#[ignore = "make test-backup runs it"]
+fn a_bucket_with_versions_and_locks_gets_no_key_twice() {
+    let env = TestEnv::new();
+    let (_server, s3) = (env.serve(""), S3::minio(&env));
+    let mut db = Client::connect(&env.address());
+    // One shard's file is large enough to be uploaded in pieces.
+    let large: Vec<_> = (0..36).map(|n| incompressible(n << 16..(n << 16) + 60_000)).collect();
+    let ids = db.write_all(large.iter().map(|data| format!("OBJ.ADD large {data} NEAR 1")));
+    for (data, flags) in [("first", ""), ("second", "--keep 1s --full-every 3s")] {
+        let command = format!("backup s3://backups/live --continuous --connect {} {flags}", env.address());
+        let mut backup = s3.spawn(&env, &command).await_ready();
+        db.write(&format!("OBJ.PUT 1 post {data}"));
+        eventually("retention deletes a backup", || flags.is_empty() || backup.output().contains("Deleted"));
+        assert!(backup.stop(Signal::TERM).success(), "{}", backup.output());
+    }
+
+    let (_second, mut restored, connect) = empty_server(&env);
+    for command in
+        ["backup s3://backups/live --verify".into(), format!("restore s3://backups/live {connect}")]
+    {
+        let (has_succeeded, output) = s3.run(&env, &command);
+        assert!(has_succeeded, "{output}");
+    }
+    assert_eq!(restored.data(1).unwrap(), "second");
+    assert!(ids.iter().zip(&large).all(|(id, data)| restored.data(id).as_ref() == Some(data)));
+    let versions = s3.versions();
+    assert!(versions.iter().any(|key| key.contains("1-of-1.ends/")));
+    assert!(versions.windows(2).all(|pair| pair[0] != pair[1]), "{versions:?}");
 }

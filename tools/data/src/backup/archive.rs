@@ -5,7 +5,7 @@
 //!   full/TIME-RANDOM/shard-N.jsonl.gz   a full backup, which is complete once it has SHA256SUMS
 //!   full/TIME-RANDOM/COMPLETE           an empty file, which exists only while SHA256SUMS should
 //!   changes/1-of-4/000000000123         a segment of the chain of the first of four processes
-//!   changes/1-of-4.end                  the number of that chain's newest segment
+//!   changes/1-of-4.end                  the number of that chain's newest segment; a bucket has notes in `1-of-4.ends/` instead
 //! ```
 //!
 //! No other file is ever replaced, and no two full backups have one name.

@@ -293,7 +293,7 @@ impl Reach {
         let (mut ends, mut is_current, mut damage, mut written) = (Vec::new(), true, None, None);
         for (chain, start) in full.chains() {
             // In this order, a running backup cannot have noted a segment that the run does not find.
-            let (noted, run) = (chain.end().await?, inventory.run(&chain, start).await?);
+            let (noted, run) = (inventory.end(&chain).await?, inventory.run(&chain, start).await?);
             let loss = match noted {
                 Ok(Some(noted)) => {
                     // A writer can be killed between a segment and its note.
@@ -303,7 +303,7 @@ impl Reach {
                     (noted.number > run.end.number)
                         .then(|| format!("{} is missing", chain.name(noted.number)))
                 }
-                Ok(None) => has_ends.then(|| format!("{} is missing", chain.name_of_end())),
+                Ok(None) => has_ends.then(|| format!("{} is missing", chain.ends().name())),
                 Err(damage) => Some(format!("{damage:#}")),
             };
             ends.push(run.end);

@@ -123,7 +123,7 @@ pub(super) async fn add_full(
     }
     let mut has_ends = true;
     for part in Part::all(segments.as_ref().map_or(0, Vec::len)) {
-        has_ends &= store.exists(&Chain::new(store, &cluster.id, part).name_of_end()).await?;
+        has_ends &= !matches!(Chain::new(store, &cluster.id, part).ends().read().await?, Ok(None));
     }
     let start = Start { has_ends, ..Start::now(cluster, after).await? };
     let full = NewFull::new(store, start.began).await?;

@@ -74,7 +74,7 @@ pub struct Base {
     pub segments: Vec<u64>,
     /// By shard.
     pub rows: Vec<SavedRows>,
-    /// Every chain has a record of its [end](super::segment::End). The program of format 11 kept none.
+    /// Every chain has a record of its [end](super::ends). The program of format 11 kept none.
     #[serde(default)]
     pub has_ends: bool,
 }

@@ -8,6 +8,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::archive::{self, CONCURRENT_READS, Full};
+use super::ends::{End, Ends};
 use super::place::{Store, is_outage};
 use super::records;
 use super::segment::{Body, Chain, Header};
@@ -26,6 +27,7 @@ pub struct Inventory {
     fulls: HashMap<String, Arc<Full>>,
     /// By the chain's folder.
     listings: HashMap<String, Listing>,
+    ends: HashMap<String, Ends>,
     read_fulls: HashSet<String>,
     /// For each chain's folder, the segments that have been read back, each with the time that it covers if it is intact.
     read_segments: HashMap<String, BTreeMap<u64, Option<Time>>>,
@@ -79,6 +81,7 @@ impl Inventory {
             findings,
             fulls: HashMap::new(),
             listings: HashMap::new(),
+            ends: HashMap::new(),
             read_fulls: HashSet::new(),
             read_segments: HashMap::new(),
         }
@@ -120,6 +123,11 @@ impl Inventory {
     pub fn damage_of(&self, full: &Full) -> Option<String> {
         let missing = full.missing_file.as_ref().map(|name| format!("{name} is missing"));
         missing.or_else(|| self.findings.of(&full.folder))
+    }
+
+    /// See [`Ends::read`].
+    pub async fn end(&mut self, chain: &Chain) -> Result<Result<Option<End>>> {
+        self.ends.entry(chain.folder.clone()).or_insert_with(|| chain.ends()).read().await
     }
 
     /// Follows a chain from the segment `start` as far as it goes.

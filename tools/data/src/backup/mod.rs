@@ -17,10 +17,12 @@
 mod ages;
 mod archive;
 mod boundary;
+mod bucket;
 mod continuous;
 mod coverage;
 pub mod create;
 mod cut;
+mod ends;
 mod folder;
 mod guesses;
 pub(crate) mod histories;

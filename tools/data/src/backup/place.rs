@@ -5,36 +5,33 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
-use std::{env, fmt, fs};
+use std::time::{Duration, Instant};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::azure::MicrosoftAzureBuilder;
 use object_store::buffered::BufWriter;
-use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{
-    BackoffConfig, ClientConfigKey, Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    RetryConfig,
-};
+use object_store::{Error, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use rustix::fs::Mode;
 use sha2::{Digest, Sha256};
 use tokio::io::AsyncWriteExt;
 use url::Url;
 
+use super::bucket;
 use super::time::Time;
 
 /// Begins the name of the empty file that says whose backups the place holds.
 pub const LABEL: &str = "cluster-";
-/// A large file travels in pieces of this size, so that each request ends within the client's timeout. S3 allows 10,000.
+/// A large file travels in pieces of this size, so that a request which fails repeats little. S3 allows 10,000.
 const PIECE_BYTES: usize = 16 << 20;
+/// A full backup or a restore waits this long for a store that has stopped answering.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(30 * 60);
+const QUICK_FAILURES: u32 = 3;
 const READ_ATTEMPTS: u32 = 3;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -111,35 +108,22 @@ impl Place {
                     LocalFileSystem::new_with_prefix(folder)?.with_fsync(true).with_automatic_cleanup(true);
                 anyhow::Ok(Store { files: Arc::new(files), folder: Some(folder.clone()) })
             }
-            Place::Url(url) => Ok(Store { files: open_bucket(url)?, folder: None }),
+            Place::Url(url) => Ok(Store { files: bucket::open(url)?, folder: None }),
         };
         open().with_context(|| format!("cannot use {self}"))
     }
 }
 
-fn open_bucket(url: &Url) -> Result<Arc<dyn ObjectStore>> {
-    // The library's default would still be waiting long after an outage had ended.
-    let backoff = BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-    let retry = RetryConfig { backoff, max_retries: 15, retry_timeout: Duration::from_secs(60) };
-    let bucket = &url[..url::Position::BeforePath];
-    let store: Box<dyn ObjectStore> = match url.scheme() {
-        "gs" => Box::new(GoogleCloudStorageBuilder::from_env().with_url(bucket).with_retry(retry).build()?),
-        "az" => Box::new(MicrosoftAzureBuilder::from_env().with_url(bucket).with_retry(retry).build()?),
-        _ => {
-            let mut builder = AmazonS3Builder::from_env().with_url(bucket).with_retry(retry);
-            // Amazon's own tools need no further setting for such an endpoint.
-            let is_plain =
-                |name| env::var(name).is_ok_and(|endpoint: String| endpoint.starts_with("http://"));
-            if ["AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"].into_iter().any(is_plain) {
-                builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true");
-            }
-            Box::new(builder.build()?)
-        }
-    };
-    Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(url.path())?)))
-}
-
 impl Store {
+    #[cfg(test)]
+    pub fn in_memory() -> Store {
+        Store { files: Arc::new(object_store::memory::InMemory::new()), folder: None }
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.folder.is_some()
+    }
+
     /// Returns `None` if there is no such file.
     pub async fn read(&self, name: &str) -> Result<Option<Bytes>> {
         if_found(async { self.files.get(&name.into()).await?.bytes().await }.await)
@@ -205,14 +189,15 @@ impl Store {
     /// Copies a file of any size, and returns its SHA-256.
     pub async fn download(&self, name: &str, mut output: impl Write) -> Result<String> {
         let path = name.into();
-        let head = self.blaming_file(name, || async { if_found(self.files.head(&path).await) }).await?;
+        let head = || self.blaming_file(name, || async { if_found(self.files.head(&path).await) });
+        let head = patiently(head).await?;
         let size = head.with_context(|| format!("{name} is missing"))?.size;
         let mut hash = Sha256::new();
         for start in (0..size).step_by(PIECE_BYTES) {
             let end = size.min(start + PIECE_BYTES as u64);
-            let piece = self
-                .blaming_file(name, || async { Ok(self.files.get_range(&path, start..end).await?) })
-                .await?;
+            let piece =
+                || self.blaming_file(name, || async { Ok(self.files.get_range(&path, start..end).await?) });
+            let piece = patiently(piece).await?;
             hash.update(&piece);
             output.write_all(&piece)?;
         }
@@ -321,6 +306,28 @@ pub fn is_outage(error: &anyhow::Error) -> bool {
     error.is::<Error>()
 }
 
+/// Repeats work that would be costly to give up, until an [outage](is_outage) has ended or has lasted too long. The library does not
+/// repeat a request that is refused or whose answer is garbled, and that gets only a few attempts here.
+pub async fn patiently<T, F: Future<Output = Result<T>>>(mut work: impl FnMut() -> F) -> Result<T> {
+    let (mut first_failure, mut quick_failures) = (None, 0);
+    loop {
+        let began = Instant::now();
+        let error = match work().await {
+            Err(error) if is_outage(&error) => error,
+            result => return result,
+        };
+        quick_failures = if began.elapsed() < bucket::RETRY_FOR / 2 { quick_failures + 1 } else { 0 };
+        if quick_failures == QUICK_FAILURES
+            || first_failure.get_or_insert_with(Instant::now).elapsed() > LONGEST_OUTAGE
+        {
+            return Err(error);
+        } else if quick_failures == 0 {
+            eprintln!("warning: waiting for the store: {error:#}");
+        }
+        tokio::time::sleep(READ_RETRY_PAUSE).await;
+    }
+}
+
 /// When the file was written, by the store's clock.
 pub fn modified(file: &ObjectMeta) -> Time {
     std::time::SystemTime::from(file.last_modified).into()
@@ -377,36 +384,14 @@ mod tests {
 
     #[test]
     fn a_listing_that_breaks_off_is_repeated() {
-        use std::io::{BufRead, BufReader};
         const BODY: &str =
             "<ListBucketResult><CommonPrefixes><Prefix>full/</Prefix></CommonPrefixes></ListBucketResult>";
-        let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = format!("http://{}", server.local_addr().unwrap());
-        // As its own proxy, it overrides any in the environment.
-        let bucket = AmazonS3Builder::new()
-            .with_endpoint(&address)
-            .with_proxy_url(&address)
-            .with_allow_http(true)
-            .with_skip_signature(true)
-            .with_access_key_id("test")
-            .with_secret_access_key("test")
-            .with_bucket_name("backups");
-        std::thread::spawn(move || {
-            for sent in [&BODY[..20], BODY].repeat(2) {
-                let (mut socket, _) = server.accept().unwrap();
-                BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
-                write!(
-                    socket,
-                    "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{sent}",
-                    BODY.len()
-                )
+        let files = bucket::tests::mock_bucket(&[], |number, _, _, mut socket| {
+            let (length, sent) = (BODY.len(), [&BODY[..20], BODY][number % 2]);
+            write!(socket, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{sent}")
                 .unwrap();
-            }
         });
-        let (store, runtime) = (
-            Store { files: Arc::new(bucket.build().unwrap()), folder: None },
-            super::super::runtime().unwrap(),
-        );
+        let (store, runtime) = (Store { files, folder: None }, super::super::runtime().unwrap());
         assert_eq!(runtime.block_on(store.folders("")).unwrap(), ["full"]);
         assert_eq!(runtime.block_on(store.files("full", "")).unwrap(), []);
     }

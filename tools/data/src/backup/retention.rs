@@ -14,6 +14,7 @@ use anyhow::Result;
 
 use super::archive::{self, Full};
 use super::coverage::{Backup, Coverage, Scope};
+use super::ends;
 use super::inventory::{Findings, Inventory};
 use super::metrics::Metrics;
 use super::place::{Store, modified};
@@ -64,6 +65,7 @@ async fn delete_old(inventory: &mut Inventory, keep: Duration, parts: usize) -> 
     let newest_file = segments.iter().map(modified).max().unwrap_or_default();
     let is_abandoned = |modified: Time| newest_file.since(modified) > ABANDONED_AFTER;
     store.delete_unfinished([archive::FULL, Chain::FOLDER], is_abandoned)?;
+    store.delete(ends::old_notes(&segments)).await?;
 
     let Some(anchor) = anchor else { return Ok(()) };
     let mut doomed = unneeded(&coverage, &anchor, parts);

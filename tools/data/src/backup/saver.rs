@@ -21,6 +21,7 @@ use liana_client::Error;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::ends::Ends;
 use super::metrics::Metrics;
 use super::segment::{Body, Chain, Header, Part, Watcher};
 use super::tail::{Batch, Gap, Tail};
@@ -64,6 +65,7 @@ pub struct Saver<'a> {
     moves: usize,
     part: Part,
     chain: Chain,
+    ends: Ends,
     /// The chains of the other parts.
     others: Vec<Watcher>,
     head: Header,
@@ -105,6 +107,7 @@ impl<'a> Saver<'a> {
             failures: 0,
             moves: 0,
             part,
+            ends: chain.ends(),
             chain,
             others: chains,
             head,
@@ -178,7 +181,7 @@ impl<'a> Saver<'a> {
         let Some(last) = self.chain.last_number(self.head.number).await? else {
             // A number is never used again, since a full backup would take the new segment for the one that it needs.
             ensure!(self.head.number == 0, Gap(format!("{} is gone", self.chain.name(self.head.number))));
-            self.chain.note_end(0, Time::END).await?;
+            self.ends.note(0, Time::END).await?;
             return self.start().await;
         };
         match self.chain.bookmark_after(last).await? {
@@ -245,8 +248,8 @@ impl<'a> Saver<'a> {
         // If another writer has come first, its segment serves as well.
         if finished.is_ok() {
             if is_saved {
-                self.chain
-                    .note_end(self.head.number, settled.0.plus_millis(settled.1.elapsed().as_millis() as u64))
+                self.ends
+                    .note(self.head.number, settled.0.plus_millis(settled.1.elapsed().as_millis() as u64))
                     .await?;
             }
             let Header { number, checkpoint, unbroken_since, .. } = self.head;

@@ -3,7 +3,7 @@
 //! Each process has a *part* of the shards, and writes a [`Chain`] of numbered segments, one every few seconds. A segment is
 //! created only if its number is free, and names the checksum of the one before it. So two writers of one chain merely take
 //! turns, and a reader notices a segment that is missing or out of place. Only the loss of the newest segments leaves no hole,
-//! so a file beside the chain records its [`End`].
+//! so its [`Ends`] are recorded beside it.
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -16,6 +16,7 @@ use liana_client::Id;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::ends::Ends;
 use super::place::{Store, is_outage};
 use super::tail::{Bookmark, Position};
 use super::time::{Time, Uptime};
@@ -64,17 +65,6 @@ pub struct Body {
     /// When the shards were settled, if the segment ends a round. It follows the other fields, and older segments lack it.
     #[serde(skip)]
     pub settled_at: Option<Uptime>,
-}
-
-/// What a writer has noted after its last whole round.
-#[derive(Clone, Copy)]
-pub struct End {
-    /// The chain has had a segment with this number.
-    pub number: u64,
-    /// By the writer's own clock, plus `lag_us`.
-    pub written: Time,
-    /// The least by which that clock has ever been behind the cluster's. A clock that is always slow shows no leap.
-    lag_us: u64,
 }
 
 /// The segments of one part.
@@ -152,40 +142,8 @@ impl Chain {
         self.store.exists(&self.name(number)).await
     }
 
-    /// It sorts before the segments, so a copy that goes by names has it first.
-    pub fn name_of_end(&self) -> String {
-        format!("{}.end", self.folder)
-    }
-
-    /// `present` is the cluster's time, or [`Time::END`] if that is not known yet.
-    pub async fn note_end(&self, number: u64, present: Time) -> Result<()> {
-        let now = Time::now();
-        let noted = self.end().await?.ok();
-        let before = noted.flatten().map_or(u64::MAX, |end| end.lag_us);
-        let lag_us = before.min(present.0.saturating_sub(now.0));
-        let end = End { number, written: Time(now.0 + lag_us), lag_us };
-        self.store.write(&self.name_of_end(), self.encode_end(end)).await?;
-        // If a new file cannot be read either, the store is at fault, and no round counts.
-        if noted.is_none() {
-            self.store.read(&self.name_of_end()).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns `None` if none has been noted. The results are as for [`Chain::read`].
-    pub async fn end(&self) -> Result<Result<Option<End>>> {
-        let name = self.name_of_end();
-        let read = self.store.read_unless_damaged(&name).await?;
-        let Ok(Some(file)) = read else { return Ok(read.map(|_| None)) };
-        let words = file.as_chunks().0.first_chunk().map(|words| words.map(u64::from_le_bytes));
-        let end = words.map(|[number, written, lag_us]| End { number, written: Time(written), lag_us });
-        let intact = end.filter(|&end| self.encode_end(end) == file);
-        Ok(intact.with_context(|| format!("{name} does not match its checksum")).map(Some))
-    }
-
-    fn encode_end(&self, End { number, written, lag_us }: End) -> Vec<u8> {
-        let checked = [number, written.0, lag_us].map(u64::to_le_bytes).concat();
-        [&checked[..], &xxh3_64_with_seed(&checked, self.seed).to_le_bytes()].concat()
+    pub fn ends(&self) -> Ends {
+        Ends::new(&self.store, &self.folder, self.seed)
     }
 
     /// Returns `None` if there is no such segment.

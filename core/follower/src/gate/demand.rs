@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use liana_model::cluster::Topology;
 use liana_model::token::{Entry, Token};
-use liana_model::{Now, ShardId, Version, Watermark};
+use liana_model::{Millis, Now, ShardId, Version, Watermark};
 use liana_protocol::resp::Freshness;
 
 use super::facts::Facts;
@@ -27,6 +27,8 @@ pub struct Demand<'a> {
     pub sees_all_writes: bool,
     /// The connection has sent `CLIENT ABSENCES`, so an absent object comes with a version at which it was absent.
     pub dates_absences: bool,
+    /// When the follower took the read, unless that is now.
+    pub taken_at: Option<Millis>,
 }
 
 impl<'a> Demand<'a> {

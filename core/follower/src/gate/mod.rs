@@ -58,7 +58,8 @@ pub fn may_read(demand: &Demand, facts: &Facts, witnesses: Witnesses) -> Result<
 #[inline(always)]
 pub fn may_go_on(demand: &Demand, facts: &Facts) -> Result<(), Wait> {
     let shard = facts.freshness;
-    if shard.is_held(facts.now) {
+    // A read that is older than the hold may have the answer that it could have had when it was taken.
+    if shard.is_held(facts.now) && demand.taken_at.is_none_or(|taken_at| shard.is_held(taken_at)) {
         Err(Wait::Stream)
     } else if shard.bulk_load < needed_load(demand.shown_load, facts.latest_load) && facts.key != Key::CATALOG
     {

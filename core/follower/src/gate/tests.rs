@@ -68,6 +68,9 @@ fn a_read_with_no_options_is_denied_only_by_a_loss_a_hold_a_load_or_a_fallback()
 
     let held = ShardFreshness { reads_held: NOW.steady..NOW.steady + 1, ..shard() };
     assert_eq!(judge(&any, facts(&held)), Err(Wait::Stream.into()));
+    let taken = |at| Demand { taken_at: Some(at), ..any.clone() };
+    assert_eq!(judge(&taken(NOW.steady), facts(&held)), Err(Wait::Stream.into()));
+    assert_eq!(judge(&taken(NOW.steady - 1), facts(&held)), Ok(()));
 
     assert_eq!(judge(&any, Facts { latest_load: 1, ..facts(&well) }), Err(Wait::Load.into()));
     assert_eq!(judge(&Demand { shown_load: 1, ..any.clone() }, facts(&well)), Err(Wait::Load.into()));

@@ -173,3 +173,29 @@ fn a_slow_voter_holds_no_reads_in_a_region_that_is_cut_off_with_it() -> Checked 
     }
     Ok(())
 }
+
+/// Each read waits for its connection's write, which may fail only after the follower has begun to hold reads.
+#[test]
+fn a_read_that_is_older_than_a_hold_is_answered() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out").to_string();
+    save(&mut cluster, HOME.follower, put(id, "latest"))?;
+    cluster.run_for(SECOND)?;
+    cluster.stop_modelling();
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
+    let mut reads = Vec::new();
+    for _ in 0..30 {
+        let client = cluster.connect(FAR.follower);
+        let write = cluster.send_words(client, &["OBJ.PUT", &other, "post", ""]);
+        cluster.keep_reply(write);
+        let read = cluster.send_words(client, &["OBJ.GET", &id.to_string()]);
+        reads.push(cluster.keep_reply(read));
+        cluster.run_for(200 * MS)?;
+    }
+    let answers =
+        reads.into_iter().map(|read| Ok(data_or_error(cluster.reply(read)?))).collect::<Checked<Vec<_>>>()?;
+    // The hold begins three seconds after the pause.
+    assert_eq!(answers[..14], ["latest"; 14]);
+    assert_eq!(answers[16..], ["OVERLOADED"; 14]);
+    Ok(())
+}

@@ -19,8 +19,12 @@ scripts/install.sh disk
 leader_kib=$((leader_mib * 1024)) follower_kib=$((follower_mib * 1024))
 echo "The leader has $leader_mib MiB, and each follower $follower_mib MiB."
 limit_memory "$limit_mib"
-liana=$(confined "$liana") start_cluster
-"$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+# Pages that an earlier run has left in the page cache would not count against the limit.
+start_confined() {
+    [ ! -d "$scratch/dev" ] || { sync && find "$scratch/dev" -type f -exec dd if={} iflag=nocache count=0 status=none \; ; }
+    SERVER=$(confined "${SERVER:-$liana}") start_cluster
+}
+start_loaded "${SERVER:-$liana}" start_confined
 find_peak >"$scratch/search"
 cat "$scratch/search"
 headline=$(tail -n 1 "$scratch/search")

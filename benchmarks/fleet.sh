@@ -14,7 +14,7 @@
 #   WARM_UP, LENGTH   seconds before and during the measurement                         8 and 15
 #   PORT        the first of a thousand ports                                           15000
 #   DEV_FLAGS, PROXY_FLAGS   more flags for `liana dev` and `liana proxy`
-#   WORKLOAD, USERS, CACHE_SHARE and LEAN_LEADERS are in lib/graph.sh. The followers together count as one cache.
+#   WORKLOAD, USERS, CACHE_SHARE, LEAN_LEADERS and LOADED are in lib/graph.sh. The followers together count as one cache.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 port=${PORT:-15000}
@@ -57,23 +57,29 @@ divide_cores() {
     other_cpus=("${cpus[@]:for_followers+for_leader}")
 }
 
-# start_cluster PROGRAM starts a cluster with $listed followers in the region, of which the first $followers will be used.
-start_cluster() {
-    local file node number spare=() kept=()
-    pin $$ "${cpus[@]}"
+# start_nodes PROGRAM starts a cluster with $listed followers in the region, of which the first $followers will be used.
+start_nodes() {
+    local file node spare=()
+    kept_nodes=()
     liana=$1 start_server dev --dir "$scratch/dev" --port "$port" --followers "$listed" --threads 1 \
         --follower-memory $((${follower_kib:-$cache_kib} / followers))KiB --leader-memory "${leader_kib:-$cache_kib}KiB" ${DEV_FLAGS:-} >/dev/null
     for file in "$scratch"/dev/*/pid; do
         node=$(basename "$(dirname "$file")")
         # Nothing needs the other regions' further followers, and each would idle at 1% of a core.
-        if [[ $node != $region-* && ${node##*-} -gt $followers ]]; then spare+=("$node"); else kept+=("$(cat "$file")"); fi
+        if [[ $node != $region-* && ${node##*-} -gt $followers ]]; then spare+=("$node"); else kept_nodes+=("$(cat "$file")"); fi
     done
     [ ${#spare[@]} = 0 ] || stop_nodes "${spare[@]}"
-    "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+}
+
+# start_cluster PROGRAM loads and warms that cluster, and gives each process its cores.
+start_cluster() {
+    local number kept_nodes
+    pin $$ "${cpus[@]}"
+    start_loaded "$1 $listed" start_nodes "$1"
     # Cold caches would start the run with a backlog.
     folded "$liana" bench run --address "127.0.0.1:$port" "${graph[@]}" --regions $region --route --connections 1 \
         --threads "$(ceil "$cores" 8)" --rate $((3000 * cores)) --warm-up 0 --seconds 8 >/dev/null
-    for number in "${kept[@]}"; do pin "$number" "${other_cpus[@]}"; done
+    for number in "${kept_nodes[@]}"; do pin "$number" "${other_cpus[@]}"; done
     pin "$server" "${other_cpus[@]}"
     pin "$(pid_of leader-1)" "${leader_cpus[@]}"
     for ((number = 0; number < followers; number++)); do

@@ -5,7 +5,7 @@
 #   PORT                    the first of a thousand ports    15000
 #   JSON                    a file for the report
 #   DEV_FLAGS, PEAK_FLAGS   more flags for `liana dev` and `liana bench peak`
-#   WORKLOAD, USERS and CACHE_SHARE are in lib/graph.sh, and STOCK_CLIENTS is in lib/cluster.sh.
+#   WORKLOAD, USERS, CACHE_SHARE and LOADED are in lib/graph.sh, and STOCK_CLIENTS and SERVER are in lib/cluster.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 port=${PORT:-15000}

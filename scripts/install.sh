@@ -89,6 +89,10 @@ browser)
 disk)
     has fio || install "fio (to measure the disk)" fio fio fio
     ;;
+http)
+    has wrk || install "wrk (to send HTTP requests)" wrk wrk wrk
+    has curl || install curl curl curl curl
+    ;;
 fleet)
     has ss || install iproute2 iproute2 iproute iproute2mac
     ;;
@@ -140,6 +144,6 @@ shells)
     has fish || install fish fish fish fish
     ;;
 *)
-    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|fleet|stalls|compare|postgres|s3|defects|deb|image|containers|shells"
+    fail "usage: $0 build|demo|test|nextest|venv|node|go|java|browser|disk|http|fleet|stalls|compare|postgres|s3|defects|deb|image|containers|shells"
     ;;
 esac

@@ -3,6 +3,7 @@
 #
 #   GENERATORS      the load generator's threads for each region: 1, or 2 from 16 cores, or 4 from 32
 #   STOCK_CLIENTS   if set, send each read to any follower, instead of routing it as our clients do
+#   SERVER          another build of liana for the cluster, under this build's load generator
 
 # One thread of the load generator can send about 50,000 renders/s, and more threads than needed make its batches smaller.
 # Each follower gets at least two connections for reads.
@@ -17,12 +18,11 @@ pin_script() { (IFS=, && taskset --pid --cpu-list "$*" $$ >/dev/null); }
 
 start_cluster() {
     [ -z "${server_cores:-}" ] || pin_script "${all_cpus[@]::server_cores}"
-    start_server dev --dir "$scratch/dev" --port "$port" \
+    liana=${SERVER:-$liana} start_server dev --dir "$scratch/dev" --port "$port" \
         --follower-memory "${follower_kib:-$cache_kib}KiB" --leader-memory "${leader_kib:-$cache_kib}KiB" ${DEV_FLAGS:-}
     [ -z "${server_cores:-}" ] || pin_script "${all_cpus[@]:server_cores}"
 }
 
 start_and_load() {
-    start_cluster
-    "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+    start_loaded "${SERVER:-$liana}" start_cluster
 }

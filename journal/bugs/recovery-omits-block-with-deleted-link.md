@@ -1,4 +1,4 @@
-# A recovery did not list a block that had deleted a link
+# A recovery did not list a block that had deleted or changed a link
 
 **Status: fixed.**
 
@@ -6,6 +6,7 @@
 
 **Cause.** The search followed a block's parts. An inverse write is none: the shard that orders the link sends it afterwards, with no origin. A repair completes a link that has one side, which mends a lost add, but undoes a delete.
 
-**Fix.** The command reads both sides of each link that a block has deleted, if its inverse is on a recovered shard. That takes one more pass over the feeds, and a read for each such link. If several blocks have deleted the same link, all are listed.
+**Fix.** The command reads both sides of each link that a block has written, if its inverse is on a recovered shard, and lists the block if that inverse exists and differs. That takes one more pass over the feeds, and a read for each such link. If several blocks have written the same link, all are listed.
+Our first fix (08c3f8aa) looked only at deletes. A second test then found 6 of 20 blocks unlisted that had given a link new data at its old time.
 
-**Test.** `a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back`.
+**Test.** `a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back`, and `…_changed_links_a_repair_could_take_back`.

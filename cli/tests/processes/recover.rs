@@ -226,26 +226,35 @@ fn a_recovery_lists_exactly_the_isolated_blocks_that_it_leaves_in_part_and_frees
     (0..8).for_each(|it| write([put(kept[it]), put(lost[it])]));
 }
 
-/// The lost shard orders some of the links, and has only the inverses of the others.
 #[test]
 fn a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back() {
+    assert_blocks_with_lost_inverses_are_listed(|link| format!("LINK.DEL {link}"), ", unlink ");
+}
+
+#[test]
+fn a_recovery_lists_the_blocks_whose_changed_links_a_repair_could_take_back() {
+    assert_blocks_with_lost_inverses_are_listed(|link| format!("LINK.ADD {link} TIME 5 DATA new"), ", link ");
+}
+
+/// The lost shard orders some of the links, and has only the inverses of the others.
+fn assert_blocks_with_lost_inverses_are_listed(write: fn(String) -> String, kept_change: &str) {
     let env = TestEnv::new();
     let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
     let mut db = dev.client("a");
     db.call::<()>("LINK.DEFINE likes INVERSE liked_by");
     let link = |n: usize| format!("{} likes {}", kept[n], lost[n]);
     (0..12).for_each(|n| _ = db.write(&format!("LINK.ADD {}", link(n))));
-    (0..4).for_each(|n| write_block(&dev, kept[n], format!("LINK.DEL {}", link(n))));
+    (0..4).for_each(|n| write_block(&dev, kept[n], write(link(n))));
     replace_disks(&dev, &[&leader], take_disk_snapshot);
     dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[0]));
-    (4..12).for_each(|n| write_block(&dev, kept[n], format!("LINK.DEL {}", link(n))));
+    (4..12).for_each(|n| write_block(&dev, kept[n], write(link(n))));
     lose_writes_since_snapshot(&env, &dev, &leader);
 
     let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
     let listed = output.lines().filter_map(|line| line.split_once("lost on shard 1; kept: put "));
     let listed = Vec::from_iter(listed.map(|(_, it)| it.split(',').next().unwrap().parse::<u64>().unwrap()));
     assert_eq!(listed, kept[4..12], "{output}");
-    assert!(output.contains(", unlink "), "no link is ordered by the surviving shard: {output}");
+    assert!(output.contains(kept_change), "no link is ordered by the surviving shard: {output}");
 }
 
 #[test]

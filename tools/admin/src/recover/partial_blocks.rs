@@ -5,8 +5,7 @@
 //!
 //! - if its coordinator was recovered from a copy that ends before the block,
 //! - if a part of it lies beyond a recovered copy's cursor, and has not been delivered again, or
-//! - if it has deleted a link whose inverse a recovered shard still has. A repair completes a link that has one side, so it would
-//!   bring that link back.
+//! - if it has deleted or changed a link whose old inverse a recovered shard still has. A repair could bring the old link back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -204,7 +203,7 @@ impl Search {
             Catalog::default()
         });
         let (mut torn, unmarked) = self.find_torn(&starts, &recovered).await;
-        for (shard, blocks) in self.find_lost_deletes(&starts, &recovered, &types, catalog).await {
+        for (shard, blocks) in self.find_stale_inverses(&starts, &recovered, &types, catalog).await {
             blocks.into_iter().for_each(|block| _ = torn.entry(block).or_default().insert(shard));
         }
         report.blocks = self.describe(torn, &starts, &types).await;
@@ -303,24 +302,27 @@ impl Search {
         (torn, unmarked)
     }
 
-    /// Returns, for each recovered shard, the blocks that have deleted a link which now has only its side there. An inverse write
+    /// Returns, for each recovered shard, the blocks that have written a link whose side there differs from the other. An inverse write
     /// is no part of a block, and no row has its number, so the links are read.
-    async fn find_lost_deletes(
+    async fn find_stale_inverses(
         &mut self,
         starts: &BTreeMap<ShardId, Version>,
         recovered: &BTreeMap<ShardId, RecoveredShard<'_>>,
         types: &Catalog,
         shards: ShardId,
     ) -> BTreeMap<ShardId, Vec<BlockId>> {
-        let mut deletes = BTreeMap::<_, Vec<_>>::new();
+        let mut written = BTreeMap::<_, Vec<_>>::new();
         self.scan(starts, |shard, block, trace| {
-            let Trace::Change(FeedChange::Unlink { list, id2 }) = trace else { return };
+            let Trace::Change(FeedChange::Unlink { list, id2 } | FeedChange::Link { list, id2, .. }) = trace
+            else {
+                return;
+            };
             let other = shard_of_slot(slot_of(id2), shards);
             if let Some((name, inverse)) = types.name(list.kind).zip(types.inverse_name(list.kind))
                 && other != shard
                 && recovered.contains_key(&other)
             {
-                deletes.entry(other).or_default().push((
+                written.entry(other).or_default().push((
                     block,
                     (list.id, name, id2),
                     (id2, inverse, list.id),
@@ -328,17 +330,18 @@ impl Search {
             }
         })
         .await;
-        let (client, deletes) = (&self.client.clone(), &deletes);
+        let (client, written) = (&self.client.clone(), &written);
         let find = async |shard: ShardId| {
             let if_lost = async |&(block, link, inverse): &_| {
-                let is_lost = has_link(client, inverse).await? && !has_link(client, link).await?;
+                let old = time_and_data(client, inverse).await?;
+                let is_lost = old.is_some() && old != time_and_data(client, link).await?;
                 anyhow::Ok(is_lost.then_some(block))
             };
             let blocks: Vec<Option<BlockId>> =
-                stream::iter(&deletes[&shard]).map(if_lost).buffered(LINKS_AT_ONCE).try_collect().await?;
+                stream::iter(&written[&shard]).map(if_lost).buffered(LINKS_AT_ONCE).try_collect().await?;
             Ok(blocks.into_iter().flatten().collect())
         };
-        self.for_each(deletes.keys().copied(), find).await
+        self.for_each(written.keys().copied(), find).await
     }
 
     /// A block of which no change survives is lost whole, and is left out.
@@ -425,10 +428,10 @@ async fn patiently<T, E: Into<anyhow::Error>>(ask: impl Future<Output = Result<T
     tokio::time::timeout(PATIENCE, ask).await.context("no answer")?.map_err(Into::into)
 }
 
-async fn has_link(client: &Client, (id1, kind, id2): (Id, &str, Id)) -> Result<bool> {
-    let (_, _, links): (Value, Value, Vec<Value>) =
+async fn time_and_data(client: &Client, (id1, kind, id2): (Id, &str, Id)) -> Result<Option<(u64, Vec<u8>)>> {
+    let (_, _, mut links): (Value, Value, Vec<(Id, _, _)>) =
         patiently(client.call(cmd("LINK.GET").arg(id1).arg(kind).arg(id2).arg("FRESH"))).await?;
-    Ok(!links.is_empty())
+    Ok(links.pop().map(|(_, time, data)| (time, data)))
 }
 
 /// Returns a page that has rows, or else is from a replica that has reached `version`.

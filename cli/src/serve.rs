@@ -30,6 +30,9 @@ pub struct Args {
     /// without a reboot
     #[arg(long, value_name = "DIR|none", default_value = "/dev/shm", env = "LIANA_PROOF")]
     proof: PathBuf,
+    /// A folder in which a follower that is stopped leaves its cache for its next start. With a tmpfs, the data never reaches a disk
+    #[arg(long, value_name = "DIR|none", default_value = "/dev/shm", env = "LIANA_SAVED_CACHE")]
+    saved_cache: PathBuf,
     /// The port for clients
     #[arg(long, default_value_t = 7379, conflicts_with = "cluster")]
     port: u16,
@@ -274,6 +277,7 @@ fn serve(args: Args) -> anyhow::Result<()> {
         bind: args.bind,
         announce: args.announce,
         proof: Some(args.proof).filter(|folder| folder.as_os_str() != "none"),
+        saved_cache: Some(args.saved_cache).filter(|folder| folder.as_os_str() != "none"),
         trust_disk: args.trust_disk,
         migrate: args.migrate,
         keys: args.keys.map(KeyFolder),

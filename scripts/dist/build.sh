@@ -23,6 +23,7 @@ build_archive() {
     stage "$scratch/$name"
     install -D -m 644 -t "$scratch/$name/lib/systemd/system" deploy/liana{,-backup}@.service
     install -D -m 644 deploy/liana.sysusers "$scratch/$name/lib/sysusers.d/liana.conf"
+    install -D -m 644 deploy/liana.tmpfiles "$scratch/$name/lib/tmpfiles.d/liana.conf"
     pack "$dist/$name.tar.gz" "$scratch" "$name"
 }
 
@@ -42,6 +43,7 @@ build_deb() {
     stage "$root/usr"
     mv "$root"/usr/share/zsh/{site-functions,vendor-completions}
     install -D -m 644 -t "$root/lib/systemd/system" deploy/liana{,-backup}@.service
+    install -D -m 644 deploy/liana.tmpfiles "$root/usr/lib/tmpfiles.d/liana.conf"
     install -d "$root/etc/liana"
     rm "$documents/LICENSE"
     install -m 644 deploy/debian/copyright "$documents"

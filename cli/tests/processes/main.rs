@@ -63,6 +63,7 @@ mod recover;
 mod replaced_lists;
 mod rust_client;
 mod rust_client_writes;
+mod saved_caches;
 mod scans;
 mod seats;
 mod security;

@@ -215,6 +215,13 @@ impl Arena {
         Some(Location { segment: number, offset: 0 })
     }
 
+    /// The start of every segment, oldest first.
+    pub fn segments_by_age(&self) -> Vec<Location> {
+        let mut segments = Vec::from_iter(self.queues.iter().flat_map(|queue| &queue.segments));
+        segments.sort_unstable_by_key(|&&(_, opened_at)| opened_at);
+        segments.into_iter().map(|&(segment, _)| Location { segment, offset: 0 }).collect()
+    }
+
     /// Walks over a segment's entries, including the dead ones. Returns the one at the cursor, and moves past it.
     #[inline]
     pub fn step(&self, cursor: &mut Location) -> Option<(Location, Key)> {

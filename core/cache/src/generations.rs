@@ -7,6 +7,10 @@ use liana_model::{Key, ShardId};
 
 /// Keeps the sum of two generations from wrapping round to an earlier value.
 const MAX_GENERATION: u16 = u16::MAX / 2;
+/// The generation of a hidden shard. No sum with it is [`FIRST`], which all of that shard's entries have.
+const HIDDEN: u16 = MAX_GENERATION;
+/// The generation of a new cache, and so of every restored entry.
+pub const FIRST: u16 = 0;
 
 pub struct Generations {
     shards: Vec<u16>,
@@ -15,7 +19,7 @@ pub struct Generations {
 
 impl Generations {
     pub fn new(shards: usize) -> Generations {
-        Generations { shards: vec![0; shards], slots: Box::new([0; SLOTS]) }
+        Generations { shards: vec![FIRST; shards], slots: Box::new([FIRST; SLOTS]) }
     }
 
     pub fn shards(&self) -> usize {
@@ -34,7 +38,26 @@ impl Generations {
 
     /// Returns false if the numbers have run out, and the cache must then be cleared.
     pub fn advance_shard(&mut self, shard: ShardId) -> bool {
+        self.reveal(shard);
         advance(&mut self.shards[usize::from(shard)])
+    }
+
+    /// Returns false unless the shard is still in its first generation.
+    pub fn hide(&mut self, shard: ShardId) -> bool {
+        self.replace(shard, FIRST, HIDDEN)
+    }
+
+    pub fn reveal(&mut self, shard: ShardId) {
+        self.replace(shard, HIDDEN, FIRST);
+    }
+
+    fn replace(&mut self, shard: ShardId, from: u16, to: u16) -> bool {
+        let generation = &mut self.shards[usize::from(shard)];
+        let is_found = *generation == from;
+        if is_found {
+            *generation = to;
+        }
+        is_found
     }
 
     /// Returns false if the numbers have run out, and the cache must then be cleared.

@@ -31,6 +31,7 @@ mod frames;
 mod generations;
 mod index;
 mod lookup;
+mod saving;
 
 use liana_model::change::Change;
 use liana_model::list::Capacity;
@@ -44,6 +45,7 @@ use crate::entry::Entry;
 use crate::generations::Generations;
 use crate::index::{Bucket, Index};
 pub use crate::lookup::Lookup;
+pub use crate::saving::SavedEntry;
 
 /// An entry is not cached if it is larger than the cache divided by this.
 const LARGEST_ENTRY_DIVISOR: usize = 8;

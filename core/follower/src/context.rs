@@ -177,6 +177,16 @@ impl PartitionContext {
         }
     }
 
+    /// Gives each active shard its whole time to find a current replica, as if the process had only started now.
+    pub fn restart_sources(&mut self, now: Now) {
+        self.now = now;
+        let topology = self.shared.schema().topology.clone();
+        let keeps_connections = !self.shared.settings.stream_policy.connects_lazily();
+        for shard in self.active_shards.shards() {
+            self.sources[usize::from(shard)] = Source::new(&topology, shard, self.me, keeps_connections, now);
+        }
+    }
+
     pub fn catalog_shard(&self) -> ShardId {
         (self.sources.len() - 1) as ShardId
     }
@@ -281,7 +291,7 @@ impl PartitionContext {
                 few_followers,
             );
         }
-        source.subscribe(choice, subscriptions, &mut self.connections);
+        source.subscribe(choice, view.saved_position(shard), subscriptions, &mut self.connections);
     }
 
     /// Lets the other threads see the shard's present route.

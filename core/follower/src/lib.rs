@@ -82,7 +82,7 @@ pub use job::{Answer, ClientId, HitCounts, PartitionJob};
 pub use monitoring::{
     Activity, CommandCounters, CommandCounts, Diagnostics, HedgeCounts, ShedCounts, SlowLogThresholds, Status,
 };
-pub use partition::{Dispatcher, Input, Output, Partition, input_size};
+pub use partition::{Dispatcher, Input, Output, Partition, SAVED_CACHE_LIFETIME, UnusableCache, input_size};
 pub use session::{Micros, PipelineLimits, Session, SessionConfig, SizeLimits, ThreadState, TimeSlice};
 pub use shared::{NodeView, PartitionLayout, Settings, Shared};
 pub use subscriptions::{StreamPolicy, UnsubscribePolicy};

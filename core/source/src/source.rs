@@ -157,10 +157,23 @@ impl Source {
     }
 
     /// Leaves the present stream, and asks for the one that [`Source::poll`] has chosen.
-    pub fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, connections: &mut Connections) {
+    ///
+    /// `saved` is the position of a cache from an earlier process. It has no part in the choice, and is named only to a
+    /// replica that has come as far in that history, so it can neither delay a stream nor pass for evidence.
+    pub fn subscribe(
+        &mut self,
+        choice: Choice,
+        saved: Option<ShardPosition>,
+        subscriptions: Subscriptions,
+        connections: &mut Connections,
+    ) {
         self.close(connections);
-        let (shard, from, stream) = (self.shard, self.position(), self.stream.subscribe(choice));
         let Choice { node, at_least } = choice;
+        let reported = self.replica_mut(node).map(|replica| replica.reported).unwrap_or_default();
+        let saved =
+            saved.filter(|saved| saved.history == reported.history && saved.version <= reported.version);
+        let (shard, from, stream) =
+            (self.shard, saved.unwrap_or(self.position()), self.stream.subscribe(choice));
         self.send_furthest_seen(node, connections);
         connections.send(node, &Message::Subscribe { shard, stream, from, at_least, subscriptions });
         self.assert_invariants();

@@ -62,6 +62,9 @@ follower:
   resources:
     requests: {cpu: "2", memory: 5Gi}
     limits: {memory: 5Gi}
+  # A follower saves its cache in its pod's memory, so a container that restarts is warm. To let a new pod on the same machine
+  # be so too, name a folder in each machine's tmpfs that user 7379 owns, such as /run/liana.
+  savedCacheHostPath: ""
   extraArgs: []
   tolerations: []
 

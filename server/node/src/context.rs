@@ -54,6 +54,8 @@ pub struct Options {
     pub announce: Option<String>,
     /// The tmpfs in which a leader keeps the proof that its disk is current.
     pub proof: Option<PathBuf>,
+    /// The folder in which a follower leaves its cache when it is stopped.
+    pub saved_cache: Option<PathBuf>,
     /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
     /// Whether a data folder of a retired format may be migrated.
@@ -132,6 +134,7 @@ impl NodeContext {
             bind: None,
             announce: None,
             proof: None,
+            saved_cache: None,
             trust_disk: false,
             migrate: false,
             insecure: false,

@@ -4,8 +4,8 @@
 //! follower answers the commands that it has received. When both have finished, or the grace period is over, the main
 //! thread sets the *stop* flag, and every thread ends. If one cannot, the process [exits without it](exit_soon_after_signal).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
@@ -27,6 +27,8 @@ const GRACE_PERIOD: Duration = Duration::from_millis(4800);
 const LEADER_GRACE_PERIOD: Duration = Duration::from_millis(4200);
 /// This long after a signal, the process ends whatever its threads are doing.
 const EXIT_DEADLINE: Duration = Duration::from_millis(4900);
+/// A follower saves its cache until this long after the signal. It needs the rest to free its memory.
+const SAVE_DEADLINE: Duration = Duration::from_millis(4000);
 /// How often a leader that lacks a record of the config looks for a new cluster file.
 const RECORD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -39,6 +41,8 @@ pub struct Lifecycle {
     /// Why this process's config does not lead to the cluster's, and what to do.
     fork: watch::Sender<Option<String>>,
     leaving: AtomicBool,
+    /// It is set only once a node that may start again has left gracefully.
+    save_deadline: OnceLock<Instant>,
     /// Whether the process has a leader that is not yet ready to stop.
     leader_is_busy: AtomicBool,
 }
@@ -55,6 +59,7 @@ impl Lifecycle {
             claimant: watch::Sender::new(None),
             fork: watch::Sender::new(None),
             leaving: false.into(),
+            save_deadline: OnceLock::new(),
             leader_is_busy: false.into(),
         }
     }
@@ -119,6 +124,15 @@ impl Lifecycle {
 
     pub fn is_leaving(&self) -> bool {
         self.leaving.load(Relaxed)
+    }
+
+    /// Lets a follower save its cache in what remains of the shutdown that began at that time.
+    pub fn allow_saving(&self, began: Instant) {
+        _ = self.save_deadline.set(began + SAVE_DEADLINE);
+    }
+
+    pub fn save_deadline(&self) -> Option<Instant> {
+        self.save_deadline.get().copied()
     }
 
     /// Saves each new config in the data folder, so that the operator need not update the node's cluster file.

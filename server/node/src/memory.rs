@@ -50,6 +50,18 @@ pub fn available() -> usize {
     limits.chain(own_control_group_limit()).fold(machine_memory(), Ord::min)
 }
 
+/// The bytes that the process may use beyond those that it does. What it writes to a tmpfs counts against its control group too.
+pub fn spare_in_process() -> u64 {
+    (available() as u64).saturating_sub(resident_bytes())
+}
+
+/// The bytes that the machine could still give, unless a hardened service may not see that.
+pub fn spare_in_machine() -> Option<u64> {
+    let text = read_to_string("/proc/meminfo").ok()?;
+    let kib = text.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<u64>().ok()? << 10)
+}
+
 fn own_control_group_limit() -> Option<usize> {
     control_group_limit(&read_to_string("/proc/self/cgroup").ok()?, Path::new("/sys/fs/cgroup"))
 }

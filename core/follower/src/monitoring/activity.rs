@@ -37,6 +37,10 @@ pub struct Activity {
     pub mismatches: u64,
     /// How often a shard fell back on a replica that was behind the follower.
     pub fallbacks: u64,
+    /// The shards of a saved cache that their first streams have proved.
+    pub saved_shards_kept: u64,
+    /// Those that they could not prove.
+    pub saved_shards_dropped: u64,
     /// The misses for which a second copy was considered.
     pub hedges: HedgeCounts,
     /// How often streams were moved off a leader that stayed slow.

@@ -35,11 +35,13 @@
 //! - **Limits** apply to the whole node, since one hot shard may need all of a limit. Each partition adds its
 //!   [`Usage`](crate::shared::Usage) to the node's totals once in each iteration. The cache's memory
 //!   [moves](cache_share) to the partitions that need it.
+//! - **A restart** keeps the cache, which each partition [saves and restores](saved_cache) by itself.
 
 mod cache_share;
 mod dispatcher;
 mod owner;
 mod report;
+pub(crate) mod saved_cache;
 mod stalls;
 pub(crate) mod state;
 
@@ -53,6 +55,7 @@ use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, 
 
 pub use self::dispatcher::Dispatcher;
 pub use self::owner::Partition;
+pub use self::saved_cache::{SAVED_CACHE_LIFETIME, UnusableCache};
 
 /// What the [`Dispatcher`] passes to a partition: a [`ConnectionInput`], news of dials, or a mark.
 #[derive(Debug)]

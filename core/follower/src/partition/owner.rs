@@ -1,11 +1,13 @@
 //! The interface through which a thread drives the partition that it owns.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use liana_model::Now;
 use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::cache_share::CacheShare;
+use super::saved_cache::{self, UnusableCache};
 use super::stalls::StallDetector;
 use super::{Input, Output};
 use crate::job::{Answer, HitCounts, PartitionJob};
@@ -59,6 +61,27 @@ impl Partition {
         partition.view.note_tick(now);
         partition.publish();
         partition
+    }
+
+    /// Writes the cache for the node's next process. Whatever has been written is of use, even if `out` fails.
+    pub fn save(&mut self, out: impl Write, now: Now) -> io::Result<()> {
+        saved_cache::save(self.state.context(), &self.view, out, now)
+    }
+
+    /// Takes its own shards from what any partition of an earlier process has saved, and returns the number of their entries.
+    /// Call this only before the first iteration.
+    pub fn restore(&mut self, saved: impl Read, now: Now) -> Result<usize, UnusableCache> {
+        let (state, view) = self.withdraw();
+        let restored = saved_cache::restore(state.context(), view, saved, now);
+        self.publish();
+        restored
+    }
+
+    /// Starts the timers again after the time that restoring has taken, which was no stall.
+    pub fn end_restore(&mut self, now: Now) {
+        self.stalls = StallDetector::new(now);
+        self.view.note_tick(now);
+        self.state.context().restart_sources(now);
     }
 
     /// Loads what the first few of the inputs will change into the processor's cache, so that those waits overlap.

@@ -1,5 +1,6 @@
 //! One partition's cache, with the watermarks and subscriptions that say what the cache is valid for.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -40,6 +41,8 @@ pub struct PartitionView {
     /// For each shard, the versions that were streamed before a fallback, and are known to belong to the
     /// present history.
     before_fallback: Vec<StreamedVersions>,
+    /// The shards whose entries are hidden because they come from an earlier process, each with the position that they are at.
+    saved_positions: BTreeMap<ShardId, ShardPosition>,
     /// When the partition last ran its timers. It is atomic so that a tick need not withdraw the view.
     ticked_at: AtomicU64,
 }
@@ -73,6 +76,7 @@ impl PartitionView {
             subscriptions: vec![Subscriptions::new(unsubscribe_policy.items_per_slot); shards],
             unsubscribe_policy,
             before_fallback: vec![StreamedVersions::default(); shards],
+            saved_positions: BTreeMap::new(),
             ticked_at: AtomicU64::new(0),
         }
     }
@@ -193,6 +197,39 @@ impl PartitionView {
         self.cache.invalidate_subscription(subscription);
     }
 
+    /// Prepares a shard that has had no stream for the entries of [a saved cache](crate::partition::saved_cache). Returns false
+    /// if it has been given one already.
+    pub(crate) fn begin_restore(
+        &mut self,
+        shard: ShardId,
+        position: ShardPosition,
+        subscriptions: Subscriptions,
+        gaps: VersionGaps,
+    ) -> bool {
+        if !self.cache.hide_shard(shard) {
+            return false;
+        }
+        self.saved_positions.insert(shard, position);
+        self.subscriptions[usize::from(shard)] = subscriptions;
+        // A stream that continues from the position sends only the later gaps.
+        self.shards[usize::from(shard)].versions.gaps = gaps.into();
+        fail::fail_point!("saved-cache-shown-at-once", |_| {
+            self.cache.reveal_shard(shard);
+            true
+        });
+        true
+    }
+
+    pub(crate) fn saved_position(&self, shard: ShardId) -> Option<ShardPosition> {
+        self.saved_positions.get(&shard).copied()
+    }
+
+    /// A stream has continued from the saved position, and its changes since then must be applied next.
+    pub(crate) fn reveal_saved(&mut self, shard: ShardId) {
+        self.saved_positions.remove(&shard);
+        self.cache.reveal_shard(shard);
+    }
+
     /// Invalidates the shard's entries for good: not even [`PartitionView::state_before_fallback`] returns
     /// them.
     pub(crate) fn invalidate_shard(&mut self, shard: ShardId) {
@@ -208,7 +245,9 @@ impl PartitionView {
     /// Invalidates the shard's entries, because the watermark is about to fall within one history. They stay
     /// available to [`PartitionView::state_before_fallback`] until they are evicted.
     pub(crate) fn fall_back(&mut self, shard: ShardId) {
-        let watermark = self.watermark(shard).version;
+        // Saved entries that are dropped may be of another history, so they must not pass for those of a later fallback.
+        let saved = self.saved_positions.remove(&shard).map_or(0, |position| position.version);
+        let watermark = self.watermark(shard).version.max(saved);
         let versions = &mut self.before_fallback[usize::from(shard)];
         versions.through = versions.through.max(watermark);
         self.cache.invalidate_shard(shard);

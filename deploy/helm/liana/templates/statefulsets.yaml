@@ -91,6 +91,8 @@ spec:
             {{- if $isLeader }}
             - {name: LIANA_RECORD, value: /record}
             - {name: LIANA_PROOF, value: /proof}
+            {{- else }}
+            - {name: LIANA_SAVED_CACHE, value: /saved-cache}
             {{- end }}
             # These serve the operator's commands, which `kubectl exec` runs in a pod.
             {{- with $node.client }}
@@ -131,6 +133,8 @@ spec:
             {{- if $isLeader }}
             - {name: record, mountPath: /record}
             - {name: proof, mountPath: /proof}
+            {{- else }}
+            - {name: saved-cache, mountPath: /saved-cache}
             {{- end }}
       volumes:
         - name: config
@@ -174,6 +178,11 @@ spec:
   {{- end }}
   {{- if not $isLeader }}
         - {name: data, emptyDir: {}}
+        {{- with $settings.savedCacheHostPath }}
+        - {name: saved-cache, hostPath: {path: {{ quote . }}, type: Directory}}
+        {{- else }}
+        - {name: saved-cache, emptyDir: {medium: Memory}}
+        {{- end }}
   {{- else }}
         - {name: record, persistentVolumeClaim: {claimName: "record-{{ $node.name }}"}}
         {{- with $settings.proofHostPath }}

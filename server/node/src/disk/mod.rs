@@ -16,10 +16,11 @@
 //! DATA.member                           a former standalone server needs --cluster      member_mark
 //! ```
 //!
-//! A follower has only the identity and the cluster config. A leader's workers must not wait for the disk:
+//! A follower has only the identity and the cluster config, and leaves its [`CacheFiles`] elsewhere. A leader's workers must not wait for the disk:
 //! they write through a [`WriteQueue`], and their reads run in the [`ReaderPool`].
 
 mod bad_sectors;
+mod cache_files;
 mod config_record;
 mod data_folder;
 mod erased_through;
@@ -27,6 +28,7 @@ mod evidence_file;
 mod identity;
 mod log_tail;
 mod member_mark;
+mod private_folder;
 mod proof_file;
 mod reader_count;
 mod reader_pool;
@@ -38,6 +40,7 @@ mod synced_position;
 mod token_keys;
 mod write_queue;
 
+pub use cache_files::CacheFiles;
 pub use config_record::{ConfigRecord, read_cluster_file};
 pub use data_folder::DataFolder;
 pub use evidence_file::EvidenceFile;

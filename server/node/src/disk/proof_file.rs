@@ -10,13 +10,15 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use liana_leader::ProofUpdate;
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::private_folder::{delete_older, private_folder};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
@@ -40,8 +42,8 @@ impl ProofFile {
         if rustix::fs::statfs(tmpfs)?.f_type != TMPFS_MAGIC {
             return Err(io::Error::other("it is not a tmpfs"));
         }
-        let folder = private_folder(tmpfs)?;
-        delete_abandoned(&folder)?;
+        let folder = private_folder(tmpfs, "liana")?;
+        delete_older(&folder, ABANDONED_AFTER)?;
         let name = xxh3_64_with_seed(data.canonicalize()?.as_os_str().as_bytes(), data.metadata()?.ino());
         let path = folder.join(format!("{name:016x}"));
         Ok(ProofFile { path, boot_id: fs::read(BOOT_ID)?, booted_at: time_of_boot(), file: None })
@@ -99,28 +101,6 @@ fn time_of_boot() -> u64 {
     wall.saturating_sub(since_boot).as_millis() as u64
 }
 
-/// Every user can write to `/dev/shm`, and none may plant or withhold a part of another's proof.
-fn private_folder(tmpfs: &Path) -> io::Result<PathBuf> {
-    let user = rustix::process::geteuid().as_raw();
-    let folder = tmpfs.join(format!("liana-{user}"));
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    let found = folder.symlink_metadata()?;
-    if !found.is_dir() || found.uid() != user || found.mode() & 0o002 != 0 {
-        return Err(io::Error::other(format!("another user can change {}", folder.display())));
-    }
-    Ok(folder)
-}
-
-fn delete_abandoned(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)?.flatten() {
-        let age = entry.metadata().and_then(|found| found.modified()).ok().and_then(|at| at.elapsed().ok());
-        if age > Some(ABANDONED_AFTER) {
-            _ = fs::remove_file(entry.path());
-        }
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
@@ -162,8 +142,11 @@ mod tests {
     fn no_proof_is_kept_outside_a_tmpfs_or_where_others_could_change_it() {
         let tmpfs = tempfile::tempdir_in("/dev/shm").unwrap();
         assert!(ProofFile::locate(Path::new("/proc"), tmpfs.path()).is_err());
-        fs::set_permissions(private_folder(tmpfs.path()).unwrap(), fs::Permissions::from_mode(0o777))
-            .unwrap();
+        fs::set_permissions(
+            private_folder(tmpfs.path(), "liana").unwrap(),
+            fs::Permissions::from_mode(0o777),
+        )
+        .unwrap();
         assert!(ProofFile::locate(tmpfs.path(), tmpfs.path()).is_err());
     }
 }

@@ -9,7 +9,7 @@ use mio::Poll;
 use super::network_worker::NetworkWorker;
 use super::scheduler::{EventLoop, Scheduler};
 use super::worker::Worker;
-use super::{FollowerNode, LocalAcceptor, NETWORK_WORKER};
+use super::{FollowerNode, LocalAcceptor, NETWORK_WORKER, saved_cache};
 use crate::context::NodeContext;
 use crate::net::Ports;
 
@@ -18,6 +18,7 @@ pub fn run(context: &NodeContext, ports: Ports, local_acceptor: &LocalAcceptor) 
     let polls = (0..context.options.threads).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let node = &FollowerNode::new(context, &polls)?;
     tracing::debug!(threads = polls.len(), partitions = node.partitions.len(), "divided the cache");
+    saved_cache::restore(node);
     local_acceptor.open(node.mailboxes[polls.len() - 1].clone(), context.metrics.clone());
     let network_worker: Box<dyn EventLoop> =
         Box::new(NetworkWorker::new(node, polls[NETWORK_WORKER].registry(), ports)?);
@@ -36,6 +37,10 @@ pub fn run(context: &NodeContext, ports: Ports, local_acceptor: &LocalAcceptor) 
             thread.spawn_scoped(scope, move || run(work)).expect("a thread can be started")
         };
         let threads: Vec<_> = polls.into_iter().enumerate().map(spawn).collect();
-        Ok(threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))?)
-    })
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
+    })?;
+    // This closes the ports and the connections, so that nobody waits for this process while it saves.
+    drop(scheduler);
+    saved_cache::save(node);
+    Ok(())
 }

@@ -33,6 +33,7 @@ pub struct RequestMetrics {
     audits: IntCounter,
     mismatches: IntCounter,
     fallbacks: IntCounter,
+    saved_shards: IntCounterVec,
     hedges: IntCounterVec,
     slow_leaders: IntCounter,
     /// A sample of recent reads, from which the reporter finds the hot items.
@@ -58,6 +59,7 @@ impl RequestMetrics {
         let shed = Opts::new("liana_shed_total", "Items and writes that were refused in order to shed load");
         let feed_reads =
             Opts::new("liana_feed_reads_total", "Reads of the change feed, by their error code, or ok");
+        let saved_shards = Opts::new("liana_saved_shards_total", "Shards cached before the restart");
         let requests = RequestMetrics {
             reads: histogram("liana_read_duration_seconds", "How long each item read spent in the follower"),
             writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
@@ -95,6 +97,7 @@ impl RequestMetrics {
                 "liana_fallbacks_total",
                 "Times that a shard fell back on a replica that was behind this follower",
             ),
+            saved_shards: register(registry, IntCounterVec::new(saved_shards, &["outcome"])),
             hedges: register(registry, IntCounterVec::new(hedges, &["event"])),
             slow_leaders: counter(
                 "liana_slow_leader_failovers_total",
@@ -132,6 +135,8 @@ impl RequestMetrics {
         self.audits.inc_by(activity.audits);
         self.mismatches.inc_by(activity.mismatches);
         self.fallbacks.inc_by(activity.fallbacks);
+        self.saved_shards.with_label_values(&["kept"]).inc_by(activity.saved_shards_kept);
+        self.saved_shards.with_label_values(&["dropped"]).inc_by(activity.saved_shards_dropped);
         self.slow_leaders.inc_by(activity.slow_leaders);
         self.slow_commands.inc_by(activity.slow_commands);
         self.late_reads.iter().zip(activity.late_reads).for_each(|(counter, late)| counter.inc_by(late));

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use liana_model::NodeId;
@@ -15,7 +15,7 @@ use tracing::field::display;
 use crate::admin::{self, AdminChannel};
 use crate::context::{NodeContext, Options};
 use crate::descriptors::{self, ConnectionLimits};
-use crate::disk::{ConfigRecord, DataFolder};
+use crate::disk::{CacheFiles, ConfigRecord, DataFolder};
 use crate::follower::LocalAcceptor;
 use crate::lifecycle::{Lifecycle, StopSignals, exit_soon_after_signal};
 use crate::metrics::Metrics;
@@ -65,6 +65,9 @@ pub fn run(
     if options.is_memory_default && roles == [Role::Follower] {
         options.memory = options.memory.max(memory::for_contained_follower(options.limits.memory));
     }
+    let swept = options.saved_cache.clone();
+    // A leader that restarts with its follower has no changes to replay, so that cache could hardly ever be proved.
+    options.saved_cache.take_if(|_| roles != [Role::Follower]);
     options.threads = options.threads.min(descriptors::max_threads());
     tasks::fit_threads(&mut options, &roles)?;
     let connection_limits =
@@ -108,6 +111,7 @@ pub fn run(
     )?;
     crate::vitals::start_measuring()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    swept.into_iter().for_each(|folder| drop(runtime.spawn(CacheFiles::sweep(folder))));
     if roles.contains(&Role::Leader) {
         runtime.spawn(memory::return_freed_near_margin(context.options.memory));
         runtime.spawn(context.lifecycle.clone().keep_record(record, context.metrics.clone()));
@@ -216,8 +220,11 @@ async fn wait_for_shutdown(
         removed = context.lifecycle.save_configs_until_removed(context.me, folder, check) => removed?,
     }
     tracing::info!("stopping; a further signal stops the node at once");
+    let (began, may_return) = (Instant::now(), !context.lifecycle.config().is_removed(context.me));
     tokio::select! {
-        () = context.lifecycle.leave(&context.metrics) => {}
+        () = context.lifecycle.leave(&context.metrics) => if may_return {
+            context.lifecycle.allow_saving(began);
+        },
         () = signals.next() => {}
     }
     Ok(())

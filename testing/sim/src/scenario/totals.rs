@@ -27,6 +27,8 @@ pub struct Totals {
     pub tickets: u64,
     /// The entries of the change feed that were read and checked.
     pub feed_entries: u64,
+    /// The shards of saved caches that were kept, and those that were dropped.
+    pub saved_shards: [u64; 2],
     /// The terms that had a primary, over all shards.
     pub elections: u64,
     /// The sum of the cluster config's epoch after each reconfiguration.
@@ -53,6 +55,7 @@ impl Totals {
             failed: counts.failed,
             tickets: counts.tickets,
             feed_entries: counts.feed_entries,
+            saved_shards: [world.saved_shards().kept, world.saved_shards().dropped],
             elections: cluster.replica_checker.elections() as u64,
             fingerprint: world.fingerprint,
             ..self
@@ -78,6 +81,7 @@ impl Totals {
         self.failed += other.failed;
         self.tickets += other.tickets;
         self.feed_entries += other.feed_entries;
+        self.saved_shards = [0, 1].map(|it| self.saved_shards[it] + other.saved_shards[it]);
         self.elections += other.elections;
         self.config_changes += other.config_changes;
         self.fingerprint ^= other.fingerprint;
@@ -114,6 +118,7 @@ impl fmt::Display for Totals {
         writeln!(out, "faults       {}: {}", self.faults.values().sum::<u64>(), faults.join(", "))?;
         writeln!(out, "tickets      {tickets}")?;
         writeln!(out, "feed entries {}", self.feed_entries)?;
+        writeln!(out, "saved shards {} kept, {} dropped", self.saved_shards[0], self.saved_shards[1])?;
         writeln!(out, "elections    {elections}")?;
         writeln!(out, "new configs  {config_changes}")?;
         for (outcome, count) in &self.outcomes {

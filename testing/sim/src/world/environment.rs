@@ -104,6 +104,7 @@ pub struct Environment {
     pub is_modelled: bool,
     /// If this is set, it collects each delivered message, as `(sender, receiver, message)`.
     pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
+    pub saved_shards: SavedShards,
     /// The nodes from which cluster configs are being withheld, each with the waiting configs and their
     /// senders.
     pub withheld_configs: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
@@ -115,6 +116,15 @@ pub struct Environment {
     blocked_paths: BTreeSet<(NodeId, NodeId)>,
     /// By sender and receiver: the packets that a network partition holds, and when each was sent.
     held: BTreeMap<(NodeId, NodeId), Vec<(Micros, Packet)>>,
+}
+
+/// What has become of the shards in the followers' saved caches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SavedShards {
+    /// Their first streams have proved them.
+    pub kept: u64,
+    /// Their first streams could not.
+    pub dropped: u64,
 }
 
 impl Environment {
@@ -130,6 +140,7 @@ impl Environment {
             has_nearby_proxies: false,
             is_modelled: true,
             captured: None,
+            saved_shards: SavedShards::default(),
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),
             next_delays: BTreeMap::new(),

@@ -7,7 +7,7 @@ use liana_model::history::HistoryId;
 use liana_store::StartMode;
 use liana_store::engine::MemoryEngine;
 
-use super::environment::{Environment, NetworkConditions};
+use super::environment::{Environment, NetworkConditions, SavedShards};
 use super::machine::{Machine, Process};
 use super::setup::Latencies;
 use super::state::World;
@@ -40,6 +40,23 @@ impl World {
     pub fn kill(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "is killed");
         machine.kill(environment);
+    }
+
+    /// Ends the process as [`World::kill`] does, but a follower first saves its cache, as at the end of a graceful shutdown.
+    pub fn stop(&mut self, node: NodeId) {
+        let (machine, environment) = self.log_fault(node, "saves any cache");
+        machine.save_cache(environment.now());
+        self.kill(node);
+    }
+
+    /// The files that the follower will load at its next start, which may be damaged or replaced here.
+    pub fn saved_cache(&mut self, node: NodeId) -> &mut Vec<Vec<u8>> {
+        &mut self.machines[usize::from(node)].saved_cache
+    }
+
+    /// What has become of the saved caches of all followers so far.
+    pub fn saved_shards(&self) -> SavedShards {
+        self.environment.saved_shards
     }
 
     /// Stops the machine without a word to its peers. Its disk may lose any write that was not synced.

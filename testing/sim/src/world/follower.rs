@@ -16,7 +16,7 @@ use liana_follower::{
 use liana_model::cluster::Topology;
 use liana_model::{Millis, NodeId, Now};
 
-use super::environment::Environment;
+use super::environment::{Environment, SavedShards};
 use super::setup::Setup;
 use super::transport::Transport;
 use crate::random::Random;
@@ -94,6 +94,23 @@ impl FollowerProcess {
         }
     }
 
+    /// Returns each partition's file.
+    pub fn save_cache(&mut self, now: Now) -> Vec<Vec<u8>> {
+        let save = |thread: &mut PartitionThread| {
+            let mut file = Vec::new();
+            thread.partition.save(&mut file, now).expect("a vector has room");
+            file
+        };
+        self.threads.iter_mut().map(save).collect()
+    }
+
+    pub fn restore_cache(&mut self, files: &[Vec<u8>], now: Now) {
+        for thread in self.threads.iter_mut().filter(|_| !files.is_empty()) {
+            files.iter().for_each(|file| _ = thread.partition.restore(&file[..], now));
+            thread.partition.end_restore(now);
+        }
+    }
+
     pub fn status(&self, now: Now) -> Status {
         Status::sum(self.threads.iter().map(|thread| thread.partition.status(now)))
     }
@@ -125,7 +142,7 @@ impl FollowerProcess {
         for job in self.thread_states[0].jobs.drain(..).chain(jobs) {
             self.threads[self.shared.partition_for(&job)].jobs.push(job);
         }
-        self.run_partitions(now);
+        self.run_partitions(now, environment);
         if !self.is_network_starved {
             transport.send(
                 self.dispatcher.mux.topology().format(),
@@ -178,12 +195,12 @@ impl FollowerProcess {
         }
     }
 
-    fn run_partitions(&mut self, now: Now) {
+    fn run_partitions(&mut self, now: Now, environment: &mut Environment) {
         let has_threads = self.threads.len() > 1;
         let mut answers = Vec::new();
         for thread in &mut self.threads {
             if !thread.is_late {
-                thread.finish_iteration(now);
+                thread.finish_iteration(now, &mut environment.saved_shards);
                 self.jobs_in_transit.extend(thread.partition.take_jobs());
             }
             if !(has_threads && self.random.one_in(LATE_ONE_IN)) {
@@ -268,12 +285,15 @@ impl PartitionThread {
         !self.outputs.is_empty() || !self.answers.is_empty()
     }
 
-    fn finish_iteration(&mut self, now: Now) {
+    fn finish_iteration(&mut self, now: Now, saved_shards: &mut SavedShards) {
         self.partition.publish();
         self.jobs.drain(..).for_each(|job| self.partition.submit(job, now));
         if std::mem::take(&mut self.tick_due) {
             self.partition.tick(now);
-            assert_eq!(self.partition.take_activity().mismatches, 0, "the auditor found a wrong entry");
+            let activity = self.partition.take_activity();
+            assert_eq!(activity.mismatches, 0, "the auditor found a wrong entry");
+            saved_shards.kept += activity.saved_shards_kept;
+            saved_shards.dropped += activity.saved_shards_dropped;
         }
         if !self.partition.needs_flush() {
             return;

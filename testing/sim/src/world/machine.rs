@@ -44,6 +44,8 @@ pub struct Machine {
     /// What the leader's process has left in the machine's memory.
     pub proof: Vec<u8>,
     proofs: Proofs,
+    /// The files that a follower has left when it was stopped.
+    pub saved_cache: Vec<Vec<u8>>,
     pub latencies: Latencies,
     /// How many microseconds the wall clock is ahead of the true time.
     pub skew: i64,
@@ -95,6 +97,7 @@ impl Machine {
             disk: Arc::default(),
             proof: Vec::new(),
             proofs: setup.proofs,
+            saved_cache: Vec::new(),
             release: setup.leader.store.formats,
             latencies: setup.latencies,
             skew: 0,
@@ -166,7 +169,9 @@ impl Machine {
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
                 let now = self.clocks(environment.now());
-                Process::Follower(Box::new(FollowerProcess::new(topology, self.me, setup, nonce, now)))
+                let mut process = FollowerProcess::new(topology, self.me, setup, nonce, now);
+                process.restore_cache(&std::mem::take(&mut self.saved_cache), now);
+                Process::Follower(Box::new(process))
             }
             Role::Leader => {
                 let mut settings = setup.leader;
@@ -200,6 +205,13 @@ impl Machine {
         let delay = environment.random.in_range(..FIRST_TICK_WITHIN);
         environment.queue.after(delay, Event::Tick { node: self.me, incarnation: self.incarnation });
         Ok(())
+    }
+
+    pub fn save_cache(&mut self, now: Micros) {
+        let now = self.uncorrected_clocks(now);
+        if let Some(Process::Follower(process)) = &mut self.process {
+            self.saved_cache = process.save_cache(now);
+        }
     }
 
     /// Kills the process. The kernel survives, so it closes the sockets and saves all that was written.

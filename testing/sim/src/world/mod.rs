@@ -33,7 +33,7 @@ mod unproven_replicas;
 
 pub use clock_errors::ClockExcuse;
 pub use damage::BadBlock;
-pub use environment::NetworkConditions;
+pub use environment::{NetworkConditions, SavedShards};
 pub use setup::{Latencies, Proofs, Setup};
 pub use spare_machines::HungMachine;
 pub use state::World;

@@ -16,7 +16,7 @@ impl World {
     pub fn install(&mut self, node: NodeId, release: Formats) -> Checked {
         self.log_fault(node, &format!("is given a release with {}", release.in_words())).0.release = release;
         if self.is_running(node) {
-            self.kill(node);
+            self.stop(node);
             self.start(node)?;
         }
         Ok(())

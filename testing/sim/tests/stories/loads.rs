@@ -19,7 +19,7 @@ use crate::pipelines::{codes, register, send};
 
 const FIRST_ID: Id = 100;
 
-fn run_until(round: Round, loader: &mut Loader, cluster: &mut Cluster) -> Checked {
+pub fn run_until(round: Round, loader: &mut Loader, cluster: &mut Cluster) -> Checked {
     let end = cluster.world.now() + 90 * SECOND;
     while loader.round < round {
         assert!(cluster.world.now() < end, "the load is stuck in {:?}", loader.round);

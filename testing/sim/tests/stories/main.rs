@@ -68,6 +68,7 @@ mod replays;
 mod restarts;
 mod restored_disks;
 mod resumed_primaries;
+mod saved_caches;
 mod scans;
 mod seats;
 mod second_copy;

@@ -114,6 +114,10 @@ impl PartitionState {
         }
     }
 
+    pub fn context(&mut self) -> &mut PartitionContext {
+        &mut self.context
+    }
+
     pub fn connections(&mut self) -> &mut Connections {
         &mut self.context.connections
     }

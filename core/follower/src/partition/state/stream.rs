@@ -149,7 +149,18 @@ impl PartitionState {
         view: &mut PartitionView,
         now: Now,
     ) {
-        let is_same_history = self.context.source(shard).position().history == had.history;
+        let saved = view.saved_position(shard);
+        let missed = if saved.is_some() { replay_since_stop(missed) } else { missed };
+        let opened = self.context.source(shard).position();
+        let restored = saved.filter(|saved| continues(saved, &opened, missed.is_some()));
+        if restored.is_some() {
+            view.reveal_saved(shard);
+            self.context.activity.saved_shards_kept += 1;
+        } else if saved.is_some() {
+            self.context.activity.saved_shards_dropped += 1;
+        }
+        let had = restored.unwrap_or(had);
+        let is_same_history = opened.history == had.history;
         let falls_back = watermark.version < had.version;
         let mut missed = usable_replay(missed, is_same_history, falls_back);
         if falls_back && is_same_history {
@@ -187,7 +198,8 @@ impl PartitionState {
         self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
         let has_other_load = self.update_load(shard, view);
-        if falls_back || !is_same_history || has_other_load || view.shard(shard).is_held(now.steady) {
+        let is_first = !is_same_history || restored.is_some();
+        if falls_back || is_first || has_other_load || view.shard(shard).is_held(now.steady) {
             self.recheck_misses(shard, view);
         } else {
             self.misses.resume(shard, &mut self.context);
@@ -270,6 +282,18 @@ impl PartitionState {
         fail::fail_point!("cache-kept-without-stream", |_| ());
         view.invalidate_shard(shard);
     }
+}
+
+fn replay_since_stop(missed: Option<Vec<Change>>) -> Option<Vec<Change>> {
+    fail::fail_point!("saved-cache-not-replayed", |_| missed.as_ref().map(|_| Vec::new()));
+    fail::fail_point!("saved-cache-kept-after-gap", |_| Some(missed.clone().unwrap_or_default()));
+    missed
+}
+
+/// Whether a shard's first stream proves its saved entries. A follower at no position is sent no replay, so one that comes is
+/// from the saved position.
+fn continues(saved: &ShardPosition, opened: &ShardPosition, has_replay: bool) -> bool {
+    has_replay && saved.history == opened.history && saved.version <= opened.version
 }
 
 /// A replay of missed changes keeps the cache valid only if the new stream continues from the follower's own

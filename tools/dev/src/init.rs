@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     println!("\nThe nodes then wait until you initialize the cluster, once, from this machine:\n");
     println!("liana bootstrap --cluster {file}");
-    if cluster.copies == 1 {
+    if cluster.copies == 1 && cluster.region_copies.is_empty() {
         println!("\nWe recommend --copies 2, which needs two leaders in each region.");
         println!("With one copy, a leader that stalls or restarts makes its region's cache misses late.");
     }

@@ -110,7 +110,11 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
-        format!("shards:{}\r\ncopies:{}{cells}{lent}\r\nbulk_load:{load}", spec.shards, spec.copies),
+        format!(
+            "shards:{}\r\ncopies:{}{cells}{lent}\r\nbulk_load:{load}",
+            spec.shards,
+            spec.copies_in(&node.region)
+        ),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
             view.total(Gauge::CacheBytes),

@@ -39,6 +39,8 @@ pub enum Edit {
     Survive(Survive),
     /// Changes how many replicas of each shard each region has.
     Copies(usize),
+    /// Changes how many replicas of each shard one region has.
+    RegionCopies(RegionId, usize),
     /// Gives one leader's replica of a shard to another leader of its region, and pins it there. If both have one, they
     /// exchange their ranks.
     Move {
@@ -86,7 +88,7 @@ impl Edit {
             | Edit::Undrain(_)
             | Edit::AddRegion(..)
             | Edit::RetireRegion(_) => true,
-            Edit::Survive(_) | Edit::Copies(_) | Edit::Resume(_) => true,
+            Edit::Survive(_) | Edit::Copies(_) | Edit::RegionCopies(..) | Edit::Resume(_) => true,
             Edit::Move { .. } | Edit::Unpin(_) | Edit::Policy(_) | Edit::Hold | Edit::Measured(_) => false,
             Edit::Away(..) | Edit::Overdue(_) | Edit::Back(_) | Edit::HasRoom(..) => false,
             Edit::Absentees(..) => false,
@@ -244,7 +246,8 @@ impl Draft {
                 );
                 self.spec.survive = survive;
             }
-            Edit::Copies(copies) => self.spec.copies = copies,
+            Edit::Copies(copies) => (self.spec.copies, self.spec.region_copies) = (copies, BTreeMap::new()),
+            Edit::RegionCopies(region, copies) => self.set_copies(region, copies),
             Edit::Move { shard, from, to } => self.move_replica(shard, from, to, before)?,
             Edit::Unpin(shard) => self.changes.upkeep.pinned.retain(|&(pinned, _)| pinned != shard),
             Edit::Policy(policy) => self.spec.controller = policy,
@@ -289,6 +292,14 @@ impl Draft {
             }
         }
         Ok(())
+    }
+
+    fn set_copies(&mut self, region: RegionId, copies: usize) {
+        let name = &self.spec.regions[usize::from(region)];
+        match copies == self.spec.copies {
+            true => self.spec.region_copies.remove(name),
+            false => self.spec.region_copies.insert(name.clone(), copies),
+        };
     }
 
     fn note_slowness(&mut self, slowness: Slowness) {

@@ -8,16 +8,25 @@ use super::spec::{ClusterSpec, Survive};
 use crate::{NodeId, RegionId, ShardId};
 
 /// Splits a shard's replicas, which are in the order of their ranks, into voters and learners.
-pub(super) fn group_of(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
-    let voters = match survive {
-        Survive::Nothing => 1,
-        // A region has at most two copies, so losing a region leaves three of five voters. There are fewer than five
-        // replicas only if each region has one copy, and then losing a region leaves two of three.
-        Survive::Region if replicas.len() >= 5 => 5,
-        Survive::Region | Survive::Node => 3,
+pub(super) fn group_of(spec: &ClusterSpec, replicas: Vec<NodeId>) -> Group {
+    let voters = match spec.survive {
+        Survive::Nothing => replicas[..1].to_vec(),
+        Survive::Node => replicas[..3].to_vec(),
+        Survive::Region => spread_voters(spec, &replicas, 5)
+            .or_else(|| spread_voters(spec, &replicas, 3))
+            .expect("a valid config has copies in three regions"),
     };
-    let learners = replicas.split_off(voters);
-    Group { voters: replicas, learners }
+    let learners = replicas.into_iter().filter(|replica| !voters.contains(replica)).collect();
+    Group { voters, learners }
+}
+
+/// The `count` best-ranked replicas of which no region has half, if there are so many.
+fn spread_voters(spec: &ClusterSpec, replicas: &[NodeId], count: usize) -> Option<Vec<NodeId>> {
+    let region = |node: &NodeId| &spec.nodes[usize::from(*node)].region;
+    let by_region = replicas.chunk_by(|one, next| region(one) == region(next));
+    let voters =
+        Vec::from_iter(by_region.flat_map(|local| local.iter().take(count / 2)).take(count).copied());
+    (voters.len() == count).then_some(voters)
 }
 
 /// Returns every region, `home` first and then by round-trip time from it.
@@ -29,8 +38,9 @@ pub(super) fn regions_by_distance(spec: &ClusterSpec, home: RegionId) -> Vec<Reg
     regions
 }
 
-pub(super) fn copies_in_region(spec: &ClusterSpec, is_home: bool) -> usize {
-    if is_home { spec.survive.leaders_needed(spec.copies) } else { spec.copies }
+pub(super) fn copies_in_region(spec: &ClusterSpec, region: RegionId, is_home: bool) -> usize {
+    let name = &spec.regions[usize::from(region)];
+    if is_home { spec.leaders_needed_in(name) } else { spec.copies_in(name) }
 }
 
 /// A shard's home in a new cluster. The shards of the regions that are only planned are dealt to the others in turn.
@@ -61,12 +71,12 @@ pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
                 ring,
                 &cells[usize::from(region)],
                 start,
-                copies_in_region(spec, region == home),
+                copies_in_region(spec, region, region == home),
                 &domains,
             )
         };
         let replicas = regions_by_distance(spec, home).into_iter().flat_map(replicas_in).collect();
-        let target = group_of(spec.survive, replicas);
+        let target = group_of(spec, replicas);
         Placement {
             home,
             target,

@@ -1,5 +1,7 @@
 //! The contents of a cluster file.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::changes::ConfigChanges;
@@ -26,8 +28,11 @@ pub struct ClusterSpec {
     pub survive: Survive,
     /// How many shards the graph has, not counting the catalog. It is fixed for the cluster's life.
     pub shards: u16,
-    /// How many replicas of each shard each region has: 1 or 2.
+    /// How many replicas of each shard a region has, unless `region_copies` names it: 1 to 3. Formats before 13 allow 1 or 2.
     pub copies: usize,
+    /// The regions that have another number of them, by name. Formats before 13 have none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub region_copies: BTreeMap<String, usize>,
     /// How many leaders a [cell](super::cells) should have, if not eight.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cell_size: Option<usize>,
@@ -192,7 +197,7 @@ impl Survive {
         }
     }
 
-    /// The fewest leaders that each region must have, to hold this many copies and to survive this failure.
+    /// The fewest leaders that a region must have, to hold this many copies and to survive this failure.
     pub fn leaders_needed(self, copies: usize) -> usize {
         if self == Survive::Node { copies.max(3) } else { copies }
     }
@@ -201,6 +206,19 @@ impl Survive {
 impl ClusterSpec {
     /// The number of regions for which a new cluster is planned, unless it has more or the operator says otherwise.
     pub const USUAL_PLAN: usize = 5;
+
+    /// The most replicas of one shard that a region may have.
+    pub const MAX_COPIES: usize = 3;
+
+    /// How many replicas of each shard the region of this name has, or would have if it were added.
+    pub fn copies_in(&self, region: &str) -> usize {
+        self.region_copies.get(region).copied().unwrap_or(self.copies)
+    }
+
+    /// The fewest leaders that this region must have.
+    pub fn leaders_needed_in(&self, region: &str) -> usize {
+        self.survive.leaders_needed(self.copies_in(region))
+    }
 
     /// Enough shards to spread evenly over `leaders` nodes in all, and to give each region the same number of homes.
     pub fn default_shards(regions: usize, leaders: usize) -> u16 {
@@ -245,6 +263,7 @@ impl ClusterSpec {
             survive,
             shards,
             copies: 1,
+            region_copies: BTreeMap::new(),
             cell_size: None,
             regions: names,
             planned_regions: None,

@@ -27,9 +27,9 @@ impl Topology {
         (if suspended.is_empty() { wanted } else { Layout::required(self, domains, &suspended) }, suspended)
     }
 
-    /// Only a region that has had the shard's voters has three of its replicas.
+    /// A region that has three of the shard's replicas. Unless it has three of every shard, it has had the shard's voters.
     fn region_that_it_leaves(&self, shard: ShardId, destination: RegionId) -> Option<RegionId> {
-        let voters = self.spec().survive.leaders_needed(self.spec().copies);
+        let voters = Survive::Node.leaders_needed(1);
         let holders = || self.placement(shard).holders();
         let can_keep = |&region: &RegionId| {
             let is_there = |node: &NodeId| self.region_of(*node) == region;

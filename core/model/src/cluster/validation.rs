@@ -38,12 +38,7 @@ impl ClusterSpec {
     /// network.
     pub fn validate(&self) -> Result<(), InvalidCluster> {
         require!(name::parse(self.id.as_bytes()).is_some(), "the cluster's id must be {}", name::RULE);
-        require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
-        let needed = self.survive.leaders_needed(self.copies);
-        require!(
-            self.cell_size.is_none_or(|size| (needed..=USUAL_MAX_NODES).contains(&size)),
-            "cell_size must be from {needed}, so that a cell can hold a shard's copies, to {USUAL_MAX_NODES}"
-        );
+        self.validate_copies()?;
         self.validate_regions()?;
         self.validate_nodes()?;
         self.validate_plan()?;
@@ -53,6 +48,27 @@ impl ClusterSpec {
         let changes = self.changes.as_ref().unwrap_or(&no_changes);
         self.validate_hosts(changes)?;
         self.validate_survival(changes)
+    }
+
+    fn validate_copies(&self) -> Result<(), InvalidCluster> {
+        for &copies in self.region_copies.values().chain([&self.copies]) {
+            let most = ClusterSpec::MAX_COPIES;
+            require!((1..=most).contains(&copies), "copies must be from 1 to {most}, not {copies}");
+            let needed = self.survive.leaders_needed(copies);
+            require!(
+                self.cell_size.is_none_or(|size| (needed..=USUAL_MAX_NODES).contains(&size)),
+                "cell_size must be from {needed}, so that a cell can hold a shard's copies, to {USUAL_MAX_NODES}"
+            );
+        }
+        require!(
+            (self.copies <= 2 && self.region_copies.is_empty()) || self.format >= Format::EXACT,
+            "three copies, or a number of copies for one region, need format {}; finalise the upgrade first",
+            Format::EXACT
+        );
+        for region in self.region_copies.keys() {
+            require!(self.regions.contains(region), "copies are given for '{region}', which is not a region");
+        }
+        Ok(())
     }
 
     fn validate_plan(&self) -> Result<(), InvalidCluster> {
@@ -221,12 +237,13 @@ impl ClusterSpec {
         let leaders = self.leaders(|node| changes.is_staying(node));
         let hosts: Vec<_> = leaders.iter().map(|leaders| domains.capacity(leaders)).collect();
         let is_exempt = |region| changes.drained.contains(&region) || changes.retired.contains(&region);
-        let has_copies = |&(region, &hosts): &(RegionId, &usize)| !is_exempt(region) || hosts >= self.copies;
+        let has_copies = |&(region, &hosts): &(RegionId, &usize)| {
+            !is_exempt(region) || hosts >= self.copies_in(&self.regions[usize::from(region)])
+        };
         require!(
             self.survive != Survive::Region || (0..).zip(&hosts).filter(has_copies).count() >= 3,
             "surviving the loss of a region takes three regions or more; add regions, or survive 'node'"
         );
-        let needed = self.survive.leaders_needed(self.copies);
         let why = match self.survive {
             Survive::Node => {
                 "to survive the loss of a node; add leaders (only a new cluster may survive 'nothing')"
@@ -234,7 +251,8 @@ impl ClusterSpec {
             _ => "to hold its copies of each shard; add leaders",
         };
         for (index, region) in self.regions.iter().enumerate().filter(|&(id, _)| !is_exempt(id as RegionId)) {
-            let (leaders, hosts) = (leaders[index].len(), hosts[index]);
+            let (leaders, hosts, needed) =
+                (leaders[index].len(), hosts[index], self.leaders_needed_in(region));
             require!(leaders >= needed, "region {region} has {leaders} leader(s), but needs {needed} {why}");
             require!(
                 hosts >= needed,

@@ -137,6 +137,7 @@ fn first_spec(id: String, format: Format, shards: u16, nodes: Vec<NodeSpec>) -> 
         survive: Survive::Nothing,
         shards,
         copies: 1,
+        region_copies: Default::default(),
         cell_size: None,
         regions: vec![REGION.into()],
         planned_regions: Some(ClusterSpec::USUAL_PLAN),

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use liana_model::RegionId;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::format::Format;
 
 use super::disk_rollbacks::DiskRollbacks;
 use super::operator::Operator;
@@ -84,12 +85,18 @@ struct Plan {
     regions: BTreeSet<RegionId>,
     survive: Survive,
     copies: usize,
+    may_differ_by_region: bool,
 }
 
 impl Plan {
     fn of(spec: &ClusterSpec) -> Plan {
         let regions = (0..spec.regions.len() as RegionId).collect();
-        Plan { regions, survive: spec.survive, copies: spec.copies }
+        Plan {
+            regions,
+            survive: spec.survive,
+            copies: spec.copies,
+            may_differ_by_region: spec.format >= Format::EXACT,
+        }
     }
 
     /// Draws a stage that the cluster will accept. A region is retired only as the first of two stages, so that the
@@ -117,7 +124,10 @@ impl Plan {
                         return Stage::Survive(survive);
                     }
                 }
-                7 if !matches!(first, Some(Stage::Copies(_))) => {
+                7 if self.may_differ_by_region && first.is_none() && random.one_in(2) => {
+                    return Stage::RegionCopies(region, random.pick(&[1, 2, 3, 3]));
+                }
+                7 if !matches!(first, Some(Stage::Copies(_) | Stage::RegionCopies(..))) => {
                     self.copies = 3 - self.copies;
                     return Stage::Copies(self.copies);
                 }

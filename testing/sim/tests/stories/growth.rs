@@ -73,6 +73,23 @@ fn one_leader_grows_to_five_regions_and_loses_the_first_with_a_power_cut_during_
 }
 
 #[test]
+fn regions_with_unequal_copies_survive_the_loss_of_any_of_them() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    for stage in [Stage::RegionCopies(0, 3), Stage::RegionCopies(1, 2), Stage::RegionCopies(0, 1)] {
+        begin(&mut cluster, stage, 3 * SECOND)?;
+        finish(&mut cluster)?;
+        for (lost, follower) in [(0, NEAR.follower), (1, FAR.follower), (2, HOME.follower)] {
+            cluster.world.isolate(&cluster.world.region(lost));
+            cluster.run_for(5 * SECOND)?;
+            save(&mut cluster, follower, put(id, format!("{stage:?} without {lost}")))?;
+            cluster.world.reconnect_all();
+            cluster.await_healthy()?;
+        }
+    }
+    cluster.audit()
+}
+
+#[test]
 fn a_region_whose_nodes_never_start_gets_no_home_and_can_be_retired() -> Checked {
     let (mut cluster, id) = start_cluster(one_leader())?;
     let config = cluster.world.topology().clone();

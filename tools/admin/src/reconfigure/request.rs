@@ -48,10 +48,11 @@ pub enum Request {
         #[arg(value_name = "region|node")]
         failure: Survive,
     },
-    /// Change the number of copies of each shard in each region
+    /// Change the number of copies of each shard in every region, or only in the regions that are named
     Copies {
-        #[arg(value_name = "1|2")]
+        #[arg(value_name = "1|2|3")]
         copies: usize,
+        regions: Vec<String>,
     },
     /// Say which zone these leaders are in, and move apart the copies that share a zone
     Zone {
@@ -202,7 +203,11 @@ impl Request {
                 Ok(vec![Edit::RetireRegion(region)])
             }
             Request::Survive { failure } => Ok(vec![Edit::Survive(*failure)]),
-            Request::Copies { copies } => Ok(vec![Edit::Copies(*copies)]),
+            Request::Copies { copies, regions } if regions.is_empty() => Ok(vec![Edit::Copies(*copies)]),
+            Request::Copies { copies, regions } => regions
+                .iter()
+                .map(|name| Ok(Edit::RegionCopies(find_region(name, config)?, *copies)))
+                .collect(),
             Request::Zone { zone, nodes } => {
                 let in_zone =
                     |id| Edit::Add(NodeSpec { zone: Some(zone.clone()), ..config.node(id).clone() });

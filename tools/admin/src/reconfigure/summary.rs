@@ -24,8 +24,11 @@ fn print_replication_changes(current: &Topology, desired: &Topology) {
              leader whose disk is restored from before today will not take itself for the only voter."
         );
     }
-    if old.copies != new.copies {
-        println!("The copies of each shard in each region will go from {} to {}.", old.copies, new.copies);
+    for (_, region) in desired.present_regions() {
+        let (before, after) = (old.copies_in(region), new.copies_in(region));
+        if before != after {
+            println!("The copies of each shard in {region} will go from {before} to {after}.");
+        }
     }
 }
 

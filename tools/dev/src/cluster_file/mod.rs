@@ -18,8 +18,11 @@ pub struct ReplicationArgs {
     #[arg(long, value_name = "region|node|nothing")]
     survive: Option<Survive>,
     /// Copies of each shard in each region
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=3))]
     copies: u8,
+    /// Another number of copies for one region. Repeat the flag for each
+    #[arg(long, value_name = "REGION=N", value_parser = parse_region_copies)]
+    region_copies: Vec<(String, usize)>,
     /// The number of shards, which cannot be changed later [default: for `init`, enough for a tenfold growth, and at
     /// least about 256; for `dev`, four for each leader]
     #[arg(long, value_name = "N")]
@@ -45,10 +48,18 @@ fn parse_format(text: &str) -> Result<Format, String> {
     format.ok_or_else(|| format!("this program knows only {}", Formats::KNOWN.in_words()))
 }
 
+fn parse_region_copies(text: &str) -> Result<(String, usize), &'static str> {
+    let parsed =
+        text.split_once('=').and_then(|(region, copies)| Some((region.into(), copies.parse().ok()?)));
+    let is_in_range = |(_, copies): &(String, usize)| (1..=ClusterSpec::MAX_COPIES).contains(copies);
+    parsed.filter(is_in_range).ok_or("it must be a region and a number from 1 to 3, such as oregon=2")
+}
+
 impl ReplicationArgs {
-    /// The fewest leaders that each of that many regions must have.
+    /// The fewest leaders that would do for any of that many regions.
     pub fn leaders_needed(&self, regions: usize) -> usize {
-        self.survive(regions).leaders_needed(self.copies.into())
+        let most = self.region_copies.iter().map(|&(_, copies)| copies).fold(self.copies.into(), usize::max);
+        self.survive(regions).leaders_needed(most)
     }
 
     pub fn sets_shards(&self) -> bool {
@@ -74,6 +85,7 @@ impl ReplicationArgs {
             survive: self.survive(regions.len()),
             shards: self.shards.unwrap_or_else(|| default_shards(planned, &nodes)),
             copies: self.copies.into(),
+            region_copies: self.region_copies.iter().cloned().collect(),
             cell_size: None,
             rtt_ms: match &self.rtt {
                 Some(file) => round_trips::read(file)?,

@@ -130,6 +130,7 @@ pub fn difference(made: &ClusterSpec, wanted: &ClusterSpec) -> Option<String> {
             format!("--regions {}", cluster.regions.join(",")),
             format!("--survive {:?}", cluster.survive).to_lowercase(),
             format!("--copies {}", cluster.copies),
+            format!("--region-copies {:?}", cluster.region_copies),
             format!("--leaders {}", each(Role::Leader)),
             format!("--followers {}", each(Role::Follower)),
             format!("--shards {}", cluster.shards),

@@ -147,7 +147,7 @@ impl RunningCluster<'_> {
     fn add_region(&mut self, region: &str, leaders: Option<u8>, followers: u8) -> Result<()> {
         let current = self.folder.latest_config()?;
         ensure!(current.nodes.iter().all(|node| node.name != region), "'{region}' already names a node");
-        let leaders = leaders.map_or(current.survive.leaders_needed(current.copies), usize::from);
+        let leaders = leaders.map_or(current.leaders_needed_in(region), usize::from);
         let mut grown = current.clone();
         for role in repeat_n(Role::Follower, followers.into()).chain(repeat_n(Role::Leader, leaders)) {
             grown.nodes.push(self.plan.next_node(&grown, region, role)?);

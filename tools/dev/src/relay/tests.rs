@@ -37,6 +37,7 @@ impl Network {
             survive: Survive::Nothing,
             shards: 2,
             copies: 1,
+            region_copies: Default::default(),
             cell_size: None,
             regions: vec!["a".into(), "b".into()],
             rtt_ms: vec![vec![0.0, 80.0], vec![80.0, 0.0]],

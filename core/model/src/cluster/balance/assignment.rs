@@ -71,7 +71,7 @@ impl<'a> RegionAssignment<'a> {
     }
 
     fn copies(&self, shard: ShardId) -> usize {
-        placement::copies_in_region(self.topology.spec(), self.is_home[usize::from(shard)])
+        placement::copies_in_region(self.topology.spec(), self.region, self.is_home[usize::from(shard)])
     }
 
     pub fn work(&self, shard: ShardId, rank: usize) -> Work {

@@ -65,7 +65,7 @@ impl<'a> Layout<'a> {
         let regions = self.region_orders[usize::from(shard)].iter();
         let replicas =
             regions.flat_map(|&region| &self.regions[usize::from(region)].replicas[usize::from(shard)]);
-        let group = placement::group_of(self.topology.spec().survive, replicas.copied().collect());
+        let group = placement::group_of(self.topology.spec(), replicas.copied().collect());
         votes::pass_on(self.topology, shard, group)
     }
 }
@@ -94,7 +94,7 @@ fn can_take_voters(topology: &Topology, region: RegionId) -> bool {
     let is_fit = |&&leader: &&NodeId| topology.region_of(leader) == region && !upkeep.is_unfit(leader);
     spec.survive == Survive::Region
         || 2 * topology.staying_leaders().iter().filter(is_fit).count()
-            > spec.survive.leaders_needed(spec.copies)
+            > placement::copies_in_region(spec, region, true)
 }
 
 /// Orders the regions for one shard: `first`, then the others by distance, and last those that may hold no primary.

@@ -146,7 +146,7 @@ fn impossible_and_unsafe_changes_are_refused() {
     assert!(refusal(&alone, &[Edit::Survive(Survive::Region)]).contains("three regions"));
     assert!(refusal(&alone, &[Edit::Survive(Survive::Node)]).contains("needs 3"));
     assert!(refusal(&alone, &[Edit::Copies(2)]).contains("needs 2"));
-    assert!(refusal(&alone, &[Edit::Copies(0)]).contains("1 or 2"));
+    assert!(refusal(&alone, &[Edit::Copies(0)]).contains("from 1 to 3"));
     assert!(refusal(&alone, &[Edit::RetireRegion(0)]).contains("no other region"));
     assert!(refusal(&alone, &new_region(&alone, "r1", 0, 1)).contains("needs 1"));
     assert!(refusal(&alone, &[Edit::AddRegion("r1".into(), Vec::new())]).contains("round trip to r0"));
@@ -164,6 +164,36 @@ fn a_second_copy_comes_and_goes_without_moving_the_first() {
     assert!(first.shards().all(|shard| doubled.group(shard).replicas().count() == 6));
     let (halved, _) = carry_out(&doubled, &[Edit::Copies(1)]);
     assert!(first.shards().all(|shard| halved.group(shard) == first.group(shard)));
+}
+
+#[test]
+fn each_region_can_have_its_own_number_of_copies() {
+    let first = regions(3, 3);
+    let mut config = regions(3, 3);
+    for copies in [[3, 1, 1], [3, 2, 1], [1, 2, 2], [3, 3, 3], [2, 1, 1], [1, 1, 1]] {
+        let edits = Vec::from_iter((0..).zip(copies).map(|(region, it)| Edit::RegionCopies(region, it)));
+        config = carry_out(&config, &edits).0;
+        assert!(config.edited(&edits).unwrap().is_none());
+        for (shard, region) in config.shards().flat_map(|shard| (0..3).map(move |region| (shard, region))) {
+            let (group, inside) = (config.group(shard), |node: &NodeId| config.region_of(*node) == region);
+            assert_eq!(group.replicas().filter(inside).count(), copies[usize::from(region)]);
+            assert!(group.voters.iter().copied().filter(inside).count() * 2 < group.voters.len());
+            assert_eq!(config.primary_region(shard), first.primary_region(shard));
+        }
+    }
+    assert_eq!(config.spec().region_copies.len(), 0);
+
+    let uneven = carry_out(&first, &[Edit::RegionCopies(1, 3)]).0;
+    assert_eq!(carry_out(&uneven, &[Edit::Copies(2)]).0.spec().copies_in("r1"), 2);
+    assert!(
+        refusal(&regions(3, 2), &[Edit::RegionCopies(1, 3)])
+            .contains("region r1 has 2 leader(s), but needs 3")
+    );
+    assert!(refusal(&first, &[Edit::RegionCopies(1, 4)]).contains("from 1 to 3"));
+    let former = ClusterSpec { format: crate::format::Format::STRICT, ..first.spec().clone() };
+    for edit in [Edit::RegionCopies(1, 2), Edit::Copies(3)] {
+        assert!(refusal(&Topology::new(former.clone()).unwrap(), &[edit]).contains("format 13"));
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::slot::{SLOTS, Slot};
 
 #[test]
 fn losing_any_region_leaves_every_shard_a_majority_and_every_region_has_its_copies() {
-    for (regions, copies) in (3..8).flat_map(|regions| [(regions, 1), (regions, 2)]) {
+    for (regions, copies) in (3..8).flat_map(|regions| [(regions, 1), (regions, 2), (regions, 3)]) {
         let spec = ClusterSpec { copies, ..ClusterSpec::uniform(regions, 3, 1, Survive::Region) };
         let topology = Topology::new(spec).unwrap();
         for (shard, region) in topology.shards().flat_map(|s| (0..regions as u8).map(move |r| (s, r))) {

@@ -22,6 +22,9 @@ impl Consensus {
             self.voter_became_reachable();
         }
         self.announcements.connection_changed(peer);
+        if self.raft.primary() == Some(peer) {
+            self.outlines.discard_messages();
+        }
         self.raft.drop_messages_to(peer);
         self.withheld.retain(|(to, _)| *to != peer);
         self.syncs.drop_messages_to(peer);

@@ -58,6 +58,7 @@ use self::recovery::peer_losses::PeerLosses;
 use self::recovery::voter_starts::Continuity;
 use self::replication::announced::Announcements;
 use self::replication::freshness::Freshness;
+use self::replication::outlines::Outlines;
 use self::replication::reports::PeerPositions;
 use self::replication::rounds::Confirmation;
 
@@ -115,6 +116,7 @@ pub struct Consensus {
     /// Every member has acknowledged the log up to this index, as far as this one knows.
     replicated: u64,
     announcements: Announcements,
+    outlines: Outlines,
     freshness: Freshness,
     /// The primary's last confirmation that the shard was [idle](replication::idle).
     confirmation: Option<Confirmation>,
@@ -157,6 +159,7 @@ impl Consensus {
             withheld: VecDeque::new(),
             replicated: 0,
             announcements: Announcements::default(),
+            outlines: Outlines::default(),
             freshness: Freshness::default(),
             confirmation: None,
             peer_positions: PeerPositions::default(),

@@ -29,4 +29,5 @@ pub struct LogSettings {
     pub log_tail_bytes: usize,
     pub log_summary_entries: usize,
     pub append_bytes: usize,
+    pub min_relayed_bytes: usize,
 }

@@ -9,6 +9,7 @@ use super::election::responses::QuorumCheck;
 use super::election::succession::Handover;
 use super::replication::active_orders::SnapshotOrders;
 use super::replication::catch_up_window::CatchUpWindow;
+use super::replication::relay::RelayPause;
 use super::replication::rounds::HeartbeatRounds;
 use crate::recovery::quorum::RecoveringPeers;
 use crate::timeouts::MIN_TIME_AS_PRIMARY;
@@ -45,6 +46,8 @@ pub struct PrimaryState {
     pub quorum_check: QuorumCheck,
     /// For each peer that is far behind.
     pub catch_up_windows: BTreeMap<NodeId, CatchUpWindow>,
+    /// For each peer whose relay has failed it.
+    pub relay_pauses: BTreeMap<NodeId, RelayPause>,
     pub rounds: HeartbeatRounds,
     pub handover: Option<Handover>,
     /// The voters that did not take over when this node was stopping, probably because theirs are stopping too.

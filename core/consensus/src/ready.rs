@@ -234,11 +234,21 @@ impl Consensus {
     pub(super) fn send_all(&mut self, messages: Messages, connections: &mut Connections) {
         let has_lost_quorum =
             self.as_primary.as_ref().is_some_and(|primary| primary.quorum_check.has_failed());
-        for (to, message) in messages {
+        let (relays, mut orders) = (self.choose_relays(&messages, connections), Vec::new());
+        for (place, (to, message)) in messages.into_iter().enumerate() {
             let must_drop = has_lost_quorum || (!message.entries.is_empty() && connections.is_congested(to));
-            if must_drop || !self.send(to, GroupMessage::Raft(message), connections) {
+            let message = match relays.get(&place).filter(|_| !must_drop) {
+                Some(&relay) => {
+                    let (outline, order) = Consensus::split_append(to, message);
+                    orders.push((relay, order));
+                    outline
+                }
+                None => GroupMessage::Raft(message),
+            };
+            if must_drop || !self.send(to, message, connections) {
                 self.raft.report_unreachable(to);
             }
         }
+        orders.into_iter().for_each(|(relay, order)| _ = self.send(relay, order, connections));
     }
 }

@@ -20,6 +20,7 @@ impl Consensus {
         self.tick_raft();
         self.drop_raft_heartbeats_if_idle();
         self.spread_commit();
+        self.tick_relays(connections, now);
         if self.node.is_stopping {
             self.begin_handover_to_successor(now);
         }

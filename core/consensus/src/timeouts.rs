@@ -40,6 +40,17 @@ pub const STALE_AFTER: Millis = 1900;
 /// ordinary election has ended by then.
 pub const CATCH_UP_AFTER: Millis = 900;
 
+// Relays.
+
+/// A replica asks the primary for entries that its relay has not supplied this long after their outline. It looks on each tick,
+/// and with each message from the primary.
+pub const RELAY_PATIENCE: Millis = 50;
+/// An outline or relayed entries whose other half has not come in this time are dropped.
+pub const RELAY_EXPIRY: Millis = 1000;
+/// A primary does without a relay that has failed for at least this long, and at most that long.
+pub const MIN_RELAY_PAUSE: Millis = 2000;
+pub const MAX_RELAY_PAUSE: Millis = 64_000;
+
 // Elections.
 
 /// A primary that has not heard from a majority for this many ticks sends nothing more. A healthy majority answers on

@@ -21,6 +21,8 @@ pub struct Settings {
     pub log_summary_entries: usize,
     /// How much of the log goes in one message. The default has room for two full entries.
     pub append_bytes: usize,
+    /// An append with no more than this goes to every replica directly. A relay would cost a packet, and save next to nothing.
+    pub min_relayed_bytes: usize,
     /// How many bytes of rows go in one message of a snapshot.
     pub snapshot_chunk_bytes: usize,
     /// The receiver of a snapshot gives its engine tables of this many bytes of rows.
@@ -62,8 +64,23 @@ pub enum StartMode {
 
 impl Settings {
     pub(crate) fn of_log(&self) -> LogSettings {
-        let &Settings { log_age, log_entries, log_tail_bytes, log_summary_entries, append_bytes, .. } = self;
-        LogSettings { log_age, log_entries, log_tail_bytes, log_summary_entries, append_bytes }
+        let &Settings {
+            log_age,
+            log_entries,
+            log_tail_bytes,
+            log_summary_entries,
+            append_bytes,
+            min_relayed_bytes,
+            ..
+        } = self;
+        LogSettings {
+            log_age,
+            log_entries,
+            log_tail_bytes,
+            log_summary_entries,
+            append_bytes,
+            min_relayed_bytes,
+        }
     }
 }
 
@@ -76,6 +93,7 @@ impl Default for Settings {
             log_tail_bytes: 128 << 10,
             log_summary_entries: 1024,
             append_bytes: 288 << 10,
+            min_relayed_bytes: 256,
             snapshot_chunk_bytes: 128 << 10,
             snapshot_table_bytes: 64 << 20,
             snapshot_bytes_per_second: 32 << 20,

@@ -109,6 +109,22 @@ impl RaftNode {
         (progress.next_idx, progress.paused) = (next_index, is_sent);
     }
 
+    /// Sends the entries after `index` that are in flight to the peer a second time, without probing its log first.
+    pub(crate) fn send_again_after(&mut self, peer: NodeId, index: u64) {
+        let Some(progress) = self.progress_mut(peer).filter(|it| it.state == ProgressState::Replicate) else {
+            return;
+        };
+        let end = progress.next_idx;
+        progress.ins.reset();
+        progress.next_idx = end.min(index.max(progress.matched).saturating_add(1));
+        let next = |raft: &RaftNode| raft.peer(peer).map_or(end, PeerProgress::next_index);
+        let mut reached = 0;
+        while (reached + 1..end).contains(&next(self)) {
+            reached = next(self);
+            self.raw.raft.send_append(raft_id(peer));
+        }
+    }
+
     /// Acts as if the peer had acknowledged the log up to `index` in `term`.
     pub(crate) fn acknowledge_for(&mut self, peer: NodeId, term: u64, index: u64) {
         self.step(Message {

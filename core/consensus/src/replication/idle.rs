@@ -180,7 +180,7 @@ impl Consensus {
             && self.as_primary.as_ref().is_none_or(|primary| !primary.is_entry_due)
     }
 
-    fn is_secondary_of(&self, primary: NodeId) -> bool {
+    pub(super) fn is_secondary_of(&self, primary: NodeId) -> bool {
         self.raft.role() == Role::Secondary
             && self.raft.primary() == Some(primary)
             && self.may_talk_to(primary)

@@ -3,6 +3,7 @@
 //! - [`announcements`]: lets every replica count the majority for itself.
 //! - [`flow_control`]: bounds how much of the log is on its way to a peer that is catching up.
 //! - [`catch_up_window`]: widens that bound for a distant peer that would otherwise stay behind.
+//! - [`relay`]: sends the log to a region once, and has it passed on inside the region.
 //! - [`retention`]: decides how much of the log to keep.
 //! - [`freshness`]: tells whether a replica is current, without comparing clocks.
 //! - [`idle`]: keeps a shard that has no writes current, without writing to its log.
@@ -18,7 +19,9 @@ pub mod flow_control;
 pub mod freshness;
 pub mod idle;
 pub mod membership;
+pub mod outlines;
 pub mod peer_positions;
+pub mod relay;
 pub mod reports;
 pub mod retention;
 pub mod rounds;

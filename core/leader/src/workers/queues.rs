@@ -82,10 +82,8 @@ impl Input {
                 Relayed::Propose(proposal) => proposal.command.size(),
                 Relayed::Outcome { .. } | Relayed::DeliveryWatch(_) => 0,
             },
-            Message::Group { message: GroupMessage::Raft(raft), .. } => {
-                raft.entries.iter().map(|(_, data)| data.len()).sum()
-            }
             Message::Group { message: GroupMessage::Snapshot(chunk), .. } => chunk.rows.0.len(),
+            Message::Group { message, .. } => message.entries().iter().map(|(_, data)| data.len()).sum(),
             _ => 0,
         };
         size_of::<Input>() + payload

@@ -456,7 +456,14 @@ impl Message {
             | Message::Vitals(_)
             | Message::UnheardTimers(_) => Format::EXACT,
             Message::Group {
-                message: GroupMessage::AskSuperseded(_) | GroupMessage::Superseded(..), ..
+                message:
+                    GroupMessage::AskSuperseded(_)
+                    | GroupMessage::Superseded(..)
+                    | GroupMessage::Outline(_)
+                    | GroupMessage::RelayEntries { .. }
+                    | GroupMessage::RelayedEntries(_)
+                    | GroupMessage::RelayFailed { .. },
+                ..
             } => Format::EXACT,
             Message::ScanType { .. } | Message::TypeScanned { .. } => Format::EXACT,
             Message::Query { queries, .. } | Message::Hedge(Hedge { queries, .. }) => {

@@ -69,6 +69,35 @@ pub enum GroupMessage {
     AskSuperseded(HistoryPair),
     /// The answer.
     Superseded(HistoryPair, bool),
+    /// An append whose entries come by way of another replica. This and the next three take [`Format::EXACT`].
+    Outline(Outline),
+    /// The primary asks a replica to pass on some of the entries that it has just been sent.
+    RelayEntries {
+        /// The replica that has been sent their outline.
+        to: NodeId,
+        /// The index before the first of them.
+        after: u64,
+        /// How many they are.
+        count: u64,
+    },
+    /// The term and data of those entries.
+    RelayedEntries(Vec<(u64, Bytes)>),
+    /// The sender has had an outline without its entries, and asks the primary for them.
+    RelayFailed {
+        /// The outline's term.
+        term: u64,
+        /// The index before the first entry that is missing.
+        after: u64,
+    },
+}
+
+/// An append without its entries.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outline {
+    /// All of its other fields.
+    pub append: RaftMessage,
+    /// A hash of the entries' terms and data.
+    pub digest: [u8; 8],
 }
 
 /// Two histories of one shard.
@@ -148,6 +177,16 @@ pub struct ProposalHashes {
 }
 
 impl GroupMessage {
+    /// The log entries that the message carries, each with its term.
+    pub fn entries(&self) -> &[(u64, Bytes)] {
+        match self {
+            GroupMessage::Raft(RaftMessage { entries, .. }) | GroupMessage::RelayedEntries(entries) => {
+                entries
+            }
+            _ => &[],
+        }
+    }
+
     /// The sender's history, if the message depends on it.
     pub fn history(&self) -> Option<HistoryId> {
         self.history_and_term().map(|(history, _)| history)
@@ -156,7 +195,9 @@ impl GroupMessage {
     /// That history, and a term that it has reached. The term is 0 in the status of an empty replica.
     pub fn history_and_term(&self) -> Option<(HistoryId, u64)> {
         match self {
-            GroupMessage::Raft(message) => Some((message.history, message.term)),
+            GroupMessage::Raft(message) | GroupMessage::Outline(Outline { append: message, .. }) => {
+                Some((message.history, message.term))
+            }
             GroupMessage::Snapshot(chunk) => Some((chunk.history, chunk.term)),
             GroupMessage::Status(status) => Some((status.position.history, status.position.entry.term)),
             GroupMessage::SendSnapshot(order) => Some((order.history, order.term)),
@@ -170,6 +211,9 @@ impl GroupMessage {
             | GroupMessage::HistoryRefused(_)
             | GroupMessage::AskSuperseded(_)
             | GroupMessage::Superseded(..)
+            | GroupMessage::RelayEntries { .. }
+            | GroupMessage::RelayedEntries(_)
+            | GroupMessage::RelayFailed { .. }
             | GroupMessage::Received { .. }
             | GroupMessage::SnapshotProgress(..) => None,
         }

@@ -44,10 +44,7 @@ impl Store {
 /// Returns `None` if the message carries nothing that would be stored.
 fn newest_format_in(message: &GroupMessage) -> Option<Format> {
     match message {
-        GroupMessage::Raft(raft) => {
-            raft.entries.iter().filter_map(|(_, data)| EntryPayload::format_of(data)).max()
-        }
         GroupMessage::Snapshot(chunk) => Some(chunk.format),
-        _ => None,
+        _ => message.entries().iter().filter_map(|(_, data)| EntryPayload::format_of(data)).max(),
     }
 }

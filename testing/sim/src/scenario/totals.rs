@@ -35,7 +35,7 @@ pub struct Totals {
     pub config_changes: u64,
     /// How often each kind of fault was injected.
     pub faults: BTreeMap<String, u64>,
-    /// What became of the shards that were damaged beyond promise 1.
+    /// How often each rare state was reached, such as the fates of the shards that were damaged beyond promise 1.
     pub outcomes: BTreeMap<&'static str, u64>,
     /// The XOR of each run's [`World::fingerprint`](crate::world::World::fingerprint).
     pub fingerprint: u64,
@@ -43,9 +43,12 @@ pub struct Totals {
 
 impl Totals {
     /// Completes one run's totals with what its cluster has counted.
-    pub(super) fn of(self, cluster: &Cluster) -> Totals {
+    pub(super) fn of(mut self, cluster: &Cluster) -> Totals {
         let world = &cluster.world;
         let counts = cluster.clients.counts;
+        let relayed = world.relay_counts();
+        let relays = [("appends relayed", relayed.outlines), ("relays that failed", relayed.failures)];
+        self.outcomes.extend(relays.into_iter().filter(|&(_, count)| count > 0));
         Totals {
             runs: 1,
             time: world.now(),

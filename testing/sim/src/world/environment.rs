@@ -11,6 +11,7 @@ use liana_leader::ReadBatch;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::format::{Format, Formats};
+use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::event_queue::EventQueue;
@@ -91,6 +92,15 @@ struct TcpConnection {
     accepted: bool,
 }
 
+/// How many of the messages of the log's relays have been delivered.
+#[derive(Clone, Copy, Default)]
+pub struct RelayCounts {
+    /// The appends whose entries went by way of a relay.
+    pub outlines: u64,
+    /// The complaints that such entries had not come.
+    pub failures: u64,
+}
+
 pub struct Environment {
     pub topology: Arc<Topology>,
     pub queue: EventQueue<Event>,
@@ -109,6 +119,7 @@ pub struct Environment {
     /// senders.
     pub withheld_configs: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
     pub reports: ReportedWatermarks,
+    pub relay_counts: RelayCounts,
     /// By sender and receiver: the extra delay of the next packet.
     pub next_delays: BTreeMap<(NodeId, NodeId), Micros>,
     connections: Vec<TcpConnection>,
@@ -143,6 +154,7 @@ impl Environment {
             saved_shards: SavedShards::default(),
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),
+            relay_counts: RelayCounts::default(),
             next_delays: BTreeMap::new(),
             connections: Vec::new(),
             blocked_paths: BTreeSet::new(),
@@ -184,6 +196,13 @@ impl Environment {
             }
         }
         self.reports.record_message(from, to, &message);
+        match message {
+            Message::Group { message: GroupMessage::Outline(_), .. } => self.relay_counts.outlines += 1,
+            Message::Group { message: GroupMessage::RelayFailed { .. }, .. } => {
+                self.relay_counts.failures += 1
+            }
+            _ => {}
+        }
         let mut deliver = |message: Message| {
             if let Some(captured) = &mut self.captured {
                 captured.push((from, to, message.clone()));

@@ -308,6 +308,11 @@ impl World {
         self.environment.captured.replace(Vec::new()).unwrap_or_default()
     }
 
+    /// What the log's relays have done so far.
+    pub fn relay_counts(&self) -> super::environment::RelayCounts {
+        self.environment.relay_counts
+    }
+
     /// Captures no more messages until [`World::take_captured`] is called again.
     pub fn stop_capturing(&mut self) {
         self.environment.captured = None;

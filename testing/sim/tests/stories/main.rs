@@ -62,6 +62,7 @@ mod purges;
 mod reconfiguration;
 mod recovery;
 mod recovery_steps;
+mod relayed_log;
 mod replacements;
 mod replay;
 mod replays;

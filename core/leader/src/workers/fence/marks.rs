@@ -79,6 +79,7 @@ fn is_promise(message: &GroupMessage) -> bool {
             RaftMessageKind::AppendResponse | RaftMessageKind::VoteResponse => message.reject.is_none(),
             _ => false,
         },
+        GroupMessage::Outline(_) => true,
         GroupMessage::Snapshot(chunk) => chunk.last,
         GroupMessage::Synced(_) => true,
         _ => false,

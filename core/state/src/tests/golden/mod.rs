@@ -62,3 +62,16 @@ fn the_greeting_the_framing_and_the_cluster_config_are_frozen() {
     peer::encode(&Message::Epoch(300), &mut frame);
     assert_frozen("peers.txt", &(lines.concat() + &hex(&frame) + "\n"));
 }
+
+/// Every node places a new cluster's shards by itself, so the rule for unequal copies is frozen with their field.
+#[test]
+fn a_config_with_copies_for_each_region_is_frozen() {
+    let text_with = |copies: [usize; 3]| {
+        let spec = ClusterSpec { format: Format::EXACT, ..ClusterSpec::uniform(3, 3, 0, Survive::Region) };
+        let region_copies = spec.regions.iter().cloned().zip(copies).filter(|&(_, it)| it > 1).collect();
+        let config = Topology::new(ClusterSpec { region_copies, ..spec }).unwrap();
+        let groups = Vec::from_iter(config.shards().map(|shard| config.group(shard)));
+        format!("{}{groups:?}\n", text_of(&config))
+    };
+    assert_frozen("copies-13.txt", &[[3, 1, 1], [3, 2, 1]].map(text_with).concat());
+}

@@ -41,6 +41,10 @@ pub(crate) struct FleetRun {
     /// Send each render as one PLAN
     #[arg(long, conflicts_with = "rust_client")]
     plans: bool,
+    /// This is one of many application hosts: send no writes to other regions, which have their own, and do not read the
+    /// servers' metrics
+    #[arg(long)]
+    one_of_many: bool,
     /// The threads among which the clients are divided
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     threads: usize,
@@ -73,6 +77,9 @@ impl FleetRun {
         };
         let target = &mut Fleet::discover(self.address, shape, self.clients.div_ceil(self.threads))?;
         target.takes_plans = self.plans;
+        if self.one_of_many {
+            target.keep_to_renders();
+        }
         let workload = &self.workload.workload();
         let graph = &Graph::new(workload.spec);
         // Without an interval, a thread sends each request as soon as it can, as its client would.

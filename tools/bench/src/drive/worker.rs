@@ -219,7 +219,11 @@ impl<'a> Worker<'a> {
     }
 
     fn check_and_advance(&mut self, request_id: RequestId, reply: ReadReply, now: Duration) {
-        let reads = self.renders[request_id].render.reads.clone();
+        let PendingRender { render, due, round_sent, .. } = &*self.renders[request_id];
+        if self.window.contains(due) {
+            self.stats.rounds[usize::from(render.rounds_done)].record(now - *round_sent);
+        }
+        let reads = render.reads.clone();
         if !self.check(request_id, &reads, &reply, now) {
             self.end_render(request_id, Err(WRONG));
         } else if self.planner.advance(&mut self.renders[request_id].render, reply.answers) {

@@ -19,6 +19,9 @@ pub const NEVER: Duration = Duration::from_secs(60);
 pub struct Stats {
     /// From the time that a render was due to its last answer.
     pub latency: Latencies,
+    /// Each round of the renders that were not plans, from its sending to its last answer.
+    #[serde(default)]
+    pub rounds: [Latencies; 3],
     /// The renders that were due in each second.
     pub seconds: Vec<Second>,
     /// The renders of only those seconds in which their own thread of the load generator did not stall.
@@ -151,6 +154,7 @@ impl Stats {
 
     pub fn add(&mut self, other: &Stats) {
         self.latency.add(&other.latency);
+        self.rounds.iter_mut().zip(&other.rounds).for_each(|(round, more)| round.add(more));
         (0..).zip(&other.seconds).for_each(|(index, &second)| self.add_second(index, second));
         self.without_generator_stalls = self.without_generator_stalls.plus(other.without_generator_stalls);
         self.reads.iter_mut().zip(other.reads).for_each(|(reads, more)| *reads += more);

@@ -21,7 +21,7 @@ type Ids = ArrayVec<Id, 16>;
 pub struct Render {
     /// The reads of the present round.
     pub reads: ArrayVec<Read, MAX_READS>,
-    rounds_done: u8,
+    pub rounds_done: u8,
     pub(super) viewer: Id,
     posts: Ids,
 }

@@ -57,6 +57,12 @@ impl Fleet {
             bulk_load: info_field(&info, "bulk_load")?.parse()?,
         })
     }
+
+    /// Leaves the other regions' writes, and the servers' metrics, to other programs.
+    pub fn keep_to_renders(&mut self) {
+        self.liana.regions = vec![self.region.clone()];
+        self.liana.reads_metrics = false;
+    }
 }
 
 impl Target for Fleet {

@@ -1,9 +1,10 @@
 # A seed checks a shard's members while the controller moves it
 
-**How it showed.** `liana-sim --controller --seeds 320`, at c122a842, broke `Convergence`: a leader still had a learner that its shard's target lacked. Seeds 0 to 149 passed, and the run of the next 300 was stopped early, with only this failure.
+**How it showed.** `liana-sim --controller --seeds 320..321`, at c122a842, broke `Convergence`: a leader still had a learner that its shard's target lacked.
 
-**What the trace shows.** The scenario had cut the power beside a forgotten leader 15 s earlier. The controller gave that shard a new target 1.8 s before `check_members` ran.
+**The cause was the scenario.** It cuts the power beside a forgotten leader, waits for 15 s, and checks the members. But its controller may balance after 5 s. And 13 s after
+the power cut it began an ordinary balancing, by the loads that it had measured, which moved two shards. The check came 1.8 s later.
 
-**The likely cause** is the scenario, which calls `settle` before every other such check. After the power cut it only waits, and does not report again the sizes that restarted leaders forget.
+**A wrong guess.** Restarted leaders forget the sizes that the scenario invents, so we blamed those. With the sizes reported again, the same moves began at the same moment.
 
-**What is left.** Nobody has shown that the move ends, nor why the controller made it. The scenario is unchanged, and has no expected failure, since any change shifts the seeds.
+**The fix.** If a balancing is under way then, the clients' checks still come at once. The balancing must then come to rest, within the usual time, and the members are checked after that. No other run has changed.

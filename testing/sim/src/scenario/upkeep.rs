@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use liana_leader::DiskUsage;
-use liana_model::cluster::{ClusterSpec, ConfigChanges, Role, Survive, Topology};
+use liana_model::cluster::{ClusterSpec, ConfigChanges, Rebalance, Role, Survive, Topology};
 use liana_model::format::Formats;
 use liana_model::slot::SLOTS;
 use liana_model::{NodeId, RegionId};
@@ -295,7 +295,11 @@ fn lose_a_leader(usage: &Arc<DiskUsage>, scenario: &mut Scenario) -> Checked {
     }
     scenario.totals.count_outcome("leaders replaced by the controller");
     scenario.totals.config_changes += config.epoch();
-    reconfiguration::check_members(scenario)?;
+    // The power cut lasts long enough for a new balancing to begin. It must not disturb the clients, and must end.
+    let is_balancing = config.is_changing() && config.upkeep().rebalance != Rebalance::No;
+    if !is_balancing {
+        reconfiguration::check_members(scenario)?;
+    }
     let (reads, writable) = (Some(Promise::Answers), config.shards().collect());
     scenario.cluster.clients.expect(Expectations {
         reads,
@@ -305,5 +309,9 @@ fn lose_a_leader(usage: &Arc<DiskUsage>, scenario: &mut Scenario) -> Checked {
     });
     scenario.run_for(SECOND)?;
     scenario.read_everything()?;
+    if is_balancing {
+        settle(usage, scenario, |_| true)?;
+        reconfiguration::check_members(scenario)?;
+    }
     scenario.cluster.audit()
 }

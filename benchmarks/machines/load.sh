@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Loads this generator's part of the graph. Wait for it to end on every machine before offering renders.
+# Loads this application host's part of the graph. Wait for it to end on every machine before offering renders.
 #
-#   CELEBRITY   if set, also load the post with a million likes that faults.sh reads
+#   load.sh START        a Unix time
 . "$(dirname "$0")/common.sh"
 
-case $role in
-generator) "$LIANA" bench load "${graph[@]}" --part "$(part_among ' generator ')" ;;
-observer) [ -z "${CELEBRITY:-}" ] || "$LIANA" bench celebrity --address "$nearby_follower" --regions "$region" --load ;;
-esac
+[ "$role" = application ] || exit 0
+echo "$1" >"$RESULTS/load.began"
+sleep_until "$1"
+recorded clients "$bench" bench load "${graph[@]}" "${batching[@]}" --part "$(part_among ' application ')" >"$RESULTS/load.txt" 2>&1
+wait $!

@@ -1,34 +1,54 @@
 #!/usr/bin/env bash
-# Runs one trial after another, and records each machine's stalls and sockets. Run it on every machine, with the same arguments.
+# Runs one trial after another. Run it on every machine, with the same arguments.
 #
-#   offer.sh NAME START WARM_UP SECONDS "RATE..." [flags of `liana bench run`]
+#   offer.sh NAME START WARM_UP SECONDS "RATE..." [flags of the load generator]
 #
-# START is a Unix time, and a RATE is in renders a second for each node. The reports are RESULTS/NAME-STEP-RATE.json.
-# A RATE of 0 measures the idle cluster.
+# START is a Unix time, and a RATE is in renders a second for each application host. The reports are
+# RESULTS/NAME-STEP-RATE.json. A trial takes WARM_UP + SECONDS + 5 seconds.
+#
+#   SHAPE     `proxy` for 512 independent clients behind each proxy, or `batch` for a client that batches many renders    proxy
+#   STARVED   the nodes that lose most of their time while each trial is measured
 . "$(dirname "$0")/common.sh"
 name=$1 start=$2 warm_up=$3 seconds=$4 rates=$5
 shift 5
 
-# A trial's late answers must have arrived before the next trial begins.
-pause=3
-# Most of a generator's cores are left to handle its packets, which would otherwise delay the renders.
-threads=$(((cores + 3) / 4))
+# Clients connect before a trial, and its late answers must have arrived before the next.
+connecting=3 pause=2
+# Each proxy takes a core, and its clients another.
+pairs=$((spare_cores > 1 ? spare_cores / 2 : 1))
+shape=${SHAPE:-proxy} proxies=() proxy_pids=() running=()
+if [ "$role-$shape" = application-proxy ]; then
+    for ((number = 0; number < pairs; number++)); do
+        port=$((${PROXY_PORT:-6400} + number))
+        proxies+=("127.0.0.1:$port")
+        recorded "proxy-$number" "$LIANA" proxy --connect "$nearby_follower" --port $port >>"$RESULTS/proxy.log" 2>&1
+        proxy_pids+=($!)
+    done
+    trap 'kill "${proxy_pids[@]}"' EXIT
+fi
+
 step=0
 for rate in $rates; do
     trial=$RESULTS/$name-$((++step))-$rate
-    case $role-$rate in
-    generator-0) flags=() ;;
-    generator-*) flags=(--rate $((rate * nodes_in_region)) --part "$(part_among " $region generator ")" --threads "$threads" --no-metrics) ;;
-    observer-*) flags=(--rate 1) ;;
-    *) flags=() ;;
-    esac
-    "$here/record_stalls.py" $((start + warm_up)) "$seconds" >"$trial.stalls" &
-    [ "$role" != server ] || "$here/count_sockets.py" $((start + warm_up + 2)) >"$trial.sockets" &
-    if ((${#flags[@]})); then
-        "$LIANA" bench run "${graph[@]}" "${flags[@]}" --start-at "$start" --warm-up "$warm_up" --seconds "$seconds" \
-            --json "$trial.json" "$@" >"$trial.txt" 2>&1 &
+    measured_from=$((start + connecting + warm_up))
+    if [ "$role" = application ]; then
+        case $shape in
+        proxy) flags=(fleet --one-of-many --proxy "$(IFS=, && echo "${proxies[*]}")" --clients $((512 * pairs)) --start-at "$start") ;;
+        batch) flags=(run "${batching[@]}" --no-metrics --start-at $((start + connecting))) ;;
+        esac
+        echo "$measured_from" >"$trial.began"
+        recorded clients "$bench" bench "${flags[@]}" "${graph[@]}" --rate "$rate" --threads $pairs --warm-up "$warm_up" \
+            --seconds "$seconds" --json "$trial.json" "$@" >"$trial.txt" 2>&1
+        running+=($!)
+        "$here/ping.py" $measured_from "$seconds" $(awk -v region="$region" '$2 == region && $3 == "idle" { print $1 }' "$machines") >"$trial.pings" &
+        running+=($!)
+    elif [[ -n $node && " ${STARVED:-} " == *" $node "* ]]; then
+        "$here/starve.py" $measured_from "$seconds" "$(cat "$RESULTS/pids/node")" &
+        running+=($!)
+        touch "$trial.starved"
     fi
-    start=$((start + warm_up + seconds + pause))
-    sleep_until $((start - 2))
+    start=$((measured_from + seconds + pause))
+    sleep_until $((start - 1))
 done
-wait
+for pid in "${running[@]}"; do wait "$pid" || failed=1; done
+exit "${failed:-0}"

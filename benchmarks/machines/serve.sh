@@ -1,14 +1,16 @@
 #!/usr/bin/env bash
-# Starts, in the background, those of this machine's nodes that are not running, each on a core of its own.
+# Starts, in the background, this machine's node and its record.py, unless they are running.
 #
-#   serve.sh FOLDER      each node keeps its data in FOLDER/NODE
+#   serve.sh FOLDER      the node keeps its data in FOLDER/NODE
 #
 # To rehearse on one machine, name the hosts 127.0.0.2 and so on, and set BIND to HOST.
 . "$(dirname "$0")/common.sh"
 
-while read -r node host port; do
-    if [ "$host" != "$HOST" ] || pgrep -f -- "--data $1/$node " >/dev/null; then continue; fi
-    [[ $node == *-leader-* ]] && memory=$leader_memory || memory=$follower_memory
-    taskset --cpu-list $(((port - 7000) / 10)) "$LIANA" serve --cluster "$cluster" --node "$node" --data "$1/$node" \
-        --memory "$memory" --insecure --bind "${BIND:-0.0.0.0}" </dev/null >>"$RESULTS/$node.log" 2>&1 &
-done < <(nodes_with_ports | grep " $HOST ")
+echo "$HOST $region $role $cores" >"$RESULTS/machine"
+is_running recorder || recorded recorder "$here/record.py" "$RESULTS" ${node:+"$HOST:$http_port"} >>"$RESULTS/seconds.jsonl" 2>>"$RESULTS/recorder.log"
+if [ -z "$node" ] || is_running node; then exit; fi
+
+# A region's followers together cache a quarter of the graph, and its leaders another quarter. A user has 9.4 KiB.
+memory_kib=$((USERS * 94 / 10 / 4 / $(grep -c " $region $role " "$machines")))
+recorded node "$LIANA" serve --cluster "$cluster" --node "$node" --data "$1/$node" --record "$1" --memory ${memory_kib}KiB \
+    --threads $spare_cores --insecure --bind "${BIND:-0.0.0.0}" >>"$RESULTS/node.log" 2>&1

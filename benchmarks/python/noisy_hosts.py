@@ -1,14 +1,13 @@
-"""Takes CPU time from child processes with signals, as a busy host takes it from its virtual machines."""
+"""Takes CPU time from processes with signals, as a busy host takes it from its virtual machines."""
 
 import heapq
 import random
 import signal
-import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 LONGEST_STOP_MS = 150
 
@@ -34,7 +33,12 @@ ORDINARY = Host(steal=0.4, long_stops=0)
 # A node of this benchmark needs an eighth of a core, so this leaves it about half of what it would use.
 STARVED = Host(steal=0.93, long_stops=0.1)
 
-Guests = list[tuple["subprocess.Popen[bytes]", Host]]
+
+class Guest(Protocol):
+    def send_signal(self, number: int, /) -> None: ...
+
+
+Guests = Sequence[tuple[Guest, Host]]
 
 
 def stop_and_resume(guests: Guests, seed: int, ended: threading.Event) -> None:

@@ -15,3 +15,41 @@ The rules are fixed beforehand:
 - An application host's second is *void* if its own host took over 5% of it, or if its pings to both idle machines had a p99 over 10 ms. No server is ever left out. A trial with over a third of its seconds void is repeated once.
 - Every trial is published, with and without its void seconds.
 - It passes if all of the present build's trials have 99.9% on time in both series, without their void seconds, and d8c3579b fails the second series.
+
+## One region, on 112 cores
+
+This is 501e4f50, which is bf1f9e9c with a load generator that times the rounds. Its compiler profile was out of date, and d8c3579b's was not. The graph has 2.2 GiB in 512 shards. Each application host has one proxy with 512 clients.
+The table has the calmest of the three trials at 24,000 renders a second. **This is far below Threadleaf's fleet**, which has some 17,000 cores.
+
+| Phase | The limit | It took | Half had finished | 90% had | The last | Why the last were last |
+|---|---|---|---|---|---|---|
+| Loading, by 8 hosts | 6 s¹ | 57 s | 50 s | 57 s | 57 s | More work: its part had 12% more links than the mean |
+| Warming 24 followers, to 15% of misses | 0.5 s² | 41 s | 37 s | 41 s | 397 s | A slower machine: its host took 28% to 45%, so its slots were lent, and it got no reads |
+| A render | 7 ms³ | 29 ms | 29 ms | 39 ms | p99 108 ms; 334 ms | A slower machine: one application host had a p99 of 228 ms, and the other seven 42 to 56 |
+| Its first round | 2.3 ms | 9.5 ms | 9.5 ms | 14 ms | p99 38 ms; 195 ms | The same. This round includes the wait for an idle client. |
+| Its second | 2.3 ms | 9.8 ms | 9.8 ms | 14 ms | p99 35 ms; 131 ms | The same |
+| Its third | 2.3 ms | 9.7 ms | 9.7 ms | 14 ms | p99 34 ms; 131 ms | The same |
+| The servers' CPU for a render | 19 µs⁴ | 256 µs | | | | 53 µs for each further render, and 0.12 cores for each node at any rate |
+
+¹ Each leader must receive 275 MiB, and write it twice. The most that we saw a tunnel carry was 48 MB/s, and a disk 100, so the true limit may be lower.
+² Filling a cache of 23 MiB at 48 MB/s. A cache fills only on demand, so this phase really lasts for about a million renders, and included a pause of 10 s.
+³ Three pings of 1.9 ms, and one more in the quarter of rounds that have a miss.
+⁴ The sum of [the floors](beats.md#what-remains) for an exchange with a proxy, ten hits, 0.8 misses and a fiftieth of a write. They are estimates, from a faster machine.
+
+These are the measured shares of each machine's cores. *Sending* has two parts: Liana's time in the kernel, and the tunnel that carries the machine's packets. The second also has our probes, and the other build's idle cluster, which came to 2% to 6%.
+
+| % | Computing | Sending: kernel | Tunnel | On disk | Taken by the host | Idle |
+|---|---|---|---|---|---|---|
+| Loading: leaders | 23 | 14 | 30 | 2 | 8 | 22 |
+| Followers | 7 | 3 | 17 | 0 | 3 | 70 |
+| Renders: leaders | 6 | 4 | 22 | 3 | 4 | 61 |
+| Followers | 3 | 3 | 25 | 0 | 6 | 63 |
+| Application hosts | 7 | 13 | 20 | 0 | 6 | 54 |
+
+So the machines mostly waited, and a render waits for a timer. Of a mean round's 10.6 ms, 1.9 were the network, and 0.5 the follower with its misses. **The other 8.2 ms were the proxy's tick and the follower's beat**, by subtraction.
+
+1. **Every round misses its tick.** The proxy allows followers 3 ms of a tick of 5, which suits loopback. With a round trip of 2 ms, the reply comes just after the next tick, and a round takes two.
+   At a rate too low for gathering a round took 5 ms, and d8c3579b's took 6 to 7.
+2. **The servers' cost is that of waking up.** Each node used about an eighth of a core whatever the rate, and a leader more than a follower. The tunnels used three times what Liana did.
+3. **A load is bound by the leaders' CPU.** Their threads queued for a core for 1.5 s in each second, and each leader wrote 19 times its data to disk. Their `--memory` was only 35 MiB.
+4. **The tail is the application hosts'.** In the seconds in which their own host took under 20%, 0.003% of renders were late. Over 30%, half were. Slow servers made nothing late, although a quarter of them lost over 10%.

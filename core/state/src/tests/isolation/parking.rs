@@ -71,6 +71,22 @@ fn a_plain_blocks_part_waits_for_ever_and_holds_up_neither_its_other_writes_nor_
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn the_plain_parts_that_wait_for_a_lock_stay_within_the_shards_limit() {
+    let (mut net, [a, ..]) = with_lock();
+    let coordinator = net.ids_on(2).next().unwrap();
+    let block = Operation::Block(block_of([put(coordinator, ""), put(a, &"x".repeat(1 << 20))]));
+    let mut mib = 0;
+    for _ in 0..80 {
+        let write = Write { operation: block.clone(), once: None, expires: Millis::MAX };
+        net.send_to(2, Command::Write(write));
+        mib += usize::from(net.deliver(2, 0) && net.trim(2, 0));
+    }
+    assert_eq!(net.data(a), None, "the lock has ended");
+    assert!(mib <= 65, "the defect: {mib} MiB wait for the lock");
+}
+
+#[test]
 fn the_rest_of_a_run_waits_behind_its_parked_block() {
     let (mut net, [a, _, c]) = with_lock();
     let relayed = Handling::Relayed { to: 2, expires: Millis::MAX };

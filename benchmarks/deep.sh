@@ -13,6 +13,8 @@
 #   TURNOVER     measure whole cycles, until the log has taken this many times the store's size   1
 #                With 0, there is only the flood
 #   FLOOD        seconds at the highest rate, on every core; 0 leaves that out     30
+#   FLOOD_THREADS  the leader's workers then                                       half of the cores
+#   FOLLOWERS    each has a load generator, with 4,096 writes in flight in a flood   a fifth of the cores
 #   FLOOD_RATE   offer this rate then, and not all that the leader takes
 #   PAYLOADS     a file to cut the payloads from                                   random bytes
 #   SERVER       another build of liana to measure. One without --store-scale needs SCALE=1

@@ -67,7 +67,7 @@ Those floods had a readahead of 64 KiB, and we blamed their stalls and failures 
 
 **That did not remove the failures.** In [the published floods](../docs/benchmarks.md#a-deep-store), which begin on a store that has aged, 1,976 to 6,742 writes failed, and an error named shard 0. Neither change has a gain of its own to show.
 The prefetch's took the rate from 33,000 to 41,000 a second to 40,000 to 45,000, in runs that did not alternate.
-Whenever the reads are the limit, turns among the shards leave the whole backlog to the busiest one. To serve the oldest lookups first would spread it, but would let one flooded shard delay the others. That has not been tried.
+Whenever the reads are the limit, turns among the shards leave the whole backlog to the busiest one. To serve the oldest lookups first would spread it, but would let one flooded shard delay the others. [A later entry](flooded-shards.md) has the cure.
 
 ## The memory
 

@@ -25,7 +25,7 @@ STORE_BYTES = float(os.environ.get("STORE_GB", "285")) * 1e9 / SCALE
 USERS = int(STORE_BYTES * 0.8 / 10_000)
 SHARDS = max(RATE // 1000, 4)
 CORES = len(os.sched_getaffinity(0))
-FOLLOWERS = max(CORES // 5, 1)
+FOLLOWERS = int(os.environ.get("FOLLOWERS", max(CORES // 5, 1)))
 WORKERS = int(os.environ.get("THREADS", "2"))
 TURNOVER = float(os.environ.get("TURNOVER", "1"))
 # A shard of 2 GB keeps a feed of 256 MiB by default.
@@ -69,8 +69,7 @@ class Period:
     cost: Counter[str] = field(default_factory=Counter)
     saved: list[int] = field(default_factory=list)
     disk_bytes: list[int] = field(default_factory=list)
-    failed: int = 0
-    last_error: str = ""
+    errors: Counter[str] = field(default_factory=Counter)
     slowest_ms: int = 0
 
     def each(self, counter: str) -> float:
@@ -80,8 +79,9 @@ class Period:
         return (
             f"{mean(self.saved):,.0f} writes/s for {len(self.saved)} s, "
             f"and {min(self.saved):,} in the slowest second; "
-            f"{self.cost['stalls']} stalls, {self.failed} failed, and the slowest took {self.slowest_ms} ms"
-        ) + (f". The last error was: {self.last_error}" if self.failed else "")
+            f"{self.cost['stalls']} stalls, {self.errors.total()} failed, "
+            f"and the slowest took {self.slowest_ms} ms"
+        ) + "".join(f"\n  {count} got: {error}" for error, count in self.errors.most_common(5))
 
 
 class Writes:
@@ -107,8 +107,7 @@ class Writes:
         period.cost.update(self.counters)
         period.saved.append(report["saved"])
         period.disk_bytes.append(sum(files.values()))
-        period.failed += report["failed"]
-        period.last_error = report["last_error"] or period.last_error
+        period.errors.update(report["errors"])
         period.slowest_ms = max(period.slowest_ms, report["slowest_ms"])
         return files
 
@@ -202,7 +201,7 @@ def measure_misses(cluster: Cluster) -> None:
 
 def flood(cluster: Cluster, seconds: int) -> None:
     cluster.kill()
-    cluster.start(leader_flags(min(max(CORES // 2, WORKERS), SHARDS)))
+    cluster.start(leader_flags(min(int(os.environ.get("FLOOD_THREADS", max(CORES // 2, WORKERS))), SHARDS)))
     writes = Writes(cluster, *(["--rate", os.environ["FLOOD_RATE"]] if "FLOOD_RATE" in os.environ else []))
     period = Period()
     for _ in range(seconds):

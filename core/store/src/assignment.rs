@@ -8,6 +8,7 @@ use std::sync::Arc;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, ShardId};
 
+use crate::prefetch_shares::PrefetchShares;
 use crate::snapshot_allowance::SnapshotAllowance;
 
 /// Names a worker for each shard. It is cheap to clone.
@@ -17,6 +18,7 @@ pub struct WorkerAssignment {
     /// This covers every shard of the cluster, since a later cluster config may bring any of them to this node.
     worker_of: Arc<[u16]>,
     snapshot_allowance: Arc<SnapshotAllowance>,
+    prefetch_shares: Arc<PrefetchShares>,
 }
 
 /// One worker's part of a [`WorkerAssignment`].
@@ -27,6 +29,15 @@ pub struct ShardSet {
 }
 
 impl WorkerAssignment {
+    fn new(workers: usize, worker_of: Arc<[u16]>) -> WorkerAssignment {
+        WorkerAssignment {
+            workers,
+            worker_of,
+            snapshot_allowance: Arc::default(),
+            prefetch_shares: Arc::default(),
+        }
+    }
+
     /// Assigns the shards round-robin to at most `workers` workers. The shards whose primary should be on this node go
     /// first, and its other replicas next, so that each kind of work is spread evenly, whatever pattern the placement
     /// has.
@@ -46,13 +57,13 @@ impl WorkerAssignment {
         for (order, shard) in shards.into_iter().enumerate() {
             worker_of[usize::from(shard)] = (order % workers) as u16;
         }
-        WorkerAssignment { workers, worker_of: worker_of.into(), snapshot_allowance: Arc::default() }
+        WorkerAssignment::new(workers, worker_of.into())
     }
 
     /// An assignment that a test spells out: the worker of each shard, in order.
     pub fn from_table(worker_of: &[u16]) -> WorkerAssignment {
         let workers = worker_of.iter().max().map_or(1, |&last| usize::from(last) + 1);
-        WorkerAssignment { workers, worker_of: worker_of.into(), snapshot_allowance: Arc::default() }
+        WorkerAssignment::new(workers, worker_of.into())
     }
 
     /// How many workers there are, which may be fewer than were asked for.
@@ -96,6 +107,10 @@ impl ShardSet {
 
     pub(crate) fn snapshot_allowance(&self) -> &SnapshotAllowance {
         &self.assignment.snapshot_allowance
+    }
+
+    pub(crate) fn prefetch_shares(&self) -> &PrefetchShares {
+        &self.assignment.prefetch_shares
     }
 
     pub(crate) fn is_last(&self) -> bool {

@@ -46,6 +46,7 @@
 mod assignment;
 mod copies;
 mod event;
+mod prefetch_shares;
 mod replica;
 mod settings;
 mod snapshot_allowance;

@@ -29,6 +29,10 @@ impl<T> FairQueue<T> {
         self.turns.values().flat_map(|client| &self.lines[client])
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
     pub fn front_of(&self, client: ClientId) -> Option<&T> {
         self.lines.get(&client)?.front()
     }

@@ -155,9 +155,10 @@ pub struct PrefetchQueue {
     /// The memory of each replica that has prepared any entries, and the sum.
     held: Map<ShardId, PrefetchMemory>,
     total: PrefetchMemory,
+    /// This worker's share of `node_limit`.
     limit: usize,
+    node_limit: usize,
     filter_limit: usize,
-    bytes_per_lookup: usize,
 }
 
 impl PrefetchQueue {
@@ -175,9 +176,15 @@ impl PrefetchQueue {
             held: Map::default(),
             total: PrefetchMemory::default(),
             limit: limit / workers,
+            node_limit: limit,
             filter_limit: filter_limit / workers,
-            bytes_per_lookup: limit / LOOKUPS_PER_LIMIT,
         }
+    }
+
+    /// Gives this worker that part of the node's lookups in flight, and of its memory for entries and rows. The parts are equal at first.
+    pub fn set_share(&mut self, share: f64) {
+        self.max_in_flight = (MAX_IN_FLIGHT as f64 * share).ceil() as usize;
+        self.limit = (self.node_limit as f64 * share) as usize;
     }
 
     /// Whether a replica may prepare entries beyond its small reserve.
@@ -255,7 +262,8 @@ impl PrefetchQueue {
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
             let Lookups { requests, weight, is_limited, .. } =
                 self.waiting.next_batch(self.max_in_flight - self.in_flight);
-            let max_bytes = if is_limited { requests.len() * self.bytes_per_lookup } else { usize::MAX };
+            let max_bytes =
+                if is_limited { requests.len() * (self.node_limit / LOOKUPS_PER_LIMIT) } else { usize::MAX };
             self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
             let page = self.pages.pop_front();

@@ -3,6 +3,7 @@
 use liana_state::prefetch::{PrefetchRead, PrefetchResults};
 
 use super::Store;
+use crate::replica::Replica;
 
 impl Store {
     /// Must be called after each flush. The reads may run on any thread and finish in any order, but entries wait
@@ -20,6 +21,13 @@ impl Store {
                 self.needs_flush.insert(replica.shard());
             }
         }
+    }
+
+    /// Must be called on each tick.
+    pub(super) fn renew_prefetch_share(&mut self) {
+        let backlog = self.replicas.values().map(Replica::apply_backlog_bytes).sum();
+        let (worker, workers) = (self.shards.worker(), self.shards.workers());
+        self.prefetches.set_share(self.shards.prefetch_shares().renew(worker, workers, backlog));
     }
 
     /// How many rows the store has read from the engine on its own thread, because no prefetch had supplied them.

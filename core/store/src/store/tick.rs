@@ -31,6 +31,7 @@ impl Store {
         }
         let per_tick = self.settings.snapshot_bytes_per_second / TICKS_PER_SECOND;
         self.shards.snapshot_allowance().renew(per_tick, self.shards.workers());
+        self.renew_prefetch_share();
         self.dial_other_voters(connections);
         for &peer in &self.peers {
             _ = if is_heartbeat { connections.keep(peer) } else { connections.want(peer) };

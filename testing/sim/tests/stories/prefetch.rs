@@ -1,5 +1,7 @@
 //! A replica reads the rows that an entry needs on another thread, before it applies the entry.
 
+use std::collections::BTreeMap;
+
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_protocol::resp::Value;
@@ -114,5 +116,37 @@ fn a_block_on_more_objects_than_the_prefetch_can_hold_reads_none_on_its_worker()
 
     save(&mut cluster, HOME.follower, Operation::Block(Block(deletes)))?;
     assert_eq!(blocking_reads(&cluster), before);
+    cluster.audit()
+}
+
+/// The shard is offered 2,000 writes a second, and every disk can read the rows of less than half as many.
+#[test]
+fn a_shard_that_cannot_keep_up_has_its_excess_writes_refused_and_none_times_out() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.prefetch_bytes = 32 << 10;
+    let (mut cluster, _) = start_cluster(setup.clone())?;
+    for region in [HOME, NEAR, FAR] {
+        let latencies = Latencies { read: 250 * MS, cached_percent: 0, ..setup.latencies };
+        cluster.world.set_latencies(region.leader, latencies);
+    }
+    cluster.clients.allow_failures();
+    let ids: Vec<_> = cluster.ids_on(SHARD).take(24_000).collect();
+    let mut commands = Vec::new();
+    for ids in ids.chunks(200) {
+        let client = cluster.connect(HOME.follower);
+        for &id in ids {
+            let write = cluster.model.registry.register(put(id, "new"), false).expect("the write is new");
+            let command = cluster.send_write(client, write, None);
+            commands.push(cluster.keep_reply(command));
+        }
+        cluster.run_for(100 * MS)?;
+    }
+
+    let mut replies = BTreeMap::<_, usize>::new();
+    for command in commands {
+        *replies.entry(cluster.reply(command)?.code().map(String::from)).or_default() += 1;
+    }
+    assert_eq!(Vec::from_iter(replies.keys().map(Option::as_deref)), [None, Some("OVERLOADED")]);
+    assert!(replies[&None] > 8000, "{replies:?}");
     cluster.audit()
 }

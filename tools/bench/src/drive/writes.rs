@@ -3,6 +3,7 @@
 //! Standard input paces the two phases, so that a script can write until the store has reached some state, and can kill
 //! the servers before the check.
 
+use std::collections::BTreeMap;
 use std::io::stdin;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::Mutex;
@@ -32,10 +33,10 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 #[derive(Default, Serialize)]
 struct Second {
     saved: u64,
-    failed: u64,
+    /// How many writes got each error.
+    errors: BTreeMap<String, u64>,
     /// Counted from when the write was due.
     slowest_ms: u64,
-    last_error: String,
 }
 
 /// Writes until a line of input comes, and prints a line of JSON each second. Once the input has ended, it reads back one
@@ -142,7 +143,7 @@ impl Replies for Writing<'_> {
         second.slowest_ms = second.slowest_ms.max(due.elapsed().as_millis() as u64);
         match reply {
             Ok(_) => second.saved += 1,
-            Err(failure) => (second.failed, second.last_error) = (second.failed + 1, failure.message()),
+            Err(failure) => *second.errors.entry(failure.message()).or_default() += 1,
         }
     }
 }

@@ -1,0 +1,48 @@
+# Writes that failed in a flood
+
+## The problem
+
+[Larger write buffers](sizing-the-store.md#the-failed-writes) took the flood of `make bench-deep` from 25,000 to 41,000 writes a second, but 1,976 to 6,742 writes then failed, where none had before.
+The benchmark showed only its last error. Once it counted each, **every failure in our runs was `UNKNOWN`**: the write had been accepted, and had timed out in its shard's log. Some of those runs had no stall at all.
+
+The flood keeps 24,576 writes in flight, which at 41,000 a second is a mean wait of 0.6 s. So there was time enough, if all writes had waited alike. There were two causes.
+
+1. **Each of 16 workers had a sixteenth of the lookups at the disk**, and of the memory for prefetches. A stall of RocksDB had held up all shards together. A busy disk served them equally, whatever their traffic, so the whole backlog gathered at the busiest.
+2. **Nothing bounded a shard's queue by time.** The leader's limits are in bytes, and allow seconds of work. The follower's window is for all shards together, and never falls below 2,048 writes.
+
+## Shares that follow the backlog
+
+| Option | Verdict |
+|---|---|
+| Lend a worker whatever the others leave unused | Not built. When the disk is the limit nothing is unused, and the backlog gathers as before. |
+| Serve the oldest lookups first | Not built. It needs one queue for all workers, and one flooded shard would delay every other. |
+| **A quarter is divided equally, and the rest by each worker's backlog of log** | [Chosen](../core/store/src/prefetch_shares.rs). It takes one lock on each tick, and the node's limits still hold. |
+
+## A window for a shard that is behind
+
+| Option | Verdict |
+|---|---|
+| The primary refuses writes while its backlog is old | Not built, although only it knows the backlog. A refused write can be overtaken by a later one to the same item, and must then fail. Followers would also send every held write again on each tick. |
+| The follower judges by its oldest write in flight | Not built. One write that waits for a lock, or for a lost shard, would hold back all others. |
+| **The follower judges by the latest write that has been answered** | [Chosen](../core/follower/src/writes/shard_window.rs). The excess waits in the follower, in order, and can be refused. |
+
+A story offers one shard 24,000 writes in 12 s, in the simulator, with slow reads at every replica.
+
+| Reads take; memory for prefetches | Without the window: saved, `UNKNOWN` | With it: saved, refused, `UNKNOWN` |
+|---|---|---|
+| 300 ms; 256 KiB | 24,000, 0 | 19,218, 4,782, 0 |
+| 150 ms; 32 KiB | 21,600, 2,400 | 17,515, 6,485, 0 |
+| 400 ms; 256 KiB | 11,072, 12,928 | 12,988, 11,012, 0 |
+| 250 ms; 32 KiB | 6,000, 18,000 | 10,086, 13,914, 0 |
+
+**The first row is the price.** A burst that would just have ended inside its deadlines is now partly refused, because a write may wait about 3 s in all, and not 4.5. No follower can know that the burst is about to end.
+A shard whose queue stays under 1.4 s never gets a window. And a disk that stops for seconds still leaves the writes that it had accepted `UNKNOWN`.
+
+## What failed
+
+- **A window from 0.7 s on** refused 2,088 writes of a flood that failed none without it, in one run each. It now begins at 1.4 s, and only then aims for 0.7.
+- **Sending a write with the usual 1.4 s left** still gave 18 `UNKNOWN`s, since its inverse can wait in a second queue. Such writes now need 2.1 s.
+- **Starting afresh on each new route** left 14,224 `UNKNOWN`s in the last row. A replica that is behind is no longer current, so followers change their source, and each change sent their whole queue. Only a new primary lifts the window now. Samples also overlap since then, which was not measured apart.
+- **Setting the window to the measured rate** kept six followers' waits at 4 to 6 s in a model. Their writes pass in convoys, so each in turn saw the shard's whole rate. A slow sample may now only lower the window.
+
+The followers' windows do not become equal. In that model they settled between 202 and 1,102 writes.

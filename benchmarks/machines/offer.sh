@@ -6,8 +6,10 @@
 # START is a Unix time, and a RATE is in renders a second for each application host. The reports are
 # RESULTS/NAME-STEP-RATE.json. A trial takes WARM_UP + SECONDS + 5 seconds.
 #
-#   SHAPE     `proxy` for 512 independent clients behind each proxy, or `batch` for a client that batches many renders    proxy
-#   STARVED   the nodes that lose most of their time while each trial is measured
+#   SHAPE         `proxy` for 512 independent clients behind each proxy, or `batch` for clients that batch many renders; `proxy` by default
+#   PROXY_FLAGS   more flags for `liana proxy`
+#   PROXY_PORT    the first proxy's port, 6400 by default
+#   STARVED       the nodes that lose most of their time while each trial is measured
 . "$(dirname "$0")/common.sh"
 name=$1 start=$2 warm_up=$3 seconds=$4 rates=$5
 shift 5
@@ -21,7 +23,7 @@ if [ "$role-$shape" = application-proxy ]; then
     for ((number = 0; number < pairs; number++)); do
         port=$((${PROXY_PORT:-6400} + number))
         proxies+=("127.0.0.1:$port")
-        recorded "proxy-$number" "$LIANA" proxy --connect "$nearby_follower" --port $port >>"$RESULTS/proxy.log" 2>&1
+        recorded "proxy-$number" "$LIANA" proxy --connect "$nearby_follower" --port $port ${PROXY_FLAGS:-} >>"$RESULTS/proxy.log" 2>&1
         proxy_pids+=($!)
     done
     trap 'kill "${proxy_pids[@]}"' EXIT

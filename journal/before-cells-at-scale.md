@@ -1,6 +1,6 @@
 # On real machines, before cells
 
-These are the figures of 4422c363 and 1456ea2d, as we gave them then. [The present figures](../docs/scale.md) replace them, and confirm the fix.
+These are the figures of 4422c363 and 1456ea2d, as we gave them then. [Later figures](small-nodes-at-scale.md) replace them, and confirm the fix.
 
 **Up to 250 nodes, the cost of a render stays level, but 99.9% on time was reached only at lower loads. At 1,000 nodes, losing a region brought the whole
 cluster down for minutes.** No run gave a wrong answer. [The journal](a-thousand-nodes.md) has the causes, and [the raw results](../docs/results/machines/before-cells) have every trial. Missed targets are in bold.

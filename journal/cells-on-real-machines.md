@@ -14,7 +14,7 @@ But 32 cores cannot give 250 nodes a core each, so those runs were slowed down, 
 
 ## The answers
 
-[The figures](../docs/scale.md) are in the documents, and [the earlier ones](before-cells-at-scale.md) are kept here. The two series met different machines, so this table is no comparison of builds side by side.
+[The figures](small-nodes-at-scale.md) and [the earlier ones](before-cells-at-scale.md) have entries of their own. The two series met different machines, so this table is no comparison of builds side by side.
 
 | | Before cells | Now |
 |---|---|---|

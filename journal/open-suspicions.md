@@ -87,5 +87,6 @@ No script was changed.
 
 ## The controller
 
+- On real machines, followers [shed renders while shards were copied off starved leaders](where-the-time-goes.md#the-answer-to-the-first-question), in two trials of four. d8c3579b shed none, and nor did one trial with balancing paused.
 - `liana-sim --controller --seeds 331` once got an unexpected `TRIMMED`. The model then lacked the feed's marks, which 1029436b corrected, and that may be why. It was not reproduced: at 5aa9ec09 the seed fails for endless moves, and with the trial of ebaa326e it passes, with or without that correction.
 - A `liana dev` of 140 nodes once did not become ready in 150 s, at a load average of about 200. Leaders accepted 1,600 connections a second, whose diallers had already hung up. The relay's backlog may have been longer than the handshake's timeout.

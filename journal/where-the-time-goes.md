@@ -25,7 +25,7 @@ Last, under `liana verify`, we cut off a region, cut the power to a tenth of the
 
 ## One region, on 112 cores
 
-This is 501e4f50, which is bf1f9e9c with a load generator that times the rounds. Its compiler profile was out of date, and d8c3579b's was not. The graph has 2.2 GiB in 512 shards. Each application host has one proxy with 512 clients.
+This is bf1f9e9c, with a load generator that times the rounds. Its compiler profile was out of date, and d8c3579b's was not. The graph has 2.2 GiB in 512 shards. Each application host has one proxy with 512 clients.
 The table has the calmest of the three trials at 24,000 renders a second. **This is far below Threadleaf's fleet**, which has some 17,000 cores.
 
 | Phase | The limit | It took | Half had finished | 90% had | The last | Why the last were last |

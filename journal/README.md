@@ -160,6 +160,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Hedged reads in the clients](hedging.md): asking a second follower, without ever returning an older version.
 - [Taking work from slow machines](slow-machines.md): why earlier hedges lost, the signal of slowness, lent slots, and a hot shard.
 - [Caches that outlive processes](saved-caches.md): hidden entries, the proof of a failover, and why a tmpfs.
+- [Rolling restarts](rolling-restarts.md): why a command and not the controller, and what it waits for.
 - [Using a region's second copy when a leader is slow](second-copy.md): hedging and diverting misses, and what the copy costs.
 - [Keeping renders on time through faults](on-time-through-faults.md): renders were late when a node returned, and not when it failed. Also the soak test.
 

@@ -10,16 +10,18 @@ cluster, and its number seeds the victims and their stops. Every answer is check
                 followers  five followers
                 copies     two leaders that share shards
                 both       all of those
-              Three more rows have no noise, and give each leader one core:
+              Four more rows have no noise, and give each leader one core:
                 hot        one leader; one post is offered LIKES a second, 200,000 by default
                 apart      the same, with four leaders and two copies
                 lost       one leader; one of four followers dies for 15 s, and returns
+                rolled     the same, but `liana roll` restarts all four. Give it a LENGTH of about 90
     SHAPES    `proxy` for plain Redis clients of `liana proxy`,                   proxy rust
               and `rust` for the Rust client
     EARLIER   another `liana`, whose runs alternate with this build's. It brings its own proxy and Rust client
-    BUILDS    any of `earlier`, `present`, and `paused`, which is this build with its balancing paused
+    BUILDS    any of `earlier`, `present`, `paused`, which is this build with its balancing paused,
+              and `cold`, which is this build without saved caches
     RUNS      how many, or a range such as 2-3                                    3
-    RATE      renders/s; `lost` searches for the highest, and offers 70% of it    6000
+    RATE      renders/s; `lost` and `rolled` offer 70% of the highest             6000
     LENGTH    seconds, counted from the moment at which the starving begins       45
     USERS     the graph's size                                                    40000
     KEEP      a folder, to keep each run's logs and report in
@@ -47,7 +49,7 @@ from fleet_cost import quantile_ms, stolen_seconds
 from noisy_cluster import Cluster, Layout, pinned
 from noisy_hosts import ORDINARY, STARVED, noise
 
-QUIET_ROWS = ("hot", "apart", "lost")
+QUIET_ROWS = ("hot", "apart", "lost", "rolled")
 ROWS = ("none", "followers", "copies", "both", *QUIET_ROWS)
 # An application host is one proxy, or one thread with a Rust client.
 RENDERS_PER_HOST = 1500
@@ -57,11 +59,13 @@ WARM_UP_SECONDS = 6
 # The renders before and after this second are also counted apart, since taking work from a node takes time.
 ONSET_SECONDS = 20
 LOST_SECONDS = 15
+# The usual hit rate is measured for this long before a roll.
+USUAL_SECONDS = 5
 FOUR_FOLLOWERS = Layout(leaders=1, followers=4, copies=1, shards=4)
 MOST_LATE_IN_CONTROL = 0.0005
 
 LIANA = os.environ.get("LIANA", f"{os.environ.get('CARGO_TARGET_DIR', 'target')}/release/liana")
-PROGRAMS = {"earlier": os.environ.get("EARLIER", ""), "present": LIANA, "paused": LIANA}
+PROGRAMS = {"earlier": os.environ.get("EARLIER", ""), "present": LIANA, "paused": LIANA, "cold": LIANA}
 GRAPH = ["--users", os.environ.get("USERS", "40000")]
 RATE, SECONDS = int(os.environ.get("RATE", "6000")), int(os.environ.get("LENGTH", "45"))
 CPUS = sorted(os.sched_getaffinity(0))
@@ -86,9 +90,10 @@ def sleep_until(unix_time: float) -> None:
 
 @contextmanager
 def new_cluster(trial: Trial, layout: Layout) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
         cluster = Cluster(PROGRAMS[trial.build], Path(folder), int(os.environ.get("PORT", "16000")), layout)
         cluster.cpus = dict.fromkeys(cluster.http, SERVER_CPUS)
+        cluster.saved_cache = "none" if trial.build == "cold" else memory
         if trial.row in QUIET_ROWS:
             if len(SERVER_CPUS) <= layout.leaders:
                 sys.exit(f"error: the row {trial.row} needs more cores")
@@ -182,8 +187,39 @@ def highest_rate(shape: str) -> int:
             passed, rate = rate, rate * 5 // 4
 
 
+def high_rate(shape: str) -> int:
+    return RATE if "RATE" in os.environ else highest_rate(shape) * 70 // 100
+
+
+def roll_followers(trial: Trial) -> tuple[Any, str]:
+    rate = high_rate(trial.shape)
+    with new_cluster(trial, FOUR_FOLLOWERS) as cluster:
+        with renders(cluster, trial.shape, rate) as start:
+            sleep_until(start)
+            began = cluster.reads()
+            sleep_until(start + USUAL_SECONDS)
+            before = cluster.reads()
+            command = [LIANA, "roll", "--print", "--role=follower", "--connect", cluster.address]
+            with (cluster.folder / "roll.log").open("w") as log:
+                with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True) as roll:
+                    for line in roll.stdout or []:
+                        cluster.restart(line.strip())
+            took, after = time.time() - start - USUAL_SECONDS, cluster.reads()
+            if roll.returncode != 0 or took + USUAL_SECONDS > SECONDS:
+                sys.exit(f"error: the roll has failed, or its {took:.0f} s need a greater LENGTH")
+        usual, rolling = (part["hit"] / part.total() for part in (before - began, after - before))
+        # The quiet seconds after the roll would dilute its lateness.
+        report = report_of(cluster)
+        del report["regions"]["r"]["seconds"][USUAL_SECONDS + int(took) + 1 :]
+        del report["regions"]["r"]["seconds"][:USUAL_SECONDS]
+        return (
+            report,
+            f"{rate} renders/s, hits {usual:.2%} before and {rolling:.2%} in {took:.0f} s of rolling, ",
+        )
+
+
 def lose_follower(trial: Trial) -> tuple[Any, str]:
-    rate = RATE if "RATE" in os.environ else highest_rate(trial.shape) * 70 // 100
+    rate = high_rate(trial.shape)
     with new_cluster(trial, FOUR_FOLLOWERS) as cluster:
         victim = random.Random(trial.run).choice(cluster.followers[1:])
         with renders(cluster, trial.shape, rate) as start:
@@ -197,7 +233,7 @@ def lose_follower(trial: Trial) -> tuple[Any, str]:
 def measure(trial: Trial) -> list[float]:
     """Prints one line, and returns the shares that were late: in all, during the onset, and after it."""
     began, stolen = time.monotonic(), stolen_seconds()
-    faults = {"hot": like_one_post, "apart": like_one_post, "lost": lose_follower}
+    faults = {"hot": like_one_post, "apart": like_one_post, "lost": lose_follower, "rolled": roll_followers}
     report, remark = faults.get(trial.row, starve)(trial)
     stats, servers = report["regions"]["r"], [it for it in report["servers"].values() if it]
     seconds = stats["seconds"]
@@ -208,7 +244,7 @@ def measure(trial: Trial) -> list[float]:
         *(f"{share:.3%}" for share in shares),
         f"late, {stats['failed']} failed,",
         f"p50 {quantile_ms(stats['latency'], 0.5):.0f} p99 {quantile_ms(stats['latency'], 0.99):.0f} ms,",
-        f"{remark}misses {misses / (hits + misses):.0%},",
+        f"{remark}misses {misses / max(1, hits + misses):.0%},",
         f"steal {(stolen_seconds() - stolen) / (time.monotonic() - began):.0%}",
         flush=True,
     )
@@ -231,7 +267,7 @@ def main() -> None:
         chosen("ROWS", "none both", ROWS),
         chosen("SHAPES", "proxy rust", ("proxy", "rust")),
         range(int(first or 1), int(last) + 1),
-        chosen("BUILDS", " ".join(builds[:-1]), builds),
+        chosen("BUILDS", " ".join(builds[:-2]), builds),
     )
     print(f"Late in the whole run, in its first {ONSET_SECONDS} s, and after them:")
     worst: dict[tuple[str, str, str], list[float]] = {}

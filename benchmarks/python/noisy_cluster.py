@@ -1,10 +1,13 @@
 """One region whose nodes are connected directly, and are this program's own children, for noisy.py."""
 
 import json
+import os
+import re
 import subprocess
 import time
 import tomllib
 import urllib.request
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -29,6 +32,8 @@ class Cluster:
         self.file, self.address = folder / "cluster.toml", f"127.0.0.1:{port}"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.cpus: dict[str, list[int]] = {}
+        self.saved_cache = "none"
+        self.reads_of_stopped: Counter[str] = Counter()
         flags = [f"--follower=r=127.0.0.1:{port + 10 * at}" for at in range(layout.followers)]
         # A shard's copies must be on different hosts, which are told apart by their addresses.
         flags += [f"--leader=r=127.0.0.{2 + at}:{port + 500 + 10 * at}" for at in range(layout.leaders)]
@@ -45,7 +50,9 @@ class Cluster:
     def spawn(self, name: str, *words: object) -> None:
         with (self.folder / f"{name}.log").open("w") as log:
             command = pinned(self.cpus[name], self.liana, *words)
-            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+            # An earlier build would refuse the flag.
+            environment = {**os.environ, "LIANA_SAVED_CACHE": self.saved_cache}
+            self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
     def start(self, name: str) -> None:
         memory_kib = 12 << 10 if name in self.leaders else CACHE_KIB // len(self.followers)
@@ -81,10 +88,29 @@ class Cluster:
                 raise SystemExit(f"error: {name} is not ready:\n{(self.folder / f'{name}.log').read_text()}")
             time.sleep(0.05)
 
-    def shards_of(self, leader: str) -> set[int]:
+    def get(self, name: str, path: str) -> str:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{self.http[leader]}/v1/report", timeout=10) as reply:
-            return {replica["shard"] for replica in json.load(reply)[0]["replicas"]}
+        with opener.open(f"http://{self.http[name]}{path}", timeout=10) as reply:
+            return str(reply.read(), "utf-8")
+
+    def shards_of(self, leader: str) -> set[int]:
+        return {replica["shard"] for replica in json.loads(self.get(leader, "/v1/report"))[0]["replicas"]}
+
+    def reads_of(self, follower: str) -> Counter[str]:
+        found = re.findall(
+            r'^liana_reads_total\{result="(\w+)"\} (\d+)', self.get(follower, "/metrics"), re.M
+        )
+        return Counter({result: int(count) for result, count in found})
+
+    def reads(self) -> Counter[str]:
+        """All hits and misses so far, including those of the processes that have been restarted."""
+        return sum(map(self.reads_of, self.followers), self.reads_of_stopped)
+
+    def restart(self, follower: str) -> None:
+        self.reads_of_stopped = self.reads_of_stopped + self.reads_of(follower)
+        self.processes[follower].terminate()
+        self.processes[follower].wait()
+        self.start(follower)
 
     def kill(self, *names: str) -> None:
         for process in [self.processes.pop(name) for name in names]:

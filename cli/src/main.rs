@@ -56,6 +56,8 @@ enum Command {
     Recover(liana_admin::recover::Args),
     /// Add, remove or replace nodes, move a shard's home, or drain a region, while the cluster serves
     Reconfigure(liana_admin::reconfigure::Args),
+    /// Restart the nodes in safe waves, for an upgrade or a new setting, as fast as the caches stay warm
+    Roll(liana_admin::roll::Args),
     /// Show which releases the nodes run, or finalise a rolling upgrade
     Upgrade(liana_admin::upgrade::Args),
     /// Generate a graph, run feed renders against a cluster, and check every answer
@@ -93,6 +95,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Check(args) => liana_data::check::run(args),
         Command::Recover(args) => liana_admin::recover::run(args),
         Command::Reconfigure(args) => liana_admin::reconfigure::run(args),
+        Command::Roll(args) => liana_admin::roll::run(args),
         Command::Upgrade(args) => liana_admin::upgrade::run(args),
         Command::Bench(args) => liana_bench::run(args),
         Command::Verify(args) => liana_verify::run(args),

@@ -61,6 +61,7 @@ mod purges;
 mod reconfigure;
 mod recover;
 mod replaced_lists;
+mod roll;
 mod rust_client;
 mod rust_client_writes;
 mod saved_caches;

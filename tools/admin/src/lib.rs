@@ -6,6 +6,7 @@
 //! | [`bootstrap`] | Starts the history of a new cluster. | Every node, over HTTP. |
 //! | [`recover`] | Starts a new history for a lost shard. | Every node, over HTTP. |
 //! | [`reconfigure`] | Adds and removes nodes, and moves shards. | One follower, as an ordinary client. |
+//! | [`roll`] | Restarts the nodes in safe waves. | Every node over HTTP, and one follower. |
 //! | [`upgrade`] | Shows and finalises a rolling upgrade. | Every node over HTTP, and one follower. |
 //!
 //! # Starting a history
@@ -25,6 +26,7 @@ pub mod bootstrap;
 mod forget_after;
 pub mod reconfigure;
 pub mod recover;
+pub mod roll;
 pub mod status;
 pub mod upgrade;
 

@@ -84,6 +84,11 @@ impl Nodes {
         survey::status(self.members.clone(), &self.node_client).await
     }
 
+    /// Each node's report, or the reason why there is none.
+    pub(crate) async fn reports(&self) -> Vec<(Member, Result<Report, String>)> {
+        survey::reports(self.members.clone(), &self.node_client).await
+    }
+
     /// The report of each leader that answers.
     pub async fn leaders_reports(&self) -> Vec<Report> {
         let leaders = self.members.iter().filter(|member| member.role == Role::Leader).cloned().collect();

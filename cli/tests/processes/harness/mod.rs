@@ -52,7 +52,7 @@ pub fn wait_for<T>(what: &str, poll: impl FnMut() -> Option<T>) -> T {
 }
 
 #[track_caller]
-fn wait_with_timeout<T>(timeout: Duration, what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
+pub fn wait_with_timeout<T>(timeout: Duration, what: &str, mut poll: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + timeout;
     loop {
         match poll() {

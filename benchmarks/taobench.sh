@@ -2,6 +2,7 @@
 # TAOBench's workloads on three replicas and one follower, with every answer checked. Linux only.
 #
 #   WORKLOADS   o (overall), a (application) or both    o a
+#   READS       atomic, plain or both                   atomic plain
 #   ROWS        each an edge and its two objects        100000
 #   REQUESTS    of each workload                        1000000
 #   CLIENTS     processes, each with one connection     8
@@ -11,7 +12,9 @@ cd "$(dirname "$0")/.."
 port=${PORT:-8000}
 
 for workload in ${WORKLOADS:-o a}; do
-    start_server dev --dir "$scratch/dev" --port "$port" --regions a --followers 1 --shards 50 --threads 1 >/dev/null
-    python3 benchmarks/python/taobench.py "$workload" "127.0.0.1:$port" $(awk 1 "$scratch"/dev/*/pid)
-    delete_cluster
+    for reads in ${READS:-atomic plain}; do
+        start_server dev --dir "$scratch/dev" --port "$port" --regions a --followers 1 --shards 50 --threads 1 >/dev/null
+        python3 benchmarks/python/taobench.py "$workload" "$reads" "127.0.0.1:$port" "$scratch/dev"
+        delete_cluster
+    done
 done

@@ -1,6 +1,6 @@
 # Isolated blocks and atomic reads: the design, and its model
 
-[The model](../testing/model-check/src/transactions/mod.rs) is the specification, and its essays give the protocol. [Building the commit](isolated-blocks.md) has what the server added. **It has no atomic reads yet.**
+[The model](../testing/model-check/src/transactions/mod.rs) is the specification, and its essays give the protocol. [Building the commit](isolated-blocks.md) has what the server added. [Atomic reads](atomic-reads.md) were built in another form.
 
 ## The problem
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # In five regions: how long isolated blocks take against plain ones, and what contention does to them.
 #
-#   TRIALS   any of waits, busy-list, follows and transfers    all
-#   LENGTH   of the first two, in seconds                      30
+#   TRIALS   any of waits, busy-list, follows, transfers and hot-post    all
+#   LENGTH   of the first two and the last, in seconds                   30
+#   LIKES    of the hot post, in each second                             2000
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/lib/server.sh

@@ -2,8 +2,10 @@
 depends on what else the machine is doing.
 
 Usage: instructions.py LIANA PORT
+PLAIN_ONLY=1 leaves out the atomic reads, which an earlier release lacks.
 """
 
+import os
 import re
 import socket
 import subprocess
@@ -47,6 +49,11 @@ def render(id):
     return f"READ {f'OBJ {id} ' * 5} {f'RANGE {id} likes 0 10 ' * 2} {f'COUNT {id} likes ' * 3}"
 
 
+def spread_render(id):
+    ids = [(id + 97 * step) % IDS for step in range(10)]
+    return ("READ " + "OBJ {} " * 5 + "RANGE {} likes 0 10 " * 2 + "COUNT {} likes " * 3).format(*ids)
+
+
 with tempfile.TemporaryDirectory() as name:
     folder = Path(name)
     valgrind = ["valgrind", "-q", "--tool=callgrind", "--separate-threads=yes", f"--callgrind-out-file={folder}/out"]
@@ -63,6 +70,14 @@ with tempfile.TemporaryDirectory() as name:
             measure("a hit of OBJ.GET, in pipelines of 160", [f"OBJ.GET {id % IDS}" for id in range(320_000)], 160)
             measure("a READ of ten hits, in pipelines of 16", [render(id % IDS) for id in range(32_000)], 16)
             measure("a READ of ten hits, by itself", [render(id % IDS) for id in range(10_000)], 1)
+            if not os.environ.get("PLAIN_ONLY"):
+                # The ledgers of all shards then need something of each other.
+                send(["MULTI", *(f"OBJ.PUT {id} post {'x' * 200} ISOLATED" for id in range(IDS)), "EXEC"], IDS + 2)
+                for option in "", " ATOMIC":
+                    spread = [spread_render(id) + option for id in range(IDS)]
+                    send(spread, 16)
+                    measure(f"a READ{option} of ten ids, in pipelines of 16", spread * 16, 16)
+                    measure("the same, by itself", spread * 8, 1)
             measure("a miss of OBJ.GET, in pipelines of 32", [f"OBJ.GET {IDS + id}" for id in range(32_000)], 32)
         finally:
             server.kill()

@@ -1,4 +1,4 @@
-"""One workload of taobench.sh. Usage: taobench.py WORKLOAD ADDRESS PID...
+"""One workload of taobench.sh. Usage: taobench.py WORKLOAD atomic|plain ADDRESS CLUSTER_FOLDER
 
 Each value names the request that wrote it, and each reply has a version. So a read shows its write.
 """
@@ -11,17 +11,23 @@ import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from multiprocessing.queues import Queue
+from multiprocessing.synchronize import Event
+from pathlib import Path
 from typing import Any
 
-from probes import cpu_seconds
+from probes import cpu_seconds, metrics, nodes_in
 from resp import Connection, Refusal
 from taobench_workload import EDGE_TYPES, Edge, Key, Read, Workload, Write, value_of
 
-NAME, ADDRESS, *SERVERS = sys.argv[1:]
+NAME, READS, ADDRESS, FOLDER = sys.argv[1:]
+SERVERS = {path.parent.name: int(path.read_text()) for path in Path(FOLDER).glob("*/pid")}
 ROWS = int(os.environ.get("ROWS", 100_000))
 REQUESTS = int(os.environ.get("REQUESTS", 1_000_000))
 CLIENTS = int(os.environ.get("CLIENTS", 8))
 PIPELINE = 100
+ON_TIME_SECONDS = 0.1
+RENDERS_PER_SECOND = 500
 
 Answered = tuple[Read | Write, Any]
 # For each key, the tag of the write that gave it each version.
@@ -102,25 +108,56 @@ def count_fractured_reads(answered: Iterable[Answered], versions: Versions) -> i
     return fractured
 
 
+def time_renders(renders: list[Read], stop: Event, results: "Queue[list[tuple[Answered, float]]]") -> None:
+    """Each is timed from when it was due, so a slow one counts against those behind it too."""
+    timed: list[tuple[Answered, float]] = []
+    db, began = Connection(ADDRESS), time.monotonic()
+    for number, render in enumerate(itertools.cycle(renders)):
+        due = began + number / RENDERS_PER_SECOND
+        if stop.wait(max(0, due - time.monotonic())):
+            break
+        timed.append(((render, db.attempt([render.commands])[0]), time.monotonic() - due))
+    results.put(timed)
+
+
+def cpu_of(role: str) -> float:
+    return sum(cpu_seconds(pid) for name, pid in SERVERS.items() if role in name)
+
+
 def main() -> None:
     Connection(ADDRESS).pipeline([f"LINK.DEFINE {type}" for type in EDGE_TYPES])
-    workload = Workload(NAME, ROWS)
+    workload = Workload(NAME, ROWS, ["ATOMIC"] if READS == "atomic" else [])
     loading = workload.loading()
     loaded = send_from_all_clients(loading)
     # This fills the follower's cache, and no read after it can lack a row.
     check_final_state(versions_of(loaded))
     requests = [workload.request(len(loading) + number) for number in range(REQUESTS)]
-    before, began = sum(map(cpu_seconds, SERVERS)), time.monotonic()
+    renders = [workload.read(["obj_read", "edge_read"] * 5) for _ in range(10_000)]
+    stop = multiprocessing.Event()
+    results: Queue[list[tuple[Answered, float]]] = multiprocessing.Queue()
+    multiprocessing.Process(target=time_renders, args=(renders, stop, results), daemon=True).start()
+    before, follower_before, began = cpu_of(""), cpu_of("follower"), time.monotonic()
     answered = send_from_all_clients(requests)
-    cpu, took = sum(map(cpu_seconds, SERVERS)) - before, time.monotonic() - began
+    cpu, took = cpu_of("") - before, time.monotonic() - began
+    follower_cpu = cpu_of("follower") - follower_before
+    stop.set()
+    timed = results.get()
+    on_time = sum(wait <= ON_TIME_SECONDS and not isinstance(reply, Refusal) for (_, reply), wait in timed)
+    answered += [render for render, _ in timed if not isinstance(render[1], Refusal)]
+    [follower] = [address for role, address in nodes_in(f"{FOLDER}/cluster.toml") if role == "follower"]
+    repeats = metrics(follower)["liana_atomic_repeats_total"]
     versions = versions_of(loaded + answered)
     fractured = count_fractured_reads(answered, versions)
     check_that_writes_have_one_order(versions)
     check_final_state(versions)
-    several = sum(isinstance(request, Read) and len(request.keys) > 1 for request in requests)
-    print(f"{NAME.upper()}: {REQUESTS} requests in {took:.1f} s, and no wrong answer")
-    print(f"{NAME.upper()}: {fractured} of {several} reads of several items had part of a transaction")
-    print(f"{NAME.upper()}: {REQUESTS / cpu:.0f} requests/s/core")
+    assert READS == "plain" or fractured == 0, f"{fractured} atomic reads had part of a transaction"
+    several = sum(isinstance(request, Read) and len(request.keys) > 1 for request, _ in answered)
+    title = f"{NAME.upper()}, {READS}"
+    print(f"{title}: {REQUESTS} requests in {took:.1f} s, and no wrong answer")
+    print(f"{title}: of {several} reads of several items, {fractured} had part of a transaction")
+    print(f"{title}: {repeats:.0f} of them took a second pass")
+    print(f"{title}: {100 * on_time / len(timed):.2f}% of {len(timed)} reads of ten items were on time")
+    print(f"{title}: {REQUESTS / cpu:.0f} requests/s/core, and {follower_cpu:.2f} s of the follower's CPU")
 
 
 if __name__ == "__main__":

@@ -60,7 +60,8 @@ def write_of(tag: int, steps: list[tuple[str, Key | None]], is_transaction: bool
 
 
 class Workload:
-    def __init__(self, name: str, rows: int) -> None:
+    def __init__(self, name: str, rows: int, read_options: list[str]) -> None:
+        self.read_options = read_options
         with gzip.open(Path(__file__).parent.parent / f"data/taobench/workload_{name}.json.gz") as file:
             lines = [json.loads(line) for line in file]
         self.choices = {
@@ -114,9 +115,10 @@ class Workload:
 
     def read(self, operations: list[str]) -> Read:
         """TAOBench reads one edge for a range or a count too, since each of its lists has only one."""
-        return Read.of(
-            [self.loaded_edge().id1 if it == "obj_read" else self.loaded_edge() for it in operations]
-        )
+        keys: list[Key] = [
+            self.loaded_edge().id1 if it == "obj_read" else self.loaded_edge() for it in operations
+        ]
+        return Read.of(keys, *(self.read_options if len(keys) > 1 else []))
 
     def steps(self, operation: str, tag: int) -> list[tuple[str, Key | None]]:
         value = value_of(tag)

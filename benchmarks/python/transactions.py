@@ -1,13 +1,15 @@
 """The trials of transactions.sh. Usage: transactions.py CLUSTER_FILE [TRIAL...]"""
 
 import itertools
+import math
+import multiprocessing
 import os
 import random
 import sys
 import time
 import tomllib
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -16,6 +18,7 @@ from resp import Connection, Refusal, block, new_id, new_id_on
 SHARDS = 20
 LENGTH = float(os.environ.get("LENGTH", 30))
 CLIENTS_PER_REGION = 10
+LIKES_PER_SECOND = int(os.environ.get("LIKES", 2000))
 PASSING_ERRORS = ("UNAVAILABLE", "UNKNOWN", "OVERLOADED")
 
 T = TypeVar("T")
@@ -154,13 +157,106 @@ def transfers(followers: list[str]) -> None:
     assert 1000 - int(left[2]) == int(received[2]) == counter[2][0][1] == len(attempts)
 
 
-TRIALS = {"waits": waits, "busy-list": busy_list, "follows": follows, "transfers": transfers}
+def paced(period: float) -> Iterator[float]:
+    """Yields the time at which each turn was due, and waits for it if it is still to come."""
+    due = time.monotonic() + random.uniform(0, period)
+    end = time.monotonic() + LENGTH
+    while max(due, time.monotonic()) < end:
+        time.sleep(max(0, due - time.monotonic()))
+        yield due
+        due += period
+
+
+def like(address: str, post: int, fans: range, likes_per_second: float) -> int:
+    """Each connection sends ten likes every other second. Returns how many were made."""
+
+    def client(db: Connection) -> int:
+        db.pipeline(["CLIENT UNORDERED"])
+        made = 0
+        for _ in paced(2):
+            likes = [
+                block(f"OBJ.CHECK {post} EXISTS ONCE {new_id()}", f"LINK.ADD {next(ids)} likes {post}")
+                for _ in range(10)
+            ]
+            made += sum(not isinstance(reply, Refusal) for reply in db.attempt(likes))
+        return made
+
+    ids, connections = iter(fans), [Connection(address) for _ in range(int(likes_per_second / 5))]
+    with ThreadPoolExecutor(len(connections)) as pool:
+        return sum(pool.map(client, connections))
+
+
+def read_post(
+    address: str, post: int, fans: range, likes_per_second: float, option: str
+) -> list[tuple[float, bool]]:
+    """Returns each read's wait, and whether it had one side of a like without the other."""
+    began = time.monotonic()
+
+    def client(db: Connection) -> list[tuple[float, bool]]:
+        results = []
+        for due in paced(0.2):
+            # One reader in ten is a fan whose like is being made just now.
+            is_liking = random.random() < 0.1
+            me = fans[int((due - began) * likes_per_second)] if is_liking else new_id()
+            items = f"OBJ {post} RANGE {post} liked_by 0 10 LINK {me} likes {post}"
+            [reply] = db.attempt(
+                [
+                    [
+                        f"READ {items} LINK {post} liked_by {me} {option}"
+                        if is_liking
+                        else f"READ {items} {option}"
+                    ]
+                ]
+            )
+            has_failed = isinstance(reply, Refusal) or any(isinstance(item, Refusal) for item in reply)
+            is_torn = not has_failed and is_liking and bool(reply[2][2]) != bool(reply[3][2])
+            results.append((math.inf if has_failed else time.monotonic() - due, is_torn))
+        return results
+
+    with ThreadPoolExecutor(20) as pool:
+        return list(itertools.chain(*pool.map(client, [Connection(address) for _ in range(20)])))
+
+
+def hot_post(followers: list[str]) -> None:
+    """Each region makes its share of the likes, and 100 reads a second."""
+    rate = LIKES_PER_SECOND / len(followers)
+    for option in "ATOMIC", "":
+        post = new_id()
+        Connection(followers[0]).pipeline([f"OBJ.PUT {post} post hot"])
+        fans = [range(first, first + (1 << 20)) for first in [new_id() for _ in followers]]
+        with multiprocessing.Pool(2 * len(followers)) as pool:
+            regions = [(address, post, own, rate) for address, own in zip(followers, fans, strict=True)]
+            liked = pool.starmap_async(like, regions, 1)
+            reads = list(itertools.chain(*pool.starmap(read_post, [(*it, option) for it in regions], 1)))
+            made = sum(liked.get())
+        waits, torn = sorted(wait for wait, _ in reads), sum(is_torn for _, is_torn in reads)
+        assert not (option and torn), f"{torn} atomic reads had part of a like"
+        print(
+            f"{option or 'plain'} reads beside {made / LENGTH:.0f} likes a second: "
+            f"{100 * sum(wait <= 0.1 for wait in waits) / len(waits):.2f}% of {len(waits)} on time, "
+            f"{waits.count(math.inf)} refused, {torn} torn, p99 {1000 * waits[len(waits) * 99 // 100]:.0f} ms"
+        )
+
+
+TRIALS = {
+    "waits": waits,
+    "busy-list": busy_list,
+    "follows": follows,
+    "transfers": transfers,
+    "hot-post": hot_post,
+}
 
 
 def main() -> None:
     with open(sys.argv[1], "rb") as file:
         followers = [node["client"] for node in tomllib.load(file)["node"] if "client" in node]
-    types = ["comments", "tally", "follows INVERSE followed_by", "blocks INVERSE blocked_by"]
+    types = [
+        "comments",
+        "tally",
+        "likes INVERSE liked_by",
+        "follows INVERSE followed_by",
+        "blocks INVERSE blocked_by",
+    ]
     Connection(followers[0]).pipeline([f"LINK.DEFINE {words}" for words in types])
     time.sleep(2)
     for trial in sys.argv[2:] or TRIALS:

@@ -15,7 +15,11 @@ import hiredis
 MARK = b"refused by the relay"
 MARK_REPLY = b"$%d\r\n%s\r\n" % (len(MARK), MARK)
 # Each option that an earlier release lacks, and a word that this one refuses in the same way.
-NEW_OPTIONS = {b"TIMEOUT": b"NO-SUCH-OPTION-1", b"ISOLATED": b"NO-SUCH-OPTION-2"}
+NEW_OPTIONS = {
+    b"TIMEOUT": b"NO-SUCH-OPTION-1",
+    b"ISOLATED": b"NO-SUCH-OPTION-2",
+    b"ATOMIC": b"NO-SUCH-OPTION-3",
+}
 # The answer to a write, or to the first of a block, begins so.
 WRITE_ANSWER = b"*3\r\n:"
 EMPTY_COUNT = b"*2\r\n:0\r\n:0\r\n"

@@ -34,6 +34,8 @@ func (s *Session) Token() string { return *s.token.Load() }
 type ReadOptions struct {
 	// Fresh sees every write acknowledged to anyone so far. This may cross regions.
 	Fresh bool
+	// Atomic sees each transaction whole or not at all.
+	Atomic bool
 	// MaxAge, if it is positive, sees every write acknowledged to anyone longer ago than this.
 	MaxAge time.Duration
 	// Priority is from 0 to 99. Under overload the lowest are refused first, so give all of a page's reads the same.
@@ -75,6 +77,9 @@ func (s *Session) read(ctx context.Context, words []any, options ReadOptions) (a
 	words = append(words, "SESSION", s.Token())
 	if options.Fresh {
 		words = append(words, "FRESH")
+	}
+	if options.Atomic {
+		words = append(words, "ATOMIC")
 	}
 	if options.MaxAge > 0 {
 		words = append(words, "MAXAGE", options.MaxAge.Milliseconds())

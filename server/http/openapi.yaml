@@ -332,7 +332,13 @@ paths:
       operationId: read
       summary: Read many items at once (READ)
       description: Items that name the same list, or the same object, are answered from the same version.
-      parameters: *readOptions
+      parameters: &batchOptions
+        - *session
+        - *maxAge
+        - *fresh
+        - {$ref: "#/components/parameters/atomic"}
+        - *priority
+        - *timeout
       requestBody:
         required: true
         content:
@@ -371,7 +377,7 @@ paths:
       description: |
         A step is an item of `/v1/read`, or a `merge`. Steps count from 1. The ref `@k` stands for the id2s that the earlier
         step `k` returned, and `@k:offset:count` for a part of them. It may replace `id` or `id1`, or the `id2` of a `link`.
-      parameters: *readOptions
+      parameters: *batchOptions
       requestBody:
         required: true
         content:
@@ -645,6 +651,11 @@ components:
       name: fresh
       in: query
       description: See every write acknowledged to anyone before now. It may cross regions.
+      schema: {type: boolean}
+    atomic:
+      name: atomic
+      in: query
+      description: See each isolated block whole or not at all. If any item cannot be read, the whole request fails.
       schema: {type: boolean}
     once:
       name: once

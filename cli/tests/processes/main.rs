@@ -4,6 +4,7 @@
 //! Each module tests one command or one kind of fault. [`harness`] explains how a test is put together.
 
 mod absent_leaders;
+mod atomic_reads;
 mod backup;
 mod backup_clocks;
 mod backup_continuous;

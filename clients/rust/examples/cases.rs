@@ -193,6 +193,7 @@ async fn read(client: &Client, session: &Session, call: &Value) -> Result<Value>
 fn with_options<'a, B>(read: Read<'a, B>, session: &'a Session, call: &Value) -> Read<'a, B> {
     let read = read.session(session).without_priority();
     let read = with(read, call["fresh"].as_bool(), |read, _| read.fresh());
+    let read = with(read, call["atomic"].as_bool(), |read, _| read.atomic());
     let read = with(read, optional(call, "max_age_ms"), |read, ms| read.max_age(Duration::from_millis(ms)));
     with(read, optional(call, "priority"), |read, priority| read.priority(priority as u8))
 }

@@ -37,12 +37,14 @@ export class Calls {
 
   read(queries: readonly Query<unknown>[], options: Options, deadline?: Deadline): Promise<unknown[]> {
     const attempts = new Attempts(this.retryForMs, READ_REFUSALS, deadline);
+    if (options.atomic) return this.#reads.sendWhole("READ", queries, options, attempts);
     if (queries.length > MAX_ITEMS) return this.#reads.readLarge(queries, options, attempts);
     return this.#reads.read(queries, options, attempts);
   }
 
   plan(steps: readonly AnyStep[], options: Options, deadline?: Deadline): Promise<unknown[]> {
-    return this.#reads.plan(steps, options, new Attempts(this.retryForMs, READ_REFUSALS, deadline));
+    const attempts = new Attempts(this.retryForMs, READ_REFUSALS, deadline);
+    return this.#reads.sendWhole("PLAN", steps, options, attempts);
   }
 
   /** Every attempt carries the same key, so at most one of them takes effect. */

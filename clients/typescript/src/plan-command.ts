@@ -12,13 +12,17 @@ export type Shown = { items: Pick<Query<unknown>, "item">[]; replies: Reply[] };
 const MAX_STEPS = 32;
 
 export class PlanCommand {
-  readonly words: Word[] = ["PLAN"];
+  readonly words: Word[];
   readonly #steps: Word[][] = [];
   /** The index of each step, by its words, so that equal steps are read once. */
   readonly #indexes = new Map<string, number>();
   readonly #places: number[];
 
-  constructor(private readonly wanted: readonly AnyStep[]) {
+  constructor(
+    name: string,
+    private readonly wanted: readonly AnyStep[],
+  ) {
+    this.words = [name];
     this.#places = wanted.map((step) => this.#place(step, 1));
     this.#steps.forEach((words, at) =>
       this.words.push(...(this.#places.includes(at) ? [] : ["QUIET"]), ...words),

@@ -1,4 +1,4 @@
-// Sends a PLAN to the follower of its first id, again and again until no item of its reply has gone back.
+// Sends a PLAN or an atomic READ to the follower of its first id, until no item of its reply has gone back.
 
 import type { Attempts } from "./attempts.js";
 import { Overloaded } from "./errors.js";
@@ -7,9 +7,14 @@ import { type Options, Reads, loadNamedBy, namesLaterLoad, optionWords } from ".
 import { RETRIES_BEFORE_FRESH } from "./versions.js";
 
 export class PlanReads extends Reads {
-  async plan(steps: readonly AnyStep[], options: Options, attempts: Attempts): Promise<unknown[]> {
+  async sendWhole(
+    name: "PLAN" | "READ",
+    steps: readonly AnyStep[],
+    options: Options,
+    attempts: Attempts,
+  ): Promise<unknown[]> {
     if (steps.length === 0) return [];
-    const [command, { region }] = [new PlanCommand(steps), this];
+    const [command, { region }] = [new PlanCommand(name, steps), this];
     const { firstId, length } = command;
     if (!region.isKnown) await region.discover(attempts);
     this.budget.noteReads(length);

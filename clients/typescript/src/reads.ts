@@ -14,7 +14,13 @@ import { type Known, RETRIES_BEFORE_FRESH, type Version, Versions } from "./vers
 import type { Reply, Word } from "./wire.js";
 
 /** The end of a READ, the connection that it goes on, and whether it gives up once it is shed. */
-export type Options = { kind: ConnectionKind; words: Word[]; fresh?: boolean; failsIfShed?: boolean };
+export type Options = {
+  kind: ConnectionKind;
+  words: Word[];
+  fresh?: boolean;
+  atomic?: boolean;
+  failsIfShed?: boolean;
+};
 
 type Batch = {
   readonly queries: readonly Query<unknown>[];
@@ -186,6 +192,7 @@ export class Reads {
 
 export function optionWords(options: Options, fresh: boolean, upTo: Version, load?: bigint): Word[] {
   const words = [...options.words];
+  if (options.atomic) words.push("ATOMIC");
   if (fresh) words.push("FRESH");
   if (upTo > 0) words.push("UPTO", BigInt(upTo));
   if (load !== undefined) words.push("LOAD", load);

@@ -26,6 +26,8 @@ export function nextRound(writes: readonly PendingWrite[], start: number, window
 export interface ReadOptions extends Limits {
   /** See every write acknowledged to anyone so far. This may cross regions. */
   fresh?: boolean;
+  /** See each transaction whole or not at all. It goes to one follower, so it takes at most 1,000 queries. */
+  atomic?: boolean;
   /** See every write acknowledged to anyone longer ago than this. */
   maxAgeMs?: number;
   /** From 0 to 99. Under overload the lowest are refused first, so give all of a page's reads the same. */
@@ -126,12 +128,12 @@ export class Session extends Writes<"sends"> {
     });
   }
 
-  #readOptions({ fresh, maxAgeMs, priority }: ReadOptions): Options {
+  #readOptions({ fresh, atomic, maxAgeMs, priority }: ReadOptions): Options {
     const words = option("SESSION", this.#token || undefined);
     words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
     // A short MAXAGE is met in the same way as FRESH.
     const kind = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
-    return { kind, words, fresh, failsIfShed: priority !== undefined };
+    return { kind, words, fresh, atomic, failsIfShed: priority !== undefined };
   }
 
   async #writeBlock(

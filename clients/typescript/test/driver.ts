@@ -18,9 +18,9 @@ const graph = new Client(process.argv[2]);
 const number = (text?: string) => (text === undefined ? undefined : Number(text));
 
 function options(it: Fields): Fields {
-  const { once, home, near, time, fresh, inverse, exists } = it;
+  const { once, home, near, time, fresh, atomic, inverse, exists } = it;
   return {
-    ...{ once, home, near, time, fresh, inverse, exists },
+    ...{ once, home, near, time, fresh, atomic, inverse, exists },
     ifVersion: it.if_version,
     ttlMs: it.ttl_ms,
     ifAbsent: it.if_absent,

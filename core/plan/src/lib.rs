@@ -94,6 +94,17 @@ impl Form {
 }
 
 impl Plan {
+    /// Makes this the plan that is answered as the `READ` is. That is left with the plan's old options, and no items.
+    pub fn take_read(&mut self, read: &mut ReadRequest) {
+        let step =
+            |(key, query)| Step { key, query, form: Form::Plain, is_quiet: false, round: 1, ids_needed: 0 };
+        self.steps.clear();
+        self.steps.extend(read.items.drain(..).map(step));
+        (self.shows_versions, self.option_words) = (false, 0);
+        std::mem::swap(&mut self.options, read);
+        std::mem::swap(&mut self.options.items, &mut read.items);
+    }
+
     /// How many steps the plan has.
     pub fn steps(&self) -> usize {
         self.steps.len()

@@ -50,7 +50,7 @@ struct Outcome {
 
 #[derive(Debug)]
 struct Answer {
-    step: u8,
+    step: u16,
     state: State,
     id: Id,
     /// The list's version. It is kept only if the links were looked at.
@@ -200,12 +200,14 @@ impl Run {
         !self.reads.is_empty()
     }
 
-    /// Appends the plan's reply, once [`Run::next_round`] has returned false.
+    /// Appends the plan's reply, once [`Run::next_round`] has returned false. The host must add the element for any `WATERMARKS` option.
     pub fn write_reply(&self, plan: &Plan, out: &mut Vec<u8>, protocol: Protocol) {
         assert!(self.reads.is_empty(), "only a plan that has ended has a reply");
         let text = |range: &Range<usize>| &self.text[range.clone()];
         out.reserve(self.answer_bytes() + FRAMING * (self.answers.len() + plan.steps.len()));
-        Reply::new(out, protocol).array(plan.steps.len() + usize::from(plan.shows_versions));
+        Reply::new(out, protocol).array(
+            plan.steps.len() + usize::from(plan.shows_versions) + usize::from(plan.options.shows_watermarks),
+        );
         for (step, outcome) in plan.steps.iter().zip(&self.outcomes) {
             let answers = &self.answers[outcome.answers.clone()];
             let error =
@@ -243,6 +245,12 @@ impl Run {
     /// Whether any read or any step has failed.
     pub fn has_errors(&self) -> bool {
         self.has_errors
+    }
+
+    /// The reply of the first read that has failed.
+    pub fn first_failure(&self) -> Option<&[u8]> {
+        let failed = self.has_errors.then(|| self.answers.iter().find(|it| it.state == State::Failed))??;
+        Some(&self.text[failed.text.clone()])
     }
 
     /// The size of the answers that the run holds, to which the host must apply its limit on a reply.
@@ -328,7 +336,7 @@ impl Run {
             };
             self.reads.push((Key { id, ..step.key }, query));
             self.answers.push(Answer {
-                step: number as u8,
+                step: number as u16,
                 state: State::Awaited,
                 id,
                 version: 0,

@@ -96,6 +96,10 @@ impl Applier<'_> {
                 Ok(self.receipt(0, 0).into())
             }
             Command::Barrier => Ok(self.receipt(0, 0).into()),
+            Command::TrimOutboxAt { to, through, version } => {
+                self.note_confirmed(to, through, version);
+                self.execute(Command::TrimOutbox { to, through })
+            }
             Command::TrimOutbox { to, through } => {
                 self.trim_outbox(to, through);
                 self.isolation.note_outbox_trimmed();

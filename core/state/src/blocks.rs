@@ -8,7 +8,6 @@ use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
 use liana_model::command::{Digest, InverseWrite, OutboxPayload, Outcome, Refusal};
 use liana_model::feed_row::Mark;
 use liana_model::format::Format;
-use liana_model::isolation::Step;
 use liana_model::{Id, ShardId};
 
 use super::applier::Applier;
@@ -46,7 +45,7 @@ impl Applier<'_> {
         if !self.is_well_formed(&block) || block.needs_isolation(self.topology) {
             return Ok(Outcome::Invalid("the block is malformed".into()).into());
         }
-        self.decide(block, (once, key), None)
+        self.decide(block, (once, key), false)
     }
 
     /// Executes an isolated block that [takes one step](Block::takes_one_step). `keys` are its digest, and that of its decision.
@@ -56,7 +55,7 @@ impl Applier<'_> {
         keys: (Option<Digest>, Option<Digest>),
     ) -> Result<CommandResult> {
         let other_end = block.0[0].shards(self.topology).1;
-        let result = self.decide(block, keys, other_end)?;
+        let result = self.decide(block, keys, true)?;
         let (CommandResult::Final(refusal @ Outcome::CheckFailed(_)), Some(to)) = (&result, other_end) else {
             return Ok(result);
         };
@@ -71,13 +70,14 @@ impl Applier<'_> {
     }
 
     /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox. The
-    /// decision is remembered under `key`. If the block is an isolated one of one pair, its inverses go to `other_end` together.
+    /// decision is remembered under `key`.
     fn decide(
         &mut self,
         block: Block,
         (once, key): (Option<Digest>, Option<Digest>),
-        other_end: Option<ShardId>,
+        is_isolated: bool,
     ) -> Result<CommandResult> {
+        let isolated = is_isolated.then(|| (block.written_items(), block.0[0].shards(self.topology).1));
         let is_local = block.shards(self.topology) == [self.prefix.shard];
         if !is_local && !self.admit_multi_shard_write() {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
@@ -102,8 +102,8 @@ impl Applier<'_> {
                 Checked::Refused(outcome) => return Ok(outcome.into()),
             };
             self.begin_block();
-            if let Some(to) = other_end.filter(|_| checked.len() > 1) {
-                self.push_to_outbox(to, OutboxPayload::Step(Box::new(Step::Pair { rows: checked.len() })));
+            if let Some((items, other_end)) = isolated {
+                self.note_block_of_one_step(items, checked.len(), other_end);
             }
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));

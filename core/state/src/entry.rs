@@ -7,6 +7,7 @@ use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outco
 use liana_model::feed::FeedRetention;
 use liana_model::format::{Format, Formats};
 use liana_model::isolation::Ticket;
+use liana_model::ledger::Note;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,8 @@ pub struct Sequels {
     pub resumed: Vec<Resumed>,
     /// The destination and the sequence number of each step that it has put in the outbox.
     pub steps: Vec<(ShardId, u64)>,
+    /// What the followers' ledgers must be told.
+    pub notes: Vec<Note>,
 }
 
 /// The result of a command that was deferred.

@@ -107,6 +107,8 @@ pub enum Event {
         shard: ShardId,
         /// What the entries did to items, in the order of their versions. Empty entries leave this empty.
         changes: Vec<Change>,
+        /// What they did that the followers' ledgers must know of.
+        notes: Vec<liana_model::ledger::Note>,
     },
     /// The primary has confirmed that the shard is idle.
     Confirmed {

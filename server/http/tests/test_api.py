@@ -217,6 +217,16 @@ def test_a_plan_follows_links(server):
     assert counts == {"each": [{"id": "803", "answer": {"version": merge["links"][0]["version"], "count": 1}}]}
 
 
+def test_a_batch_or_a_plan_may_be_atomic(server):
+    writes = [{"write": "put", "id": id, "type": "post", "data": "whole"} for id in ("811", "812")]
+    server("POST", "/v1/write", {"writes": writes, "isolated": True})
+    items = [{"read": "object", "id": id} for id in ("811", "812", "813")]
+    answers = server("POST", "/v1/read", {"items": items}, atomic="true").json()["items"]
+    assert [answer and answer["data"] for answer in answers] == ["whole", "whole", None]
+    assert server("POST", "/v1/plan", {"steps": items}, atomic="true", fresh="true").json()["steps"] == answers
+    assert server("GET", "/v1/objects/811", atomic="true").status_code == 400
+
+
 def test_a_bad_plan_is_refused(server):
     first = {"read": "range", "id1": "7", "type": "likes"}
     for steps, status in (

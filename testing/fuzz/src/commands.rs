@@ -169,6 +169,9 @@ const READ_OPTIONS: &[&str] = &[
     "LOAD n",
     "PRIORITY n",
     "FRESH",
+    "ATOMIC",
+    "ATOMIC FRESH WATERMARKS",
+    "SESSION token MAXAGE n ATOMIC",
     "FRESH MAXAGE n SESSION token",
 ];
 const WRITE_OPTIONS: &[&str] =

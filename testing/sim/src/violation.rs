@@ -30,6 +30,8 @@ pub enum Promise {
     NoSilentLoss,
     /// Promise 10: the replicas of a leader that stays away are rebuilt, and the controller then comes to rest.
     Repair,
+    /// Promise 11: an `ATOMIC` read sees each isolated block whole or not at all, and with no fault is answered.
+    WholeBlocks,
     /// A `FRESH` read sees every write that was acknowledged before the read was sent.
     Fresh,
     /// A `MAXAGE` read sees every write that was acknowledged longer ago than that age.

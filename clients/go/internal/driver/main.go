@@ -121,7 +121,7 @@ func run(ctx context.Context, client *liana.Client, session *liana.Session, call
 }
 
 func readOptions(call fields) liana.ReadOptions {
-	options := liana.ReadOptions{Fresh: call.has("fresh"), MaxAge: time.Duration(call.number("max_age_ms")) * time.Millisecond}
+	options := liana.ReadOptions{Fresh: call.has("fresh"), Atomic: call.has("atomic"), MaxAge: time.Duration(call.number("max_age_ms")) * time.Millisecond}
 	if priority := int(call.number("priority")); call.has("priority") {
 		options.Priority = &priority
 	}

@@ -1,4 +1,4 @@
-//! Sends a `PLAN` to the follower of its first id, again and again until no item of its reply has gone back.
+//! Sends a `PLAN`, or an atomic `READ`, to the follower of its first id, again and again until no item of its reply has gone back.
 
 use std::collections::HashMap;
 
@@ -34,14 +34,16 @@ impl<'a, B: Batch<Dependent> + 'a> IntoFuture for Read<'a, Plan<B>> {
             let mut queries = Vec::new();
             batch.collect_queries(&mut queries);
             let replies =
-                if queries.is_empty() { Vec::new() } else { reader.plan(Steps::new(&queries)).await? };
+                if queries.is_empty() { Vec::new() } else { reader.send_whole("PLAN", &queries).await? };
             batch.answer(&mut replies.into_iter())
         })
     }
 }
 
 impl Reader<'_> {
-    async fn plan(self, steps: Steps<'_>) -> Result<Vec<Value>> {
+    /// A `READ` is a plan without refs.
+    pub(super) async fn send_whole(self, name: &str, queries: &[&Query]) -> Result<Vec<Value>> {
+        let steps = Steps::new(queries);
         let _in_flight = self.pool.gather(self.deadline).await;
         let (id, length) = (steps.steps[0].0.id, steps.steps.len());
         let mut first = self.pool.router()(id);
@@ -55,14 +57,15 @@ impl Reader<'_> {
             let known = |&(item, _): &(u64, Shown)| (item, self.pool.reads().versions.known(item));
             let before: Option<HashMap<u64, Known>> = fresh.then(|| shown.iter().map(known).collect());
             let (replies, follower) =
-                match reader.send_command(steps.command(), id, length, first, load).await {
+                match reader.send_command(steps.command(name), id, length, first, load).await {
                     Ok(answer) => answer,
                     Err(error) => {
                         self.adopt_load(&mut load, error)?;
                         continue;
                     }
                 };
-            shown = steps.shown(&replies).ok_or_else(|| Error::Protocol("PLAN left out an answer".into()))?;
+            shown =
+                steps.shown(&replies).ok_or_else(|| Error::Protocol(format!("{name} left out an answer")))?;
             let before = before
                 .map(|it| shown.iter().map(|(item, _)| it.get(item).copied().unwrap_or_default()).collect());
             let Err(older) = reader.admit(shown.iter().copied(), follower, before) else {
@@ -96,8 +99,8 @@ impl<'q> Steps<'q> {
         !self.wanted.contains(&at) || self.steps[at].0.keyword == "MERGE"
     }
 
-    fn command(&self) -> Cmd {
-        let mut command = redis::cmd("PLAN");
+    fn command(&self, name: &str) -> Cmd {
+        let mut command = redis::cmd(name);
         for (at, &(query, source)) in self.steps.iter().enumerate() {
             command.arg((!self.wanted.contains(&at)).then_some("QUIET"));
             let Some((ids, source)) = query.ids.as_deref().zip(source) else {

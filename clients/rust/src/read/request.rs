@@ -45,6 +45,7 @@ pub(super) struct Reader<'a> {
     pub session: Option<&'a Session>,
     pub max_age: Option<Duration>,
     pub fresh: bool,
+    pub atomic: bool,
     /// The `UPTO` option, or 0.
     pub up_to: u64,
     /// `None` stands for the default, which is the session's priority.
@@ -61,6 +62,7 @@ impl<'a, B> Read<'a, B> {
                 session: None,
                 max_age: None,
                 fresh: false,
+                atomic: false,
                 up_to: 0,
                 priority: None,
             },
@@ -83,6 +85,13 @@ impl<'a, B> Read<'a, B> {
     /// Sees every write that has been acknowledged to anyone. It may cross regions.
     pub fn fresh(mut self) -> Self {
         self.reader.fresh = true;
+        self
+    }
+
+    /// Sees each [transaction](crate::Client::transaction) whole or not at all. The read goes to one follower, and so has at most
+    /// 1,000 different items. A stream's pages are separate reads.
+    pub fn atomic(mut self) -> Self {
+        self.reader.atomic = true;
         self
     }
 
@@ -147,6 +156,9 @@ impl Reader<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
         let mut queries = Vec::new();
         batch.collect_queries(&mut queries);
+        if self.atomic && !queries.is_empty() {
+            return batch.answer(&mut Box::pin(self.send_whole("READ", &queries)).await?.into_iter());
+        }
         let _in_flight = self.pool.gather(self.deadline).await;
         let mut route = self.pool.router();
         let mut routed: Vec<_> = (queries.into_iter().enumerate())
@@ -326,6 +338,7 @@ impl Reader<'_> {
         if self.fresh {
             command.arg("FRESH");
         }
+        command.arg(self.atomic.then_some("ATOMIC"));
         command.arg((self.up_to > 0).then_some(("UPTO", self.up_to)));
         command.arg(load.map(|load| ("LOAD", load)));
         let priority = self.priority();

@@ -21,6 +21,7 @@ mod summary;
 mod tests;
 
 use liana_model::gaps::Fate;
+use liana_model::ledger::Sighting;
 use liana_model::query::Query;
 use liana_model::token::Entry;
 use liana_model::{Key, Millis, ShardId, Version, expiry};
@@ -148,6 +149,17 @@ impl<'s> Visible<'s> {
     #[inline]
     pub fn summary(&self) -> Summary {
         Summary { load: Some(self.load) }
+    }
+
+    /// Which writes the state has, for an `ATOMIC` read that passed [`may_read`] at the watermark `asked_at`.
+    #[inline]
+    pub fn sighting(&self, shard: ShardId, key: Key, asked_at: Version) -> Sighting {
+        let ItemState { bytes, as_of, origin } = self.state;
+        let seen = SeenVersion::in_state(shard, key, bytes, as_of);
+        // Any other state may be older than `as_of`, as the answer to a query is.
+        let read_at = if origin == Origin::Cache { as_of } else { asked_at.min(as_of) };
+        let written_at = if seen.is_absent { 0 } else { seen.version };
+        Sighting { key, shard, has: written_at.max(read_at), shows: seen.version }
     }
 
     /// What the reader will have seen of the item, once it has the answer.

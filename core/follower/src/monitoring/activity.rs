@@ -41,6 +41,8 @@ pub struct Activity {
     pub saved_shards_kept: u64,
     /// Those that they could not prove.
     pub saved_shards_dropped: u64,
+    /// The `ATOMIC` commands whose first answers did not go together.
+    pub atomic_repeats: u64,
     /// The misses for which a second copy was considered.
     pub hedges: HedgeCounts,
     /// How often streams were moved off a leader that stayed slow.

@@ -136,6 +136,11 @@ impl ReadJob {
         let mut size = 0;
         if let Some(&(reply_id, _)) = self.parts.first().filter(|_| self.key != Key::CATALOG) {
             context.note_shown(self.client, reply_id, self.key, visible.seen(self.shard, self.key));
+            if let Some(asked_at) = self.atomic_from {
+                let sighting = visible.sighting(self.shard, self.key, asked_at);
+                let history = context.source(self.shard).position().history;
+                context.answer(self.client, AnswerContent::Sighted(reply_id, sighting, history));
+            }
         }
         for (reply_id, query) in &self.parts {
             let reply = if size > MAX_ANSWER {

@@ -10,6 +10,7 @@ use liana_model::change::{Change, Effect};
 use liana_model::cluster::Topology;
 use liana_model::gaps::{KnownVersions, VersionGaps};
 use liana_model::history::ShardPosition;
+use liana_model::ledger::{Ledger, Notes};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::StreamEvent;
@@ -34,6 +35,8 @@ pub struct PartitionView {
     /// The catalog or the cluster config has changed since they were last published.
     pub(crate) has_new_schema: bool,
     shards: Vec<ShardFreshness>,
+    /// A shard has one from the first `ATOMIC` read of each of its streams.
+    ledgers: Vec<Option<Box<Ledger>>>,
     /// What the follower has subscribed to in each shard. The source keeps an identical copy, and a new
     /// source is sent this one.
     subscriptions: Vec<Subscriptions>,
@@ -73,6 +76,7 @@ impl PartitionView {
             catalog,
             has_new_schema: false,
             shards: vec![ShardFreshness::default(); shards],
+            ledgers: (0..shards).map(|_| None).collect(),
             subscriptions: vec![Subscriptions::new(unsubscribe_policy.items_per_slot); shards],
             unsubscribe_policy,
             before_fallback: vec![StreamedVersions::default(); shards],
@@ -113,6 +117,22 @@ impl PartitionView {
         &self.shards[usize::from(shard)]
     }
 
+    #[inline]
+    pub(crate) fn ledger(&self, shard: ShardId) -> Option<&Ledger> {
+        self.ledgers[usize::from(shard)].as_deref()
+    }
+
+    #[inline]
+    pub(crate) fn ledger_mut(&mut self, shard: ShardId) -> &mut Option<Box<Ledger>> {
+        &mut self.ledgers[usize::from(shard)]
+    }
+
+    pub(crate) fn add_notes(&mut self, shard: ShardId, notes: Notes) {
+        if let Some(ledger) = self.ledger_mut(shard) {
+            ledger.add(notes);
+        }
+    }
+
     /// Copies what sessions need to know from the shard's source. Call this whenever the source has handled
     /// an event.
     pub(crate) fn sync_with_source(&mut self, shard: ShardId, source: &Source) {
@@ -147,6 +167,9 @@ impl PartitionView {
             if let Effect::State(state) = &change.effect {
                 self.update_catalog(change.key, state);
             }
+        }
+        if let Some(ledger) = self.ledger_mut(shard) {
+            ledger.advance(watermark.version, watermark.wall_us);
         }
         // A primary whose clock runs ahead must not make this cache look fresh for longer than it is.
         self.shards[usize::from(shard)].watermark =

@@ -3,6 +3,7 @@
 use liana_model::change::Change;
 use liana_model::command::Outcome;
 use liana_model::isolation::Ticket;
+use liana_model::ledger::Note;
 use liana_model::{Key, Now, ShardId};
 use liana_store::{Applied, AppliedDelivery, Asker, CommandKind, CommandResult, Event, ReplyAddress};
 
@@ -16,7 +17,7 @@ use crate::streams::SendContext;
 impl Leader {
     pub(super) fn handle_store_event(&mut self, event: Event, now: Now) {
         let has_new_types = match &event {
-            Event::Advanced { shard, changes } => {
+            Event::Advanced { shard, changes, .. } => {
                 *shard == self.topology.catalog_shard() && changes.iter().any(|it| it.key == Key::CATALOG)
             }
             Event::SnapshotInstalled { shard } | Event::Reset { shard } => {
@@ -28,8 +29,8 @@ impl Leader {
             self.catalog_word.note_change();
         }
         match event {
-            Event::Advanced { shard, changes } => {
-                self.publish_changes(shard, changes, now);
+            Event::Advanced { shard, changes, notes } => {
+                self.publish_changes(shard, changes, notes, now);
                 self.open_pending_streams(shard, now);
             }
             Event::Confirmed { shard, watermark } => {
@@ -220,7 +221,7 @@ impl Leader {
 
     /// The cache and the stream learn of the changes in one step. So a fill from the cache is always the item's
     /// state at the point of the stream where the fill is sent.
-    fn publish_changes(&mut self, shard: ShardId, changes: Vec<Change>, now: Now) {
+    fn publish_changes(&mut self, shard: ShardId, changes: Vec<Change>, notes: Vec<Note>, now: Now) {
         for change in &changes {
             self.fills.apply(shard, change);
         }
@@ -228,6 +229,6 @@ impl Leader {
         self.lag_meters[usize::from(shard)].note_changes(&changes, &replica.watermark(), now);
         let context =
             &mut SendContext { connections: &mut self.router.connections, cache: &self.fills.cache };
-        self.streams.advance(replica, changes, context, now);
+        self.streams.advance(replica, changes, notes, context, now);
     }
 }

@@ -32,6 +32,7 @@
 //! [`HOT_UPDATE_INTERVAL`](crate::timeouts::HOT_UPDATE_INTERVAL) apart, so that the item's changes can be merged.
 
 mod context;
+mod ledgers;
 mod replay_buffer;
 mod replay_pacer;
 mod slot_set;
@@ -41,6 +42,7 @@ mod subscribers;
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::change::Change;
+use liana_model::ledger::Note;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::Message;
@@ -132,8 +134,20 @@ impl Streams {
     }
 
     /// Publishes the changes that the replica has just applied. The leader's cache must have them already.
-    pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, context: &mut SendContext, now: Now) {
-        self.with_stream(replica.shard(), |stream| stream.advance(replica, changes, context, now));
+    pub fn advance(
+        &mut self,
+        replica: &Replica,
+        changes: Vec<Change>,
+        notes: Vec<Note>,
+        context: &mut SendContext,
+        now: Now,
+    ) {
+        self.with_stream(replica.shard(), |stream| stream.advance(replica, changes, notes, context, now));
+    }
+
+    /// Begins to send the follower what its [ledger](liana_model::ledger) needs.
+    pub fn open_ledger(&mut self, replica: &Replica, follower: NodeId, context: &mut SendContext) {
+        self.with_stream(replica.shard(), |stream| stream.open_ledger(replica, follower, context));
     }
 
     /// The shards in which one item has just had very many writes.

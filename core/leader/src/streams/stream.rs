@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use liana_model::change::Change;
 use liana_model::history::{Relation, ShardPosition};
+use liana_model::ledger::Note;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, Millis, NodeId, Now, Version, Watermark};
 use liana_protocol::peer::{Connections, Health, Message, Primary, StreamEvent};
 use liana_store::Replica;
 
 use super::context::SendContext;
+use super::ledgers::Ledgers;
 use super::replay_buffer::{ReplayBuffer, trim_state};
 use super::replay_pacer::ReplayPacer;
 use super::subscribers::{Subscribers, invalidate_excess};
@@ -51,6 +53,7 @@ pub struct Stream {
     /// The size to which the replay buffer is trimmed.
     pub replay_bytes: usize,
     subscribers: Subscribers,
+    ledgers: Ledgers,
     /// Followers wait here until the replica may answer reads, and has reached the watermark that they ask for.
     pending_subscribers: BTreeMap<NodeId, SubscribeRequest>,
     announced_primary: Option<Primary>,
@@ -78,6 +81,7 @@ impl Stream {
             buffer: ReplayBuffer::new(replica, hot_threshold),
             replay_bytes,
             subscribers: Subscribers::default(),
+            ledgers: Ledgers::default(),
             pending_subscribers: BTreeMap::new(),
             announced_primary: None,
             announced_load: replica.opened_load().number,
@@ -108,12 +112,13 @@ impl Stream {
     }
 
     pub fn subscribe(&mut self, follower: NodeId, request: SubscribeRequest) {
-        self.subscribers.remove(follower);
+        self.unsubscribe(follower);
         self.pending_subscribers.insert(follower, request);
     }
 
     pub fn unsubscribe(&mut self, follower: NodeId) {
         self.subscribers.remove(follower);
+        self.ledgers.close(follower);
         self.pending_subscribers.remove(&follower);
     }
 
@@ -180,7 +185,14 @@ impl Stream {
         pacer.admit(follower, missed)
     }
 
-    pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, context: &mut SendContext, now: Now) {
+    pub fn advance(
+        &mut self,
+        replica: &Replica,
+        changes: Vec<Change>,
+        notes: Vec<Note>,
+        context: &mut SendContext,
+        now: Now,
+    ) {
         let previous_version = self.buffer.watermark.version;
         if let Some(gaps) = gaps_after(previous_version, replica) {
             self.broadcast(gaps, context.connections);
@@ -204,6 +216,7 @@ impl Stream {
             }
             self.buffer.push(change);
         }
+        self.ledgers.advance(replica, notes, &mut self.subscribers, &self.buffer, context);
         self.has_deferred_updates = true;
         if self.buffer.bytes() > self.replay_bytes + REPLAY_BUFFER_SLACK {
             self.update_all_and_trim(context);
@@ -212,6 +225,10 @@ impl Stream {
         if self.has_deferred_updates && !self.throttles_waiting_clients() {
             self.subscribers.update_waiting(&self.buffer, context);
         }
+    }
+
+    pub fn open_ledger(&mut self, replica: &Replica, follower: NodeId, context: &mut SendContext) {
+        self.ledgers.open(replica, follower, &mut self.subscribers, &self.buffer, context);
     }
 
     pub fn confirm_idle(&mut self, watermark: Watermark, health: Health) {

@@ -20,7 +20,7 @@ use crate::expiry::Expiry;
 use crate::format::Format;
 use crate::pipeline::{Handling, Pipelining};
 use crate::purge::PurgeStep;
-use crate::{Millis, ShardId, TypeId};
+use crate::{Millis, ShardId, TypeId, Version};
 
 /// A generous estimate of the bytes that a command other than a write takes besides its data.
 const COMMAND_HEADER_BYTES: usize = 16;
@@ -72,6 +72,10 @@ pub enum Command {
     Expire(Vec<Expiry>),
     /// Says that no object has an earlier deadline, so that writes to links need not look for overdue ones. It is new in format 12.
     ExpiredUpTo(Millis),
+    /// [`Command::TrimOutbox`] with a version of the destination that has the writes, which the [ledgers](crate::ledger) need while a
+    /// block of one pair is unconfirmed. It is new in format 13.
+    #[expect(missing_docs, reason = "the other fields are those of `TrimOutbox`")]
+    TrimOutboxAt { to: ShardId, through: u64, version: Version },
 }
 
 impl Command {
@@ -82,6 +86,7 @@ impl Command {
             Command::Barrier
             | Command::OutboxWrites { .. }
             | Command::TrimOutbox { .. }
+            | Command::TrimOutboxAt { .. }
             | Command::Expire(_)
             | Command::PurgeSteps(_)
             | Command::Delivery { .. }
@@ -106,6 +111,7 @@ impl Command {
             }
             Command::Barrier
             | Command::TrimOutbox { .. }
+            | Command::TrimOutboxAt { .. }
             | Command::HighestType
             | Command::ExpiredUpTo(_)
             | Command::ReserveTypes(_) => header,
@@ -121,7 +127,11 @@ impl Command {
         if let Command::Delivery { writes, .. } = self {
             return writes.iter().map(of_row).fold(Format::FIRST, Format::max);
         }
-        if matches!(self, Command::Pipelined(_, Pipelining { handling: Handling::InLine, .. })) {
+        if matches!(
+            self,
+            Command::Pipelined(_, Pipelining { handling: Handling::InLine, .. })
+                | Command::TrimOutboxAt { .. }
+        ) {
             return Format::EXACT;
         }
         self.as_write().map_or(Format::FIRST, |write| write.operation.format())
@@ -132,6 +142,7 @@ impl Command {
         match self {
             Command::Barrier
             | Command::TrimOutbox { .. }
+            | Command::TrimOutboxAt { .. }
             | Command::HighestType
             | Command::ExpiredUpTo(_) => false,
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),

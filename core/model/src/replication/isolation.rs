@@ -39,6 +39,7 @@ use super::operation::{Block, BlockWrite, Operation, WriteIndex};
 use super::outbox::LinkAssignment;
 use super::outcome::{BlockReceipt, Rejection};
 use crate::cluster::Topology;
+use crate::ledger::{Items, Needs};
 use crate::{Key, Millis, ShardId, Version};
 
 /// A client's write, or a block at its opener, is refused once it has waited this long for its turn. That leaves time to make one
@@ -76,6 +77,8 @@ pub struct Roles {
     pub judges: Vec<ShardId>,
     /// How many pieces must vote.
     pub pieces: usize,
+    /// What the block writes, for the [ledgers](crate::ledger).
+    pub items: Items,
 }
 
 /// The writes of a block that one shard orders, as they fall on one shard.
@@ -122,8 +125,8 @@ pub enum Verdict {
 pub enum Step {
     /// Asks for the locks of one piece.
     Prepare { attempt: Attempt, roles: Roles, share: Share },
-    /// A piece has its locks.
-    Vote { attempt: Attempt, roles: Roles, verdict: Verdict },
+    /// A piece has had its locks since that version of the sender.
+    Vote { attempt: Attempt, roles: Roles, verdict: Verdict, locked_at: Version },
     /// All locks are held, so the limits can be judged.
     Judge(Attempt),
     /// The answer to that.
@@ -132,13 +135,13 @@ pub enum Step {
     /// else never will.
     Cancel { attempt: Attempt, roles: Roles, has_voted: bool },
     /// The sender has applied the block by `version`. When it was decided, the decider's latest [cut](crate::cut) had that number.
-    Commit { attempt: Attempt, version: Version, cut: u64 },
+    Commit { attempt: Attempt, version: Version, cut: u64, needs: Needs },
     /// Releases the attempt's locks.
     Abort(Attempt, Verdict),
     /// Tells the opener what the sender knows of the replies. It has 0 for a number that another shard supplies.
     Applied(Attempt, BlockReceipt),
-    /// The next rows are the inverse writes of a block of one pair, and must be delivered together with this one.
-    Pair { rows: usize },
+    /// The next rows are the inverse writes of a block of one pair, and must be delivered together with this one. The sender has applied it at `version`.
+    Pair { rows: usize, version: Version, items: Items },
 }
 
 impl Attempt {
@@ -194,6 +197,7 @@ impl Block {
             writers: Vec::from_iter(writers),
             judges: Vec::from_iter(judges),
             pieces: pieces.len(),
+            items: self.written_items(),
         }
     }
 }
@@ -229,18 +233,18 @@ impl Share {
 impl Step {
     /// What the step counts towards the limits of a delivery, and of the destination's log.
     pub fn cost(&self) -> Cost {
-        let of_roles = |roles: &Roles| Cost::of_write(3 * size_of_val(&roles.shards[..]));
+        let of_items = |items: &Items| items.as_deref().map_or(0, size_of_val);
+        let of_roles =
+            |roles: &Roles| Cost::of_write(3 * size_of_val(&roles.shards[..]) + of_items(&roles.items));
         match self {
             Step::Prepare { roles, share, .. } => [of_roles(roles), share.cost()].into_iter().sum(),
             Step::Vote { roles, .. } | Step::Cancel { roles, .. } => of_roles(roles),
             Step::Applied(_, receipt) => {
                 Cost::of_write(receipt.replies.len() * size_of::<(WriteIndex, u64, Version)>())
             }
-            Step::Judge(_)
-            | Step::Judgment(..)
-            | Step::Commit { .. }
-            | Step::Abort(..)
-            | Step::Pair { .. } => Cost::of_write(0),
+            Step::Commit { needs, .. } => Cost::of_write(size_of_val(&needs[..])),
+            Step::Pair { items, .. } => Cost::of_write(of_items(items)),
+            Step::Judge(_) | Step::Judgment(..) | Step::Abort(..) => Cost::of_write(0),
         }
     }
 }

@@ -15,6 +15,7 @@ pub mod history;
 pub mod incarnation;
 pub mod isolation;
 pub mod lanes;
+pub mod ledger;
 pub mod load;
 pub mod once;
 pub mod origin;

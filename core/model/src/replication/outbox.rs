@@ -187,7 +187,7 @@ impl OutboxWrite {
     /// How many of the next rows must be in the same delivery as this one.
     pub fn rows_that_follow(&self) -> usize {
         if let OutboxPayload::Step(step) = &self.payload
-            && let Step::Pair { rows } = **step
+            && let Step::Pair { rows, .. } = **step
         {
             rows
         } else {

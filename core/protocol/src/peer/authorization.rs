@@ -48,7 +48,11 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
         SeenInEarlierEra { .. } | Attendance { .. } | Vitals(_) | ContactRequest { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
-        Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
+        Subscribe { .. }
+        | Unsubscribe { .. }
+        | AwaitWatermark { .. }
+        | DropSubscription { .. }
+        | OpenLedger { .. } => Ok(()),
         Fetch { .. } | Query { .. } | Hedge(_) | ClosedQuery { .. } | ReadFeed { .. } => Ok(()),
         // A scan needs a read view, which only an admin can open.
         Scan { .. } => Ok(()),
@@ -97,6 +101,7 @@ fn authorize_proposal(
         Command::OutboxWrites { .. }
         | Command::Delivery { .. }
         | Command::TrimOutbox { .. }
+        | Command::TrimOutboxAt { .. }
         | Command::HighestType
         | Command::ExpiredUpTo(_)
         | Command::ReserveTypes(_)

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
 //! | Which followers work | `Attendance`, `Vitals` | `Followers`, `FollowersOf` |
-//! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
+//! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription`, `OpenLedger` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra`, `FollowerAnswer` | `Seals`, `FurthestSeen`, `FollowerQuestion` |
@@ -404,6 +404,11 @@ pub enum Message {
     UnheardTimers(Vec<(NodeId, Millis)>),
     /// A leader tells the other leaders how many bytes of each shard's change feed its disk has room for.
     FeedAllowance(u64),
+    /// A follower asks its source for the shard's [ledger](liana_model::ledger), for as long as the stream lasts.
+    OpenLedger {
+        /// The stream's shard.
+        shard: ShardId,
+    },
 }
 
 impl From<SurveyAnswer> for Message {
@@ -477,7 +482,7 @@ impl Message {
                 Relayed::Outcome { outcome, .. } => outcome.format().max(Format::STRICT),
                 Relayed::DeliveryWatch(_) => Format::STRICT,
             },
-            Message::FeedAllowance(_) => Format::EXACT,
+            Message::FeedAllowance(_) | Message::OpenLedger { .. } => Format::EXACT,
             _ => Format::STRICT,
         }
     }

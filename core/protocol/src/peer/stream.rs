@@ -4,6 +4,7 @@ use bytes::Bytes;
 use liana_model::change::Change;
 use liana_model::gaps::VersionGaps;
 use liana_model::history::ShardPosition;
+use liana_model::ledger::{Notes, Opening};
 use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Version, Watermark};
@@ -91,6 +92,10 @@ pub enum StreamEvent {
     Loaded(u64),
     /// The leader is stopping and will soon close the stream, so the follower should look for another source now.
     Ending,
+    /// The reply to an `OpenLedger`. It is of the stream's watermark.
+    LedgerOpened(Box<Opening>),
+    /// From then on, comes before each `Advance` that the ledger would not otherwise cover.
+    Notes(Box<Notes>),
 }
 
 /// How good a source a replica is, from worst to best.

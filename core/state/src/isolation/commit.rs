@@ -8,6 +8,7 @@ use liana_model::command::Outcome;
 use liana_model::cut::LateWrite;
 use liana_model::feed_row::Mark;
 use liana_model::isolation::{Attempt, LinkSides, Share, Step};
+use liana_model::ledger::{AppliedBlock, Needs};
 use liana_model::{ShardId, Version};
 
 use super::lock_table::PieceId;
@@ -26,12 +27,20 @@ impl Applier<'_> {
         &mut self,
         attempt: Attempt,
         cut: u64,
+        needs: Needs,
         late: &mut Vec<LateWrite>,
     ) -> Result<()> {
         let Some((_, piece)) = self.isolation.pieces.range(PieceId::all_of(attempt)).next() else {
             return Ok(());
         };
         let (here, decider) = (self.prefix.shard, piece.roles.decider);
+        self.note_block(AppliedBlock {
+            id: (attempt.opener, attempt.ticket),
+            version: self.applied.watermark.version,
+            items: piece.roles.items.clone(),
+            needs: needs.clone(),
+            unconfirmed: None,
+        });
         let (mut receipt, mut inverse_shards) = (BlockReceipt::default(), BTreeSet::new());
         let is_late = self.is_before_cut(cut);
         self.mark(Mark::Isolated);
@@ -58,7 +67,7 @@ impl Applier<'_> {
         let version = self.applied.watermark.version;
         // The decider's own commits take the same way.
         if here != decider {
-            self.pass_commit_on(inverse_shards, Step::Commit { attempt, version, cut });
+            self.pass_commit_on(inverse_shards, Step::Commit { attempt, version, cut, needs });
         }
         receipt.watermarks.insert(here, version);
         self.send_step(attempt.opener, Step::Applied(attempt, receipt));

@@ -4,9 +4,9 @@
 //! have all of its votes. The decider therefore remembers no commit, and may forget an abort at any time.
 
 use liana_engine::Result;
-use liana_model::ShardId;
 use liana_model::feed_row::Mark;
 use liana_model::isolation::{Attempt, Roles, Step, Verdict};
+use liana_model::{ShardId, Version, ledger};
 
 use super::records::Decision;
 use crate::applier::Applier;
@@ -15,13 +15,14 @@ impl Applier<'_> {
     /// Even a refusal waits for every vote, and so for the inverses of the writes that it has seen.
     pub(super) fn count_vote(
         &mut self,
-        from: ShardId,
+        (from, locked_at): (ShardId, Version),
         attempt: Attempt,
         roles: Roles,
         verdict: Verdict,
     ) -> Result<()> {
         let Some(decision) = self.open_decision(from, attempt, roles) else { return Ok(()) };
         decision.votes += 1;
+        ledger::raise(&mut decision.needs, from, locked_at);
         decision.verdict = std::mem::take(&mut decision.verdict).and(verdict);
         if decision.votes != decision.roles.pieces {
             return Ok(());
@@ -75,7 +76,15 @@ impl Applier<'_> {
             Some(_) => {}
             None => {
                 let (verdict, since) = (Verdict::Accept, self.lock_clock());
-                let decision = Decision { roles, votes: 0, judgments: 0, verdict, is_aborted: false, since };
+                let decision = Decision {
+                    roles,
+                    votes: 0,
+                    judgments: 0,
+                    verdict,
+                    is_aborted: false,
+                    since,
+                    needs: Vec::new(),
+                };
                 self.isolation.decisions.insert(attempt, decision);
             }
         }
@@ -83,7 +92,7 @@ impl Applier<'_> {
     }
 
     fn decide_attempt(&mut self, attempt: Attempt) -> Result<()> {
-        let Decision { roles, verdict, .. } =
+        let Decision { roles, verdict, needs, .. } =
             self.isolation.decisions.remove(attempt).expect("the attempt is open");
         if verdict != Verdict::Accept {
             roles
@@ -94,12 +103,13 @@ impl Applier<'_> {
         }
         self.begin_block();
         let cut = self.cut_number();
-        self.commit_here(attempt, cut, &mut Vec::new())?;
+        self.commit_here(attempt, cut, needs.clone(), &mut Vec::new())?;
         let (version, mut parts) = (self.applied.watermark.version, Vec::new());
         for shard in
             roles.shards.iter().copied().filter(|&shard| shard != self.prefix.shard).collect::<Vec<_>>()
         {
-            let sequence = self.send_step(shard, Step::Commit { attempt, version, cut });
+            let sequence =
+                self.send_step(shard, Step::Commit { attempt, version, cut, needs: needs.clone() });
             parts.extend(
                 sequence.filter(|_| roles.writers.contains(&shard)).map(|sequence| (shard, sequence)),
             );

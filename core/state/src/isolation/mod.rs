@@ -5,6 +5,7 @@
 //! - [`parking`]: the writes of no such block that meet a lock.
 //! - [`opener`], [`participant`], [`decider`], [`commit`]: the roles. [`sides`] works out a piece's inverses.
 //! - [`limits`]: judges a `LIMIT` on a list with an inverse. [`unconfirmed`] finds the inverses that it must wait for.
+//! - [`ledger`]: what `ATOMIC` reads must know of all this.
 //! - [`timers`]: ends every wait. [`clock`] keeps a locked object from expiring.
 //!
 //! An entry's commands only join the queue, or leave it. The queue is served after the last of them, until nothing more can move. So
@@ -16,6 +17,7 @@
 mod clock;
 mod commit;
 mod decider;
+mod ledger;
 mod limits;
 pub(crate) mod lock_table;
 mod locks;
@@ -48,20 +50,24 @@ impl Applier<'_> {
         }
         match step {
             Step::Prepare { attempt, roles, share } => self.prepare(from, attempt, roles, share),
-            Step::Vote { attempt, roles, verdict } => self.count_vote(from, attempt, roles, verdict)?,
+            Step::Vote { attempt, roles, verdict, locked_at } => {
+                self.count_vote((from, locked_at), attempt, roles, verdict)?
+            }
             Step::Judge(attempt) => {
                 let verdict = self.judge_limits(attempt)?;
                 self.send_step(from, Step::Judgment(attempt, verdict));
             }
             Step::Judgment(attempt, verdict) => self.count_judgment(attempt, verdict)?,
             Step::Cancel { attempt, roles, has_voted } => self.cancel(from, attempt, roles, has_voted),
-            Step::Commit { attempt, cut, version: _ } => self.commit_here(attempt, cut, late)?,
+            Step::Commit { attempt, cut, needs, version: _ } => {
+                self.commit_here(attempt, cut, needs, late)?
+            }
             Step::Abort(attempt, verdict) => {
                 self.release(attempt);
                 self.end_attempt(attempt, verdict);
             }
             Step::Applied(attempt, receipt) => self.collect_receipt(attempt, receipt),
-            Step::Pair { .. } => {}
+            Step::Pair { version, items, rows: _ } => self.note_other_end((from, version), items),
         }
         Ok(())
     }

@@ -169,14 +169,19 @@ impl Applier<'_> {
         if self.awaits_inverses(id)? {
             return Ok(());
         }
-        let Piece { roles, hold: Some(Hold { vote: Vote::Delayed(verdict), .. }), .. } =
+        let Piece { roles, hold: Some(Hold { vote: Vote::Delayed(verdict), granted_at, .. }), .. } =
             &self.isolation.pieces[&id]
         else {
             return Ok(());
         };
         let sequence = self.send_step(
             roles.decider,
-            Step::Vote { attempt: id.attempt, roles: roles.clone(), verdict: verdict.clone() },
+            Step::Vote {
+                attempt: id.attempt,
+                roles: roles.clone(),
+                verdict: verdict.clone(),
+                locked_at: *granted_at,
+            },
         );
         self.isolation.hold_of(id).vote = Vote::Sent(sequence.unwrap_or(0));
         Ok(())

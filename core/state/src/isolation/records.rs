@@ -8,10 +8,11 @@ use liana_model::block::{Block, BlockPart, BlockReceipt};
 use liana_model::cluster::Topology;
 use liana_model::command::{Digest, Write};
 use liana_model::isolation::{Attempt, Roles, Share, Step, Ticket, Verdict};
+use liana_model::ledger::{Needs, Peer};
 use liana_model::origin::Origin;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::purge::{PurgeDelete, PurgeTarget};
-use liana_model::{Id, Key, Map, Millis, Version};
+use liana_model::{Id, Key, Map, Millis, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::lock_table::{Claimant, LockTable, PieceId};
@@ -31,6 +32,8 @@ pub struct Isolation {
     pub(super) parked: Table<b'w', Ticket, Parked>,
     pub(super) decisions: Table<b'd', Attempt, Decision>,
     pub(super) opened: Table<b'o', Ticket, Opened>,
+    /// Unlike the other records, these stay.
+    pub(super) peers: Table<b'n', ShardId, Peer>,
     pub(super) locks: LockTable,
     /// The opened blocks that have a `ONCE` key.
     pub(super) tickets: Map<Digest, Ticket>,
@@ -115,6 +118,8 @@ pub(crate) struct Decision {
     pub is_aborted: bool,
     /// When the record was made, or aborted.
     pub since: Millis,
+    /// When the pieces that have voted got their locks.
+    pub needs: Needs,
 }
 
 /// A block whose reply this shard owes.
@@ -214,6 +219,7 @@ impl Isolation {
             parked: Table::read(engine, prefix)?,
             decisions: Table::read(engine, prefix)?,
             opened: Table::read(engine, prefix)?,
+            peers: Table::read(engine, prefix)?,
             stopped: crate::load(engine, &prefix.stopped_age())?.unwrap_or(0),
             ..Isolation::default()
         };
@@ -242,6 +248,7 @@ impl Isolation {
             && self.parked.is_untouched()
             && self.decisions.is_untouched()
             && self.opened.is_untouched()
+            && self.peers.is_saved()
             && self.own_steps.is_empty()
     }
 
@@ -324,6 +331,12 @@ impl Isolation {
         Some(opened)
     }
 
+    pub(super) fn change_peer(&mut self, shard: ShardId, change: impl FnOnce(&mut Peer)) {
+        let mut peer = self.peers.get(&shard).copied().unwrap_or_default();
+        change(&mut peer);
+        self.peers.insert(shard, peer);
+    }
+
     pub(super) fn save(&mut self, prefix: CopyPrefix, rows: &mut Rows) {
         self.save_with(prefix, &mut |key, row| match row {
             Some(row) => rows.put(key, row),
@@ -336,6 +349,7 @@ impl Isolation {
         self.parked.save(prefix, write);
         self.decisions.save(prefix, write);
         self.opened.save(prefix, write);
+        self.peers.save(prefix, write);
     }
 }
 
@@ -347,7 +361,7 @@ impl StateMachine {
     }
 
     /// For how long the oldest lock has been held, and the shard that must decide its block.
-    pub fn oldest_lock(&self) -> Option<(Millis, liana_model::ShardId)> {
+    pub fn oldest_lock(&self) -> Option<(Millis, ShardId)> {
         let now = self.applied.watermark.age.saturating_add(self.isolation.stopped);
         let held = self.isolation.pieces.values().filter(|piece| piece.hold.is_some());
         held.map(|piece| (now.saturating_sub(piece.since), piece.roles.decider)).max()
@@ -358,6 +372,7 @@ impl StateMachine {
     /// A piece keeps its locks, since its commit may still be in the decider's outbox. Otherwise its question releases it. A parked
     /// write of a committed block is kept too, unless the copy `may_be_stale`, and could have brought it back from long ago.
     pub(crate) fn give_up_undecided_blocks(&mut self, may_be_stale: bool, batch: &mut WriteBatch) {
+        self.renumber_unconfirmed_pairs();
         let all = &mut self.isolation;
         for id in all.pieces.keys_where(|_, _| true) {
             match all.pieces.edit(id) {

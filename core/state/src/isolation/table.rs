@@ -51,6 +51,10 @@ where
         self.records.is_empty() && self.unsaved.is_empty()
     }
 
+    pub fn is_saved(&self) -> bool {
+        self.unsaved.is_empty()
+    }
+
     pub fn insert(&mut self, key: K, record: V) {
         let had_record = self.records.insert(key, record).is_some();
         self.unsaved.entry(key).or_insert(had_record);

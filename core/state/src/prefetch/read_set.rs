@@ -84,7 +84,10 @@ impl StateMachine {
                 Command::Expire(due) => due.iter().for_each(|expiry| set.add_item(Key::object(expiry.id))),
                 Command::HighestType => set.lookups.push(Lookup::Row(prefix.highest_type())),
                 Command::ReserveTypes(_) => set.add_item(Key::CATALOG),
-                Command::Barrier | Command::TrimOutbox { .. } | Command::ExpiredUpTo(_) => {}
+                Command::Barrier
+                | Command::TrimOutbox { .. }
+                | Command::TrimOutboxAt { .. }
+                | Command::ExpiredUpTo(_) => {}
             }
         }
         if set.new_objects > 0 {

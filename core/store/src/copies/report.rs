@@ -90,6 +90,7 @@ fn may_change_graph(command: &Command) -> bool {
         Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),
         Command::Barrier
         | Command::TrimOutbox { .. }
+        | Command::TrimOutboxAt { .. }
         | Command::HighestType
         | Command::ExpiredUpTo(_)
         | Command::ReserveTypes(_) => false,

@@ -22,6 +22,21 @@ impl Replica {
         self.state.held_blocks()
     }
 
+    /// The state from which a follower's ledger starts.
+    pub fn opening_of_ledger(&self) -> liana_model::ledger::Opening {
+        self.state.opening_of_ledger()
+    }
+
+    /// The locks that a ledger must know of.
+    pub fn holds(&self) -> liana_model::ledger::Holds {
+        self.state.holds()
+    }
+
+    /// Whether an isolated block of one pair has rows for that shard which have not been trimmed.
+    pub fn has_unconfirmed_pair(&self, to: liana_model::ShardId) -> bool {
+        self.state.has_unconfirmed_pair(to)
+    }
+
     /// For how long the oldest lock has been held, and the shard that must decide its block.
     pub fn oldest_lock(&self) -> Option<(Millis, ShardId)> {
         self.state.oldest_lock()

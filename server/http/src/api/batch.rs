@@ -4,7 +4,7 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 
 use super::Follower;
-use super::input::{Body, NoParameters, Options, Query, ReadOptions};
+use super::input::{Atomicity, Body, Options, Query, ReadOptions};
 use super::item::{Answer, Item};
 use super::values::Decimal;
 use crate::error::{ApiError, Result};
@@ -26,7 +26,7 @@ struct Answers {
 
 pub async fn read(
     follower: Follower,
-    Query(_, options): Query<NoParameters, ReadOptions>,
+    Query(Atomicity { atomic }, options): Query<Atomicity, ReadOptions>,
     Body(Batch { items: asked }): Body<Batch>,
 ) -> Result<Response> {
     if !(1..=MAX_ITEMS).contains(&asked.len()) {
@@ -43,5 +43,5 @@ pub async fn read(
             items.into_iter().zip(reply.items()?).map(|((shape, id), reply)| shape.answer(&id, reply));
         Ok(Answers { items: items.collect::<Result<_>>()? })
     };
-    follower.read(options.add_to(command), convert).await
+    follower.read(options.add_to(command).flag("ATOMIC", atomic), convert).await
 }

@@ -42,6 +42,14 @@ pub trait Options: DeserializeOwned {
 #[serde(deny_unknown_fields)]
 pub struct NoParameters {}
 
+/// The parameters of a batch and of a plan.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Atomicity {
+    #[serde(default)]
+    pub atomic: bool,
+}
+
 #[derive(Deserialize)]
 pub struct ReadOptions {
     session: Option<String>,

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::Follower;
-use super::input::{Body, NoParameters, Options, Query, ReadOptions};
+use super::input::{Atomicity, Body, Options, Query, ReadOptions};
 use super::item::{Answer, Item, Shape};
 use super::values::Decimal;
 use crate::error::{ApiError, Result};
@@ -55,7 +55,7 @@ struct AnswerForId {
 
 pub async fn run(
     follower: Follower,
-    Query(_, options): Query<NoParameters, ReadOptions>,
+    Query(Atomicity { atomic }, options): Query<Atomicity, ReadOptions>,
     Body(Plan { steps }): Body<Plan>,
 ) -> Result<Response> {
     if !(1..=MAX_STEPS).contains(&steps.len()) {
@@ -67,7 +67,7 @@ pub async fn run(
         let elements = steps.iter().zip(reply.items()?).map(|(step, reply)| step.element(reply));
         Ok(Elements { steps: elements.collect::<Result<_>>()? })
     };
-    follower.read(options.add_to(command), convert).await
+    follower.read(options.add_to(command).flag("ATOMIC", atomic), convert).await
 }
 
 impl Step {

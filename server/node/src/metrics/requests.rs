@@ -34,6 +34,7 @@ pub struct RequestMetrics {
     mismatches: IntCounter,
     fallbacks: IntCounter,
     saved_shards: IntCounterVec,
+    atomic_repeats: IntCounter,
     hedges: IntCounterVec,
     slow_leaders: IntCounter,
     /// A sample of recent reads, from which the reporter finds the hot items.
@@ -93,6 +94,7 @@ impl RequestMetrics {
                 "liana_audit_mismatches_total",
                 "Audited items that differed from the store, and were replaced",
             ),
+            atomic_repeats: counter("liana_atomic_repeats_total", "ATOMIC commands that were read again"),
             fallbacks: counter(
                 "liana_fallbacks_total",
                 "Times that a shard fell back on a replica that was behind this follower",
@@ -137,6 +139,7 @@ impl RequestMetrics {
         self.fallbacks.inc_by(activity.fallbacks);
         self.saved_shards.with_label_values(&["kept"]).inc_by(activity.saved_shards_kept);
         self.saved_shards.with_label_values(&["dropped"]).inc_by(activity.saved_shards_dropped);
+        self.atomic_repeats.inc_by(activity.atomic_repeats);
         self.slow_leaders.inc_by(activity.slow_leaders);
         self.slow_commands.inc_by(activity.slow_commands);
         self.late_reads.iter().zip(activity.late_reads).for_each(|(counter, late)| counter.inc_by(late));

@@ -7,6 +7,8 @@
 //!
 //! A busy list always needs a recent version, and always has a mark, so two such lists would never pass. A replica therefore
 //! remembers its recent blocks, and can *narrow* an item's needs to those blocks that also write the other item.
+//!
+//! The server keeps these numbers beside the items, in the ledgers of `liana_model::ledger`. What those forget is not modelled.
 
 use super::program::{Item, MAX_BLOCKS, SHARDS};
 use super::scenarios::Scenario;

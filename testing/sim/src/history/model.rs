@@ -183,7 +183,7 @@ impl Model {
                 }
                 Command::Expire(due) => due.into_iter().for_each(|expiry| self.expire(shard, expiry)),
                 Command::ReserveTypes(_) => _ = self.next_version(shard),
-                Command::TrimOutbox { to, through } => {
+                Command::TrimOutbox { to, through } | Command::TrimOutboxAt { to, through, .. } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
                 }
                 Command::Write(_) | Command::Barrier | Command::HighestType | Command::ExpiredUpTo(_) => {}

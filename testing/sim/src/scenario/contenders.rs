@@ -8,6 +8,7 @@ use liana_model::cluster::Role;
 use liana_model::format::Format;
 use liana_model::{NodeId, RegionId};
 
+use super::audience::AudienceClients;
 use crate::clients::{CommandId, Reply};
 use crate::cluster::Cluster;
 use crate::random::Random;
@@ -23,6 +24,7 @@ const CROWD: usize = 24;
 
 pub struct Contenders {
     pub contest: Contest,
+    pub audience: Option<AudienceClients>,
     clients: Vec<Client>,
     /// Each follower's shared connection.
     shared: Vec<(NodeId, ClientId)>,
@@ -62,7 +64,7 @@ impl Contenders {
             let region = clients[0].region;
             clients.extend((0..CROWD).map(|_| Client::new(region, true)));
         }
-        Contenders { contest, clients, shared: Vec::new(), longest_pause, random }
+        Contenders { contest, audience: None, clients, shared: Vec::new(), longest_pause, random }
     }
 
     /// Whether the contest has nothing more for any client to send.
@@ -84,6 +86,7 @@ impl Contenders {
             let is_ready = |it: &Client| it.waiting.is_none() && it.next_at <= cluster.world.now();
             let senders = if self.clients[crowd..].iter().all(is_ready) { self.clients.len() } else { crowd };
             (0..senders).for_each(|client| self.send(client, cluster));
+            self.audience.iter_mut().try_for_each(|audience| audience.poll(cluster))?;
             cluster.run_for(POLL_INTERVAL.min(end - cluster.world.now()))?;
         }
         Ok(())
@@ -91,21 +94,16 @@ impl Contenders {
 
     fn receive(&mut self, client: usize, cluster: &mut Cluster) {
         let client = &mut self.clients[client];
-        let clients = &mut cluster.clients;
-        let has_ended = |(_, connection, commands): &mut (_, ClientId, Vec<CommandId>)| {
-            commands.iter().all(|command| clients.kept_replies[command].is_some())
-                || !clients.is_open(*connection, &cluster.world)
-        };
-        let Some((ticket, connection, commands)) = client.waiting.take_if(has_ended) else { return };
-        let replies: Vec<_> = commands.iter().map(|it| clients.kept_replies.remove(it).flatten()).collect();
-        let replies: Option<Vec<_>> = replies.into_iter().map(|reply| reply.map(convert)).collect();
+        let Some((_, connection, commands)) = &client.waiting else { return };
+        let Some(replies) = take_replies(*connection, commands, cluster) else { return };
+        let (ticket, connection, _) = client.waiting.take().expect("the client has been waiting");
         let is_refused = replies.iter().flatten().any(liana_isolation::Reply::is_refusal);
         self.contest.record(&mut client.contender, ticket, replies.as_deref());
         client.next_at = cluster.world.now()
             + self.random.skewed(self.longest_pause)
             + if is_refused { BACKOFF } else { 0 };
         if !client.shares_connection {
-            clients.disconnect(connection, &mut cluster.world);
+            cluster.clients.disconnect(connection, &mut cluster.world);
         }
     }
 
@@ -146,6 +144,22 @@ impl Contenders {
             connection
         })
     }
+}
+
+/// Returns `None` while the commands wait, and then their replies, unless the connection has broken.
+pub(super) fn take_replies(
+    connection: ClientId,
+    commands: &[CommandId],
+    cluster: &mut Cluster,
+) -> Option<Option<Vec<liana_isolation::Reply>>> {
+    let clients = &mut cluster.clients;
+    if commands.iter().any(|it| clients.kept_replies[it].is_none())
+        && clients.is_open(connection, &cluster.world)
+    {
+        return None;
+    }
+    let replies: Vec<_> = commands.iter().map(|it| clients.kept_replies.remove(it).flatten()).collect();
+    Some(replies.into_iter().map(|reply| reply.map(convert)).collect())
 }
 
 fn convert(reply: Reply) -> liana_isolation::Reply {

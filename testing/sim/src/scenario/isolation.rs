@@ -4,12 +4,13 @@
 //! replies and the feeds instead, by the contract alone. A recovery may lose writes, so the contest that it interrupts must only
 //! leave no lock behind. The contest that follows it is checked in full.
 
-use liana_isolation::{Contest, History, Mix, Outcome, Value, Violation};
+use liana_isolation::{Audience, Contest, Findings, History, Mix, Outcome, Value, Violation};
 use liana_model::cluster::Role;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedQuery};
 use liana_model::format::Formats;
 use liana_model::{Id, Now};
 
+use super::audience::AudienceClients;
 use super::contenders::Contenders;
 use super::state::Scenario;
 use super::{damage, failover, random_faults, reconfiguration, setup, upgrade};
@@ -57,6 +58,7 @@ pub fn run(mix: Mix, scenario: &mut Scenario) -> Checked {
     purge_all(scenario)?;
     if scenario.random.one_in(4) {
         begin(mix, 2000, scenario)?;
+        contenders(scenario).audience.iter_mut().for_each(|clients| clients.is_checked = false);
         if !damage::lose_and_recover(scenario)? {
             return Ok(());
         }
@@ -78,7 +80,10 @@ fn contenders(scenario: &mut Scenario) -> &mut Contenders {
 /// Starts a contest for some ids from `first_id` on.
 fn begin(mix: Mix, first_id: Id, scenario: &mut Scenario) -> Checked {
     let follower = scenario.cluster.world.tier(Role::Follower)[0];
-    for words in liana_isolation::definitions() {
+    // An audience takes as long as its contest.
+    let has_audience = mix == Mix::Isolated && scenario.random.one_in(2);
+    let more = Audience::definitions().into_iter().filter(|_| has_audience);
+    for words in liana_isolation::definitions().into_iter().chain(more) {
         let reply = scenario.cluster.call(follower, |cluster, client| cluster.send_words(client, &words))?;
         check!(reply.code().is_none(), Promise::WritesResume, "a healthy cluster answers {reply:?}");
     }
@@ -86,15 +91,28 @@ fn begin(mix: Mix, first_id: Id, scenario: &mut Scenario) -> Checked {
     let ids =
         (0..random.pick(&[2, 3, 4, 4, 6, 8])).map(|n| first_id + 100 * n + random.in_range(..100)).collect();
     let contest = Contest::new(random.in_range(..), ids, mix);
-    scenario.traffic.contenders = Some(Contenders::new(contest, random.fork(), &scenario.cluster));
+    let mut contenders = Contenders::new(contest, random.fork(), &scenario.cluster);
+    contenders.audience =
+        has_audience.then(|| AudienceClients::new(100 * first_id, random.fork(), &scenario.cluster));
+    scenario.traffic.contenders = Some(contenders);
     Ok(())
 }
 
-/// With no fault, one of any blocks that contend is decided.
+fn refused_reads(scenario: &mut Scenario) -> u64 {
+    contenders(scenario).audience.as_ref().map_or(0, |clients| clients.audience.findings.refused)
+}
+
+/// With no fault, one of any blocks that contend is decided, and atomic reads are answered.
 fn run_without_faults(scenario: &mut Scenario) -> Checked {
     let since = contenders(scenario).contest.clock();
     let time = scenario.random.in_range(SECOND..6 * SECOND);
+    let refused = refused_reads(scenario);
     scenario.run_for(time)?;
+    check!(
+        refused_reads(scenario) == refused,
+        Promise::WholeBlocks,
+        "with no fault, an atomic read was refused"
+    );
     let history = &contenders(scenario).contest.history;
     let stalled = history.stalled(since).filter(|(_, attempt)| attempt.ended != u64::MAX);
     check!(stalled.is_none(), Promise::Isolation, "with no fault, nothing was decided during {stalled:?}");
@@ -104,6 +122,15 @@ fn run_without_faults(scenario: &mut Scenario) -> Checked {
 /// Lets the retries finish, and demands that no block is left.
 fn settle(scenario: &mut Scenario) -> Checked {
     contenders(scenario).contest.stop();
+    if let Some(AudienceClients { audience, .. }) = &mut contenders(scenario).audience {
+        audience.stop();
+        let Findings { answered, refused, .. } = audience.findings;
+        for (outcome, count) in
+            [("atomic reads were answered", answered), ("atomic reads were refused", refused)]
+        {
+            *scenario.totals.outcomes.entry(outcome).or_default() += count;
+        }
+    }
     await_clients("a retry", scenario)?;
     let is_idle = scenario.cluster.run_until(SETTLED_WITHIN, |it| held_blocks(it) == 0)?;
     check!(

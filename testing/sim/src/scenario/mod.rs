@@ -17,10 +17,11 @@
 //! | `throttling` | A second run for some seeds, in which a fault strikes the pipeline of a throttled connection |
 //! | `absent_leader` | A second run for some seeds, in which leaders restart while another stays down |
 //! | `upkeep` | A second run for some seeds, in which the controller and a `rival` repair the cluster |
-//! | `isolation` | A second run for some seeds, in which the `contenders` send isolated blocks |
+//! | `isolation` | A second run for some seeds, in which the `contenders` send isolated blocks, and an `audience` reads others with `ATOMIC` |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod absent_leader;
+mod audience;
 mod bulk_load;
 mod commands;
 mod contenders;

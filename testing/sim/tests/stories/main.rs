@@ -5,6 +5,7 @@
 //! only let time pass relies on those checks.
 
 mod absent_leaders;
+mod atomic_reads;
 mod blocks;
 mod caches;
 mod catch_up;

@@ -310,8 +310,12 @@ impl Connection {
         }
         let is_private = !upstream.knows_types(&link_types);
         match request {
+            Some(Request::Read) if read.is_atomic => {
+                let ids = read.items.iter().map(|item| item.0.id).collect();
+                self.take_atomic(words, (read, ids), is_private, upstream)
+            }
             Some(Request::Read) => self.take_read(Read::new(words, read, is_private), read.timeout, upstream),
-            Some(Request::Plan) => self.take_plan(&words[1..], upstream),
+            Some(Request::Plan) => self.take_plan(words, upstream),
             Some(Request::Write(write)) => self.take_write(words, &write, is_private, upstream),
             Some(Request::Control(control)) => self.take_control(words, control, upstream),
             _ => self.forward(words, upstream),

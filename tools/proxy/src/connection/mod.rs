@@ -7,6 +7,7 @@
 //! - A write, a [block] of writes, or any other command for a follower is [`ordered`].
 //! - A command about the connection itself is [answered here](control).
 
+mod atomic;
 mod backlog;
 mod block;
 pub mod bulk_loads;

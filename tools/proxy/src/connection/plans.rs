@@ -26,9 +26,12 @@ pub(super) fn parse<'w>(words: &[&'w [u8]]) -> Result<(Plan, TypeNames<'w>), Err
 }
 
 impl Connection {
-    /// `words` follow the command's name.
     pub(super) fn take_plan(&mut self, words: &[&[u8]], upstream: &mut Upstream) -> Step {
-        match (parse(words), self.intake.refusal(true)) {
+        match (parse(&words[1..]), self.intake.refusal(true)) {
+            (Ok((plan, link_types)), None) if plan.options.is_atomic => {
+                let is_private = !upstream.knows_types(&link_types);
+                self.take_atomic(words, (&plan.options, vec![plan.first_id()]), is_private, upstream)
+            }
             (Ok((plan, link_types)), None) => {
                 let (timeout, checks_types) = (plan.options.timeout, !upstream.knows_types(&link_types));
                 let items = PlanItems::new(

@@ -13,6 +13,7 @@ use liana_plan::Plan;
 use liana_protocol::resp::{CommandWriter, MAX_ITEMS, Protocol, ReadRequest, Reply};
 use smallvec::{SmallVec, smallvec};
 
+use super::atomic::Atomic;
 use super::plan_items::PlanItems;
 use crate::upstream::Tried;
 
@@ -59,6 +60,7 @@ pub struct Read {
     /// How often the parts have been replaced. Answers to earlier ones are ignored.
     pub round: u8,
     plan: Option<Box<PlanItems>>,
+    pub atomic: Option<Box<Atomic>>,
     /// The client's own `LOAD` option or `CLIENT LOAD`, which takes the place of the proxy's.
     pub own_load: Option<u64>,
 }
@@ -135,6 +137,23 @@ impl Read {
         read
     }
 
+    /// A read whose one part is the whole command, and whose one answer is the whole reply.
+    pub fn whole(
+        words: &[&[u8]],
+        options: &ReadRequest,
+        id: Id,
+        atomic: Box<Atomic>,
+        is_private: bool,
+    ) -> Read {
+        let words = without_timeout(words, options);
+        let [before, after] = options.freshness.split_at_up_to(&words);
+        let added: &[&[u8]] = if atomic.shows_watermarks { &[] } else { &[b"WATERMARKS"] };
+        let mut read = Read::without_parts([after, added], options, is_private);
+        (read.as_array, read.atomic) = (false, Some(atomic));
+        read.set_parts(1, usize::MAX, |_| id, |_, text| copy_words(before, text));
+        read
+    }
+
     /// `words` are those from which the plan was parsed.
     pub fn of_plan(mut items: Box<PlanItems>, words: &[&[u8]]) -> Read {
         let Plan { options, option_words, .. } = items.plan();
@@ -176,6 +195,7 @@ impl Read {
             restarts: 0,
             round: 0,
             plan: None,
+            atomic: None,
             own_load: freshness.load,
         }
     }
@@ -244,9 +264,14 @@ impl Read {
         has_more
     }
 
-    /// Forgets every attempt and every answer.
+    /// Begins again with another bulk load.
     pub fn restart(&mut self) {
         self.restarts = self.restarts.saturating_add(1);
+        self.forget_attempts();
+    }
+
+    /// Forgets every attempt and every answer.
+    pub fn forget_attempts(&mut self) {
         self.round = self.round.wrapping_add(1);
         if let Some(mut items) = self.plan.take() {
             items.start();

@@ -104,6 +104,7 @@ impl Connection {
         upstream.gathering.note_read(&mut self.counted);
         self.window.in_flight += 1;
         self.window.option_bytes += read.parts.len() * read.option_bytes();
+        self.note_atomic_floors(number, upstream);
         self.send_parts(number, upstream);
     }
 
@@ -165,9 +166,12 @@ impl Connection {
         part.tried.push(link.follower as u16);
         part.attempts_in_flight += 1;
         part.last_sent_at = upstream.now;
-        let mut up_to = upstream.floors.of(part.slot, id).max(read.up_to);
-        if read.sees_own_writes {
-            up_to = up_to.max(self.own_writes.floor(part.slot, upstream.followers.directory.shards));
+        let mut up_to = read.up_to;
+        if read.atomic.is_none() {
+            up_to = up_to.max(upstream.floors.of(part.slot, id));
+            if read.sees_own_writes {
+                up_to = up_to.max(self.own_writes.floor(part.slot, upstream.followers.directory.shards));
+            }
         }
         let waiter = Waiter {
             connection: self.id,
@@ -234,9 +238,17 @@ impl Connection {
         if held + bytes > MAX_REPLY_BYTES {
             return self.shed_rest(number, at, upstream);
         }
+        let mut atomic_reply = None;
+        if read_of(&mut self.queue, number).atomic.is_some() && answer.values[0][0] != b'-' {
+            let Some(reply) = self.admit_atomic(number, &answer.values[0], link, upstream) else { return };
+            atomic_reply = Some(reply);
+        }
         if chooses_load && answer.values.iter().any(|value| value[0] != b'-') {
             self.queue.set_load(number, demanded);
             self.shown_load = self.shown_load.max(demanded);
+        }
+        if let Some(reply) = atomic_reply {
+            return self.answer_part(number, at, upstream, |_, out, _| out.extend_from_slice(&reply));
         }
         let (protocol, dates_absences) = (self.protocol, self.dates_absences);
         self.answer_part(number, at, upstream, |index, out, upstream| {

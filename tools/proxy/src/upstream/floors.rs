@@ -42,6 +42,11 @@ impl Floors {
         }
     }
 
+    /// The highest version of the slot that any link has shown.
+    pub fn highest(&self, slot: Slot) -> Version {
+        self.0[usize::from(slot)].highest
+    }
+
     /// The version that a read of the slot must demand on this link, or 0.
     pub fn of(&self, slot: Slot, link: LinkId) -> Version {
         let shown = &self.0[usize::from(slot)];

@@ -80,6 +80,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
     ];
     verdicts.extend(answers::plans(history));
     verdicts.extend(isolation::check(history));
+    verdicts.extend(isolation::whole_blocks(history));
     verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history, tolerances.round_trip));

@@ -57,6 +57,9 @@ pub struct ContestRecord {
     pub history: liana_isolation::History,
     /// Whether every contest's ids could be purged afterwards, which waits for all their locks.
     pub is_free: bool,
+    /// What the `ATOMIC` reads beside it have found.
+    #[serde(default)]
+    pub findings: liana_isolation::Findings,
 }
 
 /// The facts about a run that are fixed before the load starts.

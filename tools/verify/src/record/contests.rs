@@ -1,10 +1,13 @@
-//! The clients that send isolated blocks, in one [contest](liana_isolation) after another. Each has ids of its own.
+//! The clients that send isolated blocks, in one [contest](liana_isolation) after another. Each has ids of its own, and an
+//! audience with others.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use liana_isolation::{Contender, Contest, History, Mix, Reply, Request};
+use liana_isolation::{
+    AUDIENCE_IDS, AUTHORS, Audience, Contender, Contest, History, Mix, Reply, Request, Words,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -24,18 +27,22 @@ use crate::history::ContestRecord;
 
 const LENGTH: Duration = Duration::from_secs(10);
 const CONTENDERS: usize = 8;
+const ATOMIC_READERS: usize = 3;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 /// After the last fault, every write is decided and every purge finishes within this time.
 const FINISH_WITHIN: Duration = Duration::from_secs(30);
 
 type SharedContest = Arc<Mutex<Contest>>;
+type SharedAudience = Arc<Mutex<Audience>>;
+/// Each contest with its audience, and their clients.
+type Held = (Vec<(SharedContest, SharedAudience)>, JoinSet<()>);
 
 /// The running contests.
 pub struct Contests {
     recorder: Arc<Recorder>,
     /// Where each shard's feed ended before the first.
     positions: Vec<Position>,
-    task: tokio::task::JoinHandle<(Vec<SharedContest>, JoinSet<()>)>,
+    task: tokio::task::JoinHandle<Held>,
 }
 
 impl Contests {
@@ -57,8 +64,12 @@ impl Contests {
     pub async fn finish(mut self, address: &str) -> anyhow::Result<Vec<ContestRecord>> {
         let (contests, clients) = self.task.await?;
         let have_finished = timeout(FINISH_WITHIN, clients.join_all()).await.is_ok();
-        let mut histories = Vec::from_iter(contests.iter().map(|contest| lock(contest).history.clone()));
-        histories.retain(|history| history.summary().acknowledged > 0);
+        let records = contests
+            .iter()
+            .map(|(contest, audience)| (lock(contest).history.clone(), lock(audience).findings.clone()));
+        let (mut histories, findings): (Vec<_>, Vec<_>) = records
+            .filter(|(history, findings)| history.summary().acknowledged > 0 || findings.answered > 0)
+            .unzip();
         let (deadline, mut unexplained) =
             (Instant::now() + FINISH_WITHIN, Vec::from_iter(0..histories.len()));
         let mut is_read = false;
@@ -72,24 +83,24 @@ impl Contests {
             return Ok(Vec::new());
         }
         let mut purgers = JoinSet::new();
-        for contest in &contests {
+        for (contest, _) in &contests {
             lock(contest).purge_all();
             purgers.spawn(contend(self.recorder.clone(), contest.clone(), 0, Duration::ZERO));
         }
         let is_free = have_finished && timeout(FINISH_WITHIN, purgers.join_all()).await.is_ok();
-        Ok(histories.into_iter().map(|history| ContestRecord { history, is_free }).collect())
+        Ok(histories
+            .into_iter()
+            .zip(findings)
+            .map(|(history, findings)| ContestRecord { history, is_free, findings })
+            .collect())
     }
 }
 
-fn lock(contest: &Mutex<Contest>) -> MutexGuard<'_, Contest> {
-    contest.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-async fn hold_contests(
-    recorder: Arc<Recorder>,
-    keys: Keys,
-    pause: Duration,
-) -> (Vec<SharedContest>, JoinSet<()>) {
+async fn hold_contests(recorder: Arc<Recorder>, keys: Keys, pause: Duration) -> Held {
     let mut rng = StdRng::seed_from_u64(recorder.setup.seed);
     let (mut contests, mut clients) = (Vec::new(), JoinSet::new());
     while recorder.is_loading() {
@@ -100,12 +111,19 @@ async fn hold_contests(
             let follower = rng.random_range(0..recorder.followers.len());
             clients.spawn(contend(recorder.clone(), contest.clone(), follower, pause));
         }
+        let ids = Vec::from_iter((0..AUDIENCE_IDS).map(|_| keys.unused_id(recorder.unique())));
+        let audience = Arc::new(Mutex::new(Audience::new(rng.random(), &ids)));
+        for client in 0..AUTHORS + ATOMIC_READERS {
+            let follower = rng.random_range(0..recorder.followers.len());
+            clients.spawn(attend(recorder.clone(), audience.clone(), client, follower, pause));
+        }
         let end = Instant::now() + LENGTH;
         while recorder.is_loading() && Instant::now() < end {
             sleep(PAUSE_AFTER_ERROR).await;
         }
         lock(&contest).stop();
-        contests.push(contest);
+        lock(&audience).stop();
+        contests.push((contest, audience));
     }
     (contests, clients)
 }
@@ -113,8 +131,7 @@ async fn hold_contests(
 /// One client, which uses the followers of that follower's region.
 async fn contend(recorder: Arc<Recorder>, contest: SharedContest, follower: usize, longest_pause: Duration) {
     let region = &recorder.followers[follower].region;
-    let neighbours = recorder.followers.iter().filter(|it| it.region == *region);
-    let addresses = Vec::from_iter(neighbours.filter_map(|it| it.client_address.as_deref()));
+    let addresses = addresses_near(&recorder, follower);
     let mut contender = Contender::new(recorder.setup.regions().partition_point(|it| *it < region.as_str()));
     let mut rng = StdRng::seed_from_u64(recorder.unique());
     loop {
@@ -126,12 +143,7 @@ async fn contend(recorder: Arc<Recorder>, contest: SharedContest, follower: usiz
             else {
                 return;
             };
-            socket.send(&commands).await;
-            let mut replies = Vec::new();
-            for _ in &commands {
-                replies.push(socket.receive().await.ok().map(convert));
-            }
-            let replies: Option<Vec<_>> = replies.into_iter().collect();
+            let replies = call(socket, &commands).await;
             lock(&contest).record(&mut contender, ticket, replies.as_deref());
             let is_refused = replies.iter().flatten().any(Reply::is_refusal);
             sleep(if is_refused { PAUSE_AFTER_ERROR } else { longest_pause.mul_f64(rng.random()) }).await;
@@ -144,6 +156,47 @@ async fn contend(recorder: Arc<Recorder>, contest: SharedContest, follower: usiz
             sleep(PAUSE_AFTER_ERROR).await;
         }
     }
+}
+
+/// The same for a client of an audience.
+async fn attend(
+    recorder: Arc<Recorder>,
+    audience: SharedAudience,
+    client: usize,
+    follower: usize,
+    longest_pause: Duration,
+) {
+    let (addresses, mut rng) =
+        (addresses_near(&recorder, follower), StdRng::seed_from_u64(recorder.unique()));
+    let mut socket: Option<Socket> = None;
+    loop {
+        let Some(cue) = lock(&audience).next(client) else { return };
+        if socket.as_ref().is_none_or(Socket::has_failed) || rng.random_ratio(1, 20) {
+            socket =
+                Socket::open(addresses.choose(&mut rng).expect("the region has that follower")).await.ok();
+        }
+        let replies = match &mut socket {
+            Some(socket) => call(socket, &cue.commands).await,
+            None => None,
+        };
+        let is_refused = replies.as_ref().is_none_or(|replies| replies.iter().any(Reply::is_refusal));
+        lock(&audience).record(cue, replies.as_deref());
+        sleep(if is_refused { PAUSE_AFTER_ERROR } else { longest_pause.mul_f64(rng.random()) }).await;
+    }
+}
+
+fn addresses_near(recorder: &Recorder, follower: usize) -> Vec<&str> {
+    let neighbours = recorder.followers.iter().filter(|it| it.region == recorder.followers[follower].region);
+    neighbours.filter_map(|it| it.client_address.as_deref()).collect()
+}
+
+async fn call(socket: &mut Socket, commands: &[Words]) -> Option<Vec<Reply>> {
+    socket.send(commands).await;
+    let mut replies = Vec::new();
+    for _ in commands {
+        replies.push(socket.receive().await.ok().map(convert));
+    }
+    replies.into_iter().collect()
 }
 
 fn convert(value: Value) -> Reply {

@@ -42,7 +42,11 @@ pub async fn discover(options: &Options, clock: Clock, keys: &mut Keys) -> anyho
         request(&mut socket, [args!["LINK.DEFINE", kind.name()], inverse.unwrap_or_default()].concat())
             .await?;
     }
-    for definition in super::purger::definitions().into_iter().chain(liana_isolation::definitions()) {
+    for definition in super::purger::definitions()
+        .into_iter()
+        .chain(liana_isolation::definitions())
+        .chain(liana_isolation::Audience::definitions())
+    {
         request(&mut socket, definition).await?;
     }
     let count = args!["LINK.SINCE", keys.probe(0), LinkType::Likes.name(), 0, 0];

@@ -43,10 +43,13 @@ class Calls:
         max_age_ms: int | None = None,
         priority: int | None = None,
         timeout: float | None = None,
+        atomic: bool = False,
     ) -> Plan[tuple[Any, ...]]:
         """The runner enforces the timeout."""
-        kind, options = _read_options(token, fresh, max_age_ms, priority)
+        kind, options = _read_options(token, fresh, max_age_ms, priority, atomic)
         attempts = Attempts(self._retry_for, READ_REFUSALS)
+        if atomic:
+            return self._reads.read_whole(queries, kind, options, priority is not None, attempts)
         if len(queries) > MAX_ITEMS:
             return self._reads.read_large(queries, kind, options, priority is not None, attempts)
         return self._reads.read(queries, kind, options, priority is not None, attempts)
@@ -59,8 +62,9 @@ class Calls:
         max_age_ms: int | None = None,
         priority: int | None = None,
         timeout: float | None = None,
+        atomic: bool = False,
     ) -> Plan[Answers]:
-        kind, options = _read_options(token, fresh, max_age_ms, priority)
+        kind, options = _read_options(token, fresh, max_age_ms, priority, atomic)
         attempts = Attempts(self._retry_for, READ_REFUSALS)
         return self._reads.plan(steps, kind, options, priority is not None, attempts)
 
@@ -113,13 +117,15 @@ class Calls:
 
 
 def _read_options(
-    token: str, fresh: bool, max_age_ms: int | None, priority: int | None
+    token: str, fresh: bool, max_age_ms: int | None, priority: int | None, atomic: bool
 ) -> tuple[ConnectionKind, Words]:
     options: Words = ("SESSION", token) if token else ()
     if max_age_ms is not None:
         options += ("MAXAGE", max_age_ms)
     if priority is not None:
         options += ("PRIORITY", priority)
+    if atomic:
+        options += ("ATOMIC",)
     if fresh:
         options += (FRESH,)
     # A short MAXAGE is met in the same way as FRESH.

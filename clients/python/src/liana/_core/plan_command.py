@@ -16,13 +16,13 @@ _ALL = 2**63 - 1
 
 
 class PlanCommand:
-    def __init__(self, wanted: tuple[AnyStep, ...]) -> None:
+    def __init__(self, wanted: tuple[AnyStep, ...], name: str = "PLAN") -> None:
         self._wanted = wanted
         # The index of each step, by its words, so that equal steps are read once.
         self._steps: dict[Words, int] = {}
         self._places = [self._place(step, 1) for step in wanted]
         self._is_hidden = [at not in self._places or it[0] == "MERGE" for it, at in self._steps.items()]
-        words: list[str | bytes | int] = ["PLAN"]
+        words: list[str | bytes | int] = [name]
         for step, at in self._steps.items():
             words += step if at in self._places else ("QUIET", *step)
         self.words = (*words, "VERSIONS") if any(self._is_hidden) else tuple(words)

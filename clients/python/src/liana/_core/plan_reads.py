@@ -1,10 +1,12 @@
-"""Sends a PLAN to the follower of its first id, again and again until no item of its reply has gone back."""
+"""Sends a PLAN or an atomic READ to the follower of its first id, until no item of it has gone back."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from functools import partial
+from typing import Any
 
 from ..errors import Unavailable
 from ..plans import Answers
+from ..query import Query
 from .attempts import Attempts
 from .plan_command import AnyStep, PlanCommand
 from .reads import FRESH, Reads, load_named_by, pause_after
@@ -13,6 +15,17 @@ from .versions import RETRIES_BEFORE_FRESH
 
 
 class PlanReads(Reads):
+    def read_whole(
+        self,
+        queries: Sequence[Query[Any]],
+        kind: ConnectionKind,
+        options: Words,
+        fails_if_shed: bool,
+        attempts: Attempts,
+    ) -> Plan[tuple[Any, ...]]:
+        """A READ is a plan without refs."""
+        return tuple((yield from self.plan(tuple(queries), kind, options, fails_if_shed, attempts, "READ")))
+
     def plan(
         self,
         steps: tuple[AnyStep, ...],
@@ -20,10 +33,11 @@ class PlanReads(Reads):
         options: Words,
         fails_if_shed: bool,
         attempts: Attempts,
+        name: str = "PLAN",
     ) -> Plan[Answers]:
         if not steps:
             return Answers((), [])
-        command, region = PlanCommand(steps), self._region
+        command, region = PlanCommand(steps, name), self._region
         items: list[Hashable] = []
         discards, ahead = 0, None
         self._budget.note_reads(len(command))

@@ -13,6 +13,7 @@ class ReadOptions(TypedDict, total=False):
     fresh: bool
     # See every write acknowledged to anyone longer ago than this.
     max_age_ms: int | None
+    atomic: bool
     # From 0 to 99. Under overload the lowest are refused first, so give all of a page's reads the same.
     priority: int | None
     # Raise `TimedOut` after this many seconds. A walk of a list has that long for each page.

@@ -6,6 +6,7 @@
 
 mod bulk_loads;
 mod inbound;
+mod ledgers;
 mod read_path;
 mod stream;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use liana_model::{Key, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
 
 use self::bulk_loads::LoadBarriers;
+use self::ledgers::AwaitingLedgers;
 use crate::admission::LargeHits;
 use crate::auditor::Auditor;
 use crate::context::PartitionContext;
@@ -46,6 +48,7 @@ pub struct PartitionState {
     /// have been requested for them since the last tick.
     awaiting_witnesses: Vec<Box<ReadJob>>,
     witness_shards: BTreeSet<ShardId>,
+    awaiting_ledgers: AwaitingLedgers,
     deep_pipelines: DeepPipelines,
     recent_floors: RecentFloors,
     load_barriers: LoadBarriers,
@@ -97,6 +100,7 @@ impl PartitionState {
             shards_to_check: BTreeSet::new(),
             awaiting_witnesses: Vec::new(),
             witness_shards: BTreeSet::new(),
+            awaiting_ledgers: AwaitingLedgers::new(),
             deep_pipelines: DeepPipelines::default(),
             recent_floors: RecentFloors::default(),
             load_barriers: LoadBarriers::new(),

@@ -16,7 +16,7 @@ use crate::reads::unanswered;
 use crate::shared::{Gauge, PartitionView};
 
 /// With this many reads waiting for one shard's watermark, further reads are shed.
-const MAX_AWAITING_FRESHNESS: usize = 16_384;
+pub(super) const MAX_AWAITING_FRESHNESS: usize = 16_384;
 
 /// With this many reads waiting for leaders in all partitions, further misses are shed.
 const MAX_MISSES: usize = 65_536;
@@ -42,6 +42,9 @@ impl PartitionState {
         if let Some(seen) = gate::seen_before_fallback(&read.demand, &facts) {
             read.demand.seen = seen;
         }
+        if let Some(asked_at) = &mut read.atomic_from {
+            *asked_at = facts.freshness.watermark.version;
+        }
         let witnesses = Witnesses::judge(&read.witnesses, |entry| self.context.shared.fate_of(entry));
         match gate::may_read(&read.demand, &facts, witnesses) {
             verdict @ (Ok(())
@@ -50,6 +53,9 @@ impl PartitionState {
             {
                 let request = read.for_scan().expect("the guard has checked it");
                 self.type_scans.judged(request, verdict.is_ok(), view, &mut self.context)
+            }
+            Ok(()) if read.atomic_from.is_some() && view.ledger(read.shard).is_none() => {
+                self.await_ledger(read)
             }
             Ok(()) | Err(Denial::Wait(Wait::NewerState | Wait::Source)) => self.look_for(read, false, view),
             Err(Denial::Wait(Wait::Stream | Wait::Load)) => self.look_for(read, true, view),
@@ -106,7 +112,7 @@ impl PartitionState {
         self.awaiting_witnesses.push(read);
     }
 
-    fn shed(&mut self, read: &ReadJob) {
+    pub(super) fn shed(&mut self, read: &ReadJob) {
         self.context.activity.shed.queue_full += read.parts.len() as u64;
         read.fail(
             &Code::Overloaded.because("this follower has too many reads waiting; try again later"),
@@ -180,6 +186,7 @@ impl PartitionState {
         for read in self.large_hits.take_if(is_late).iter() {
             self.shed(read);
         }
+        self.review_awaiting_ledgers(view);
         self.witness_shards.clear();
         for read in std::mem::take(&mut self.awaiting_witnesses) {
             self.read(read, view);

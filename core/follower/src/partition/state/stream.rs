@@ -62,6 +62,8 @@ impl PartitionState {
                 source.forget_peer(from, &mut self.context.connections);
                 self.context.to_poll.insert(shard);
             }
+            StreamEvent::LedgerOpened(opening) => self.on_ledger_opened(shard, *opening, view),
+            StreamEvent::Notes(notes) => view.add_notes(shard, *notes),
             StreamEvent::Ending => source.note_ending(),
             StreamEvent::Primary(primary) => {
                 source.set_primary(primary, now);
@@ -82,15 +84,17 @@ impl PartitionState {
                 self.context.fallbacks.detours.note_dropped(shard, subscription);
                 view.drop_subscription(shard, subscription)
             }
-            StreamEvent::Loading => {
-                source.note_closed_for_load();
-                self.misses.source_is_closed(shard, &mut self.context);
-            }
+            StreamEvent::Loading => self.on_closed_for_load(shard),
             StreamEvent::Busy { key, request } => {
                 self.context.activity.shed.by_leader += 1;
                 self.misses.shed(key, request)
             }
         }
+    }
+
+    fn on_closed_for_load(&mut self, shard: ShardId) {
+        self.context.sources[usize::from(shard)].note_closed_for_load();
+        self.misses.source_is_closed(shard, &mut self.context);
     }
 
     #[inline]
@@ -161,6 +165,7 @@ impl PartitionState {
         }
         let had = restored.unwrap_or(had);
         let is_same_history = opened.history == had.history;
+        self.forget_ledger(shard, view);
         let falls_back = watermark.version < had.version;
         let mut missed = usable_replay(missed, is_same_history, falls_back);
         if falls_back && is_same_history {

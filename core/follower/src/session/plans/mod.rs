@@ -11,13 +11,18 @@
 //! becomes *pending*: it has one pending reply, or one ticket, however many jobs it makes. Those jobs' answers come
 //! to the plan, since [their ids](read_id) name it.
 //!
+//! A `READ` with [`ATOMIC`](atomic) is run as a plan, since its reply must be held until all of it is known.
+//!
 //! A plan is shed only in its first turn. After that it has cost too much to be wasted, and it goes before the connection's
 //! new commands. The exception is a large plan, if the node would otherwise have to close connections for lack of memory.
 
+mod atomic;
 pub(super) mod pending;
 pub(super) mod read_id;
 pub(super) mod running;
 mod turn;
+
+use std::ops::Range;
 
 use liana_health::Waits;
 use liana_plan::Plan;
@@ -49,12 +54,42 @@ impl Session {
     ) -> Result<(), ParseError> {
         let mut running = thread.spare_plans.take();
         let outcome = parse(command.words, view, &mut running.plan);
-        if outcome.is_ok() && self.take_first_turn(&mut running, command, view, thread) {
+        running.plan.options.command = CommandId::PLAN;
+        match outcome {
+            Ok(()) => self.run_plan(running, &command.input[command.start..command.end], view, thread),
+            Err(_) => thread.spare_plans.give(running),
+        }
+        outcome
+    }
+
+    /// The same, for the `READ` that has just been parsed from that part of the input.
+    #[inline(never)]
+    pub(super) fn start_atomic_read(
+        &mut self,
+        input: &[u8],
+        span: Range<usize>,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) {
+        let mut running = thread.spare_plans.take();
+        running.plan.take_read(thread.batch.next_request_buffer());
+        self.end_batch(input, view, thread);
+        self.run_plan(running, &input[span], view, thread);
+    }
+
+    #[inline]
+    fn run_plan(
+        &mut self,
+        mut running: Box<RunningPlan>,
+        text: &[u8],
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) {
+        if self.take_first_turn(&mut running, text, view, thread) {
             self.suspend_plan(running, thread);
         } else {
             thread.spare_plans.give(running);
         }
-        outcome
     }
 
     /// Returns whether the plan has become pending. Otherwise it has been answered.
@@ -62,16 +97,17 @@ impl Session {
     fn take_first_turn(
         &mut self,
         running: &mut RunningPlan,
-        command: RawCommand,
+        text: &[u8],
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
-        self.account.note_taken(1, CommandId::PLAN);
+        let command = running.plan.options.command;
+        self.account.note_taken(1, command);
         self.output.begin();
         let (priority, steps) = (running.plan.options.priority, running.plan.steps());
         if thread.overload.refuses_hit(priority, &self.load, thread.now) {
             thread.activity.shed.saturated += steps as u64;
-            self.shed_plan(steps, thread);
+            self.shed_plan(command, steps, thread);
             return false;
         }
         running.start(self, thread.now);
@@ -79,21 +115,20 @@ impl Session {
         let hits = self.take_turn(running, view, thread);
         if !running.deferred.is_empty() && thread.overload.refuses_miss(priority, &self.load, thread.now) {
             thread.activity.shed.misses += steps as u64;
-            self.shed_plan(steps, thread);
+            self.shed_plan(command, steps, thread);
             return false;
         }
         thread.hit_counts.hits += hits;
-        let text = &command.input[command.start..command.end];
         if !running.has_ended() {
             let reserved = self.output.reserve();
             debug_assert_eq!(reserved, running.place);
-            self.await_replies(CommandId::PLAN, text, 0, Summary::default(), thread.stall);
+            self.await_replies(command, text, 0, Summary::default(), thread.stall);
             return true;
         }
-        running.run.write_reply(&running.plan, self.output.buffer(), self.protocol);
-        match running.run.has_errors() {
-            true => thread.commands.count(CommandId::PLAN, true, None),
-            false => thread.commands.count_immediate_read(CommandId::PLAN),
+        running.write_reply(self.output.buffer());
+        match running.has_errors() {
+            true => thread.commands.count(command, true, None),
+            false => thread.commands.count_immediate_read(command),
         }
         self.log_hit_if_slow(text, thread);
         false
@@ -106,10 +141,10 @@ impl Session {
         plan.options.freshness.session.is_none() && !self.own_writes.is_empty()
     }
 
-    fn shed_plan(&mut self, steps: usize, thread: &mut ThreadState) {
+    fn shed_plan(&mut self, command: CommandId, steps: usize, thread: &mut ThreadState) {
         self.reply().error(&too_busy());
         thread.activity.read(steps, &Waits::default(), Some(Code::Overloaded));
-        thread.commands.count(CommandId::PLAN, true, None);
+        thread.commands.count(command, true, None);
     }
 
     fn suspend_plan(&mut self, mut running: Box<RunningPlan>, thread: &mut ThreadState) {
@@ -171,10 +206,9 @@ impl Session {
     }
 
     fn finish_plan(&mut self, running: Box<RunningPlan>, thread: &mut ThreadState) {
-        let RunningPlan { plan, run, place, .. } = &*running;
-        self.note_reply_size(run.answer_bytes());
-        self.account_for_reply(*place, run.has_errors(), &running.trace, thread);
-        self.output.fill_with(*place, |out| run.write_reply(plan, out, running.protocol));
+        self.note_reply_size(running.run.answer_bytes());
+        self.account_for_reply(running.place, running.has_errors(), &running.trace, thread);
+        self.output.fill_with(running.place, |out| running.write_reply(out));
         thread.spare_plans.give(running);
     }
 

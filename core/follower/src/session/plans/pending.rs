@@ -89,6 +89,11 @@ impl PendingPlans {
         self.recent_work += items;
     }
 
+    /// Ends the session's share of this iteration.
+    pub fn give_way(&mut self) {
+        self.recent_work = self.recent_work.max(SHARE);
+    }
+
     /// Whether the session must begin no further command or turn in this iteration.
     #[inline]
     pub fn has_done_its_share(&self) -> bool {

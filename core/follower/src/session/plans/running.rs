@@ -2,8 +2,9 @@
 
 use liana_model::{Millis, Now};
 use liana_plan::{Plan, Run};
-use liana_protocol::resp::Protocol;
+use liana_protocol::resp::{Protocol, Reply};
 
+use super::atomic::Atomic;
 use crate::gate::Summary;
 use crate::job::{ReadJob, ReplyId, awaited_until};
 use crate::monitoring::Trace;
@@ -30,6 +31,7 @@ pub struct RunningPlan {
     pub deferred: Vec<Box<ReadJob>>,
     /// The fold of the plan's options and of its answers in all rounds.
     pub summary: Summary,
+    pub atomic: Atomic,
     /// The waits of each round's slowest read.
     pub trace: Trace,
     /// The connection's settings when the plan was taken. A later command may change them.
@@ -46,15 +48,21 @@ impl RunningPlan {
     #[inline]
     pub fn start(&mut self, session: &Session, now: Now) {
         self.is_shed = false;
-        self.run.start(&self.plan);
-        self.begin_round();
         self.place = session.output.id_of_next_reservation();
+        self.atomic.start(&self.plan.options);
         self.summary = session.bulk_loads.demanded_by(&self.plan.options);
+        self.begin_attempt();
         self.trace = Trace::default();
         (self.protocol, self.dates_absences) = (session.protocol, session.dates_absences);
         self.taken_at = now;
         self.deadline = session.read_counts_from() + READ_TIMEOUT;
         self.awaited_until = awaited_until(session.sent_at, self.plan.options.timeout);
+    }
+
+    #[inline]
+    pub fn begin_attempt(&mut self) {
+        self.run.start(&self.plan);
+        self.begin_round();
     }
 
     /// Goes on to the next round, if the present one has been answered.
@@ -75,7 +83,25 @@ impl RunningPlan {
 
     #[inline]
     pub fn has_ended(&self) -> bool {
-        self.run.reads().is_empty()
+        self.run.reads().is_empty() && !self.atomic.awaits_verdict()
+    }
+
+    #[inline]
+    pub fn has_errors(&self) -> bool {
+        self.run.has_errors() || self.atomic.failure().is_some()
+    }
+
+    #[inline]
+    pub fn write_reply(&self, out: &mut Vec<u8>) {
+        match self.atomic.failure() {
+            Some(error) => out.extend_from_slice(error),
+            None => {
+                self.run.write_reply(&self.plan, out, self.protocol);
+                if self.plan.options.shows_watermarks {
+                    self.atomic.write_watermarks(Reply::new(out, self.protocol));
+                }
+            }
+        }
     }
 
     #[inline]
@@ -96,6 +122,7 @@ impl RunningPlan {
         size_of::<RunningPlan>()
             + self.plan.bytes()
             + self.run.bytes()
+            + self.atomic.bytes()
             + self.order.capacity() * size_of::<u16>()
             + self.deferred.capacity() * size_of::<Box<ReadJob>>()
     }

@@ -34,7 +34,7 @@ impl Session {
     ) -> u64 {
         let mut hits = 0;
         running.advance();
-        while running.has_reads_to_look_for() {
+        while running.has_reads_to_look_for() || self.begins_again(running, view, thread) {
             if running.looked_for == 0 {
                 thread.sampler.observe(running.run.reads());
             }
@@ -43,7 +43,7 @@ impl Session {
             hits += self.look_for_batch(running, view, thread.now);
             running.advance();
             thread.time_slice.look_at_clock();
-            if self.plans.must_stop() || thread.time_slice.is_over() {
+            if running.has_reads_to_look_for() && (self.plans.must_stop() || thread.time_slice.is_over()) {
                 break;
             }
         }
@@ -62,7 +62,7 @@ impl Session {
             prefetched.push(if running.is_blocked {
                 None
             } else {
-                PrefetchedItem::new(*key, query, view, now)
+                PrefetchedItem::new(*key, query, view, now).filter(|item| running.atomic.may_hit(item, view))
             });
             end += reads.len();
             *its_end = end as u16;
@@ -102,6 +102,7 @@ impl Session {
                     }
                 }
                 taken += size;
+                running.atomic.note_hit(key, item, &visible);
                 if let Some(seen) = item.unstable(key, &visible) {
                     self.note_seen_by_plan(key, seen);
                 }
@@ -126,6 +127,9 @@ impl Session {
         job.parts.extend(reads.iter().map(part));
         (job.protocol, job.demand.dates_absences) = (running.protocol, running.dates_absences);
         (job.deadline, job.awaited_until) = (running.deadline, running.awaited_until);
+        if running.atomic.is_on {
+            running.atomic.add_demands(&mut job, now);
+        }
         if run.round() > 1 {
             job.arrived_at = now.steady;
             job.deadline = (now.steady + LATE_ROUNDS).clamp(running.deadline, running.deadline + LATE_ROUNDS);

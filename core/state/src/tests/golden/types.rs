@@ -26,7 +26,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         // Commands, which are both stored and sent.
         Command, Operation, AdminCommand, ObjectEdit, LinkEdit, block::BlockWrite,
         liana_model::once::EncodedOnce, command::OutboxPayload, command::OutboxNote, command::VersionRequest, liana_model::pipeline::Handling,
-        command::Expected, isolation::Verdict, isolation::Share, isolation::Step,
+        command::Expected, isolation::Verdict, isolation::Share, isolation::Step, liana_model::ledger::Note, liana_model::ledger::Peer,
         // Records.
         EntryPayload, liana_log::Header, liana_store::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,

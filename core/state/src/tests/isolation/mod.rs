@@ -1,6 +1,7 @@
 //! Isolated blocks, and the writes that meet their locks.
 
 mod commit;
+mod ledgers;
 mod limits;
 mod network;
 mod parking;

@@ -12,6 +12,7 @@ use liana_model::object::Object;
 use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::{Version, expiry};
 
+use super::ledgers::View;
 use super::*;
 
 pub const SHARDS: [ShardId; 3] = [0, 1, 2];
@@ -24,6 +25,8 @@ pub struct Network {
     delivered: BTreeMap<(ShardId, ShardId), u64>,
     resumed: BTreeMap<(ShardId, Ticket), Option<Outcome>>,
     wall_us: u64,
+    /// If this is not empty, it gets each shard's state after each entry.
+    pub views: Vec<Vec<View>>,
 }
 
 /// A command that has been sent to its shard.
@@ -65,6 +68,7 @@ impl Network {
             delivered,
             resumed,
             wall_us: 1 << 40,
+            views: Vec::new(),
         }
     }
 
@@ -103,7 +107,12 @@ impl Network {
             rows_of(own) == rows_of(twin),
             "a restart has changed what shard {shard} does with {commands:?}"
         );
-        for resumed in own.state.take_sequels().resumed {
+        let sequels = own.state.take_sequels();
+        if !self.views.is_empty() {
+            let view = View::new(self, shard, sequels.notes);
+            self.views[usize::from(shard)].push(view);
+        }
+        for resumed in sequels.resumed {
             assert!(self.resumed.insert((shard, resumed.ticket), outcome_of(resumed.result)).is_none());
         }
         results
@@ -201,7 +210,8 @@ impl Network {
         let Some(&through) = self.delivered.get(&(from, to)).filter(|&&through| through > settled) else {
             return false;
         };
-        self.apply(from, vec![Command::TrimOutbox { to, through }], 0);
+        let version = self.shards[usize::from(to)].state.watermark().version;
+        self.apply(from, vec![Command::TrimOutboxAt { to, through, version }], 0);
         true
     }
 
@@ -265,7 +275,7 @@ impl Network {
         Head::decode(&self.shard_of(id).head(Key::list(id, kind))).list.version
     }
 
-    /// An aborted attempt's record lasts for a while. Nothing else may be left.
+    /// An aborted attempt's record lasts for a while, and those for the ledgers stay. Nothing else may be left.
     pub fn assert_nothing_is_held(&mut self) {
         self.settle();
         assert!(self.shards.iter().all(|shard| !shard.state.isolation.has_locks()), "a lock is left");
@@ -274,11 +284,10 @@ impl Network {
         SHARDS.into_iter().for_each(|shard| self.pass(shard, PATIENCE));
         for shard in &self.shards {
             let records = |kind| shard.state.prefix.isolation_records(kind);
-            assert!(
-                !rows_of(shard)
-                    .iter()
-                    .any(|(key, _)| (records(0).start..records(u8::MAX).end).contains(&key[..].into()))
-            );
+            let is_left = |key| {
+                (records(0).start..records(u8::MAX).end).contains(&key) && !records(b'n').contains(&key)
+            };
+            assert!(!rows_of(shard).iter().any(|(key, _)| is_left(liana_engine::RawKey::from(&key[..]))));
         }
     }
 }

@@ -94,7 +94,7 @@ fn race(seed: u64, has_timeouts: bool) {
     );
 }
 
-fn seeds() -> u64 {
+pub fn seeds() -> u64 {
     std::env::var("LIANA_RACES").map_or(100, |count| count.parse().unwrap())
 }
 

@@ -42,6 +42,7 @@ fn of_command(command: Command) -> Vec<Value> {
         | Command::Expire(_)
         | Command::Barrier
         | Command::TrimOutbox { .. }
+        | Command::TrimOutboxAt { .. }
         | Command::HighestType
         | Command::ExpiredUpTo(_)
         | Command::ReserveTypes(_) => Vec::new(),

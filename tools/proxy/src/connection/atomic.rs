@@ -1,0 +1,158 @@
+//! Sends a `READ` or a `PLAN` with `ATOMIC` whole to one follower, since only that can judge it.
+//!
+//! Such a read is one [part](super::read) with items of many shards. `UPTO` would make the idle ones wait for a barrier, so the
+//! first attempt has none. Instead the follower says how new each answer is, and the read is sent again if one is below its slot's
+//! [floor](crate::upstream). A floor counts as it was when the read first met the slot, or a hot item would never catch up with it.
+
+use liana_model::slot::{Slot, slot_of};
+use liana_model::{Id, Map, Version};
+use liana_protocol::resp::{Parsed, Protocol, ReadRequest, Reply, ReplyReader};
+
+use super::input::Step;
+use super::read::Read;
+use super::reads::read_of;
+use super::{Connection, unreachable_follower};
+use crate::upstream::{LinkId, Upstream};
+
+/// A plan may meet other slots in each attempt.
+const MAX_ATTEMPTS: u8 = 8;
+
+pub struct Atomic {
+    /// The ids that are known before the first attempt.
+    ids: Vec<Id>,
+    floors: Map<Slot, Version>,
+    attempts: u8,
+    /// The client has given `WATERMARKS` itself.
+    pub shows_watermarks: bool,
+}
+
+/// A follower's reply, divided.
+struct Answers<'a> {
+    elements: Vec<&'a [u8]>,
+    /// For each answer, its slot, its item's version, and a version up to which it has every write.
+    watermarks: Vec<(Slot, Version, Version)>,
+}
+
+impl Connection {
+    /// `words` include the command's name, and `ids` begin with the one by which it is routed.
+    pub(super) fn take_atomic(
+        &mut self,
+        words: &[&[u8]],
+        (options, ids): (&ReadRequest, Vec<Id>),
+        is_private: bool,
+        upstream: &mut Upstream,
+    ) -> Step {
+        let (id, shows_watermarks) = (ids[0], options.shows_watermarks);
+        let atomic = Box::new(Atomic { ids, floors: Map::default(), attempts: 0, shows_watermarks });
+        self.take_read(Read::whole(words, options, id, atomic, is_private), options.timeout, upstream)
+    }
+
+    /// Must precede a read's first attempt, and follow the connection's earlier writes.
+    pub(super) fn note_atomic_floors(&mut self, number: u64, upstream: &Upstream) {
+        let Some(atomic) = &mut read_of(&mut self.queue, number).atomic else { return };
+        for id in std::mem::take(&mut atomic.ids) {
+            self.atomic_floor(number, slot_of(id), upstream);
+        }
+    }
+
+    fn atomic_floor(&mut self, number: u64, slot: Slot, upstream: &Upstream) -> Version {
+        let read = read_of(&mut self.queue, number);
+        let own =
+            read.sees_own_writes.then(|| self.own_writes.floor(slot, upstream.followers.directory.shards));
+        let floors = &mut read.atomic.as_mut().expect("the read is atomic").floors;
+        *floors.entry(slot).or_insert_with(|| upstream.floors.highest(slot).max(own.unwrap_or(0)))
+    }
+
+    /// Returns the reply for the client, or `None` if the read has been sent again.
+    pub(super) fn admit_atomic(
+        &mut self,
+        number: u64,
+        reply: &[u8],
+        link: LinkId,
+        upstream: &mut Upstream,
+    ) -> Option<Vec<u8>> {
+        let malformed = || unreachable_follower("its answer is malformed");
+        let Ok(Answers { mut elements, watermarks }) = Answers::parse(reply) else {
+            return Some(malformed());
+        };
+        let (mut is_old, mut up_to) = (false, read_of(&mut self.queue, number).up_to);
+        let demanded = up_to;
+        for &(slot, _, watermark) in &watermarks {
+            let read = read_of(&mut self.queue, number);
+            let was_known = read.atomic.as_ref().is_some_and(|it| it.floors.contains_key(&slot));
+            let floor = self.atomic_floor(number, slot, upstream);
+            if watermark.max(demanded) < floor {
+                is_old = true;
+                up_to = up_to.max(if was_known { floor } else { 0 });
+            }
+        }
+        let read = read_of(&mut self.queue, number);
+        let atomic = read.atomic.as_mut().expect("the read is atomic");
+        atomic.attempts += 1;
+        if is_old && atomic.attempts == MAX_ATTEMPTS {
+            return Some(unreachable_follower("its answers were older than earlier ones"));
+        } else if is_old {
+            read.up_to = up_to;
+            upstream.metrics.retries.inc();
+            self.replace_parts(number, Read::forget_attempts);
+            self.send_parts(number, upstream);
+            return None;
+        }
+        watermarks.iter().for_each(|&(slot, version, _)| upstream.floors.note(slot, link, version));
+        elements.truncate(elements.len() - usize::from(!atomic.shows_watermarks));
+        let mut out = Vec::with_capacity(reply.len());
+        Reply::new(&mut out, self.protocol).array(elements.len());
+        let copied =
+            elements.iter().try_for_each(|it| copy(it, self.protocol, self.dates_absences, &mut out));
+        Some(copied.map_or_else(|_| malformed(), |()| out))
+    }
+}
+
+impl Answers<'_> {
+    fn parse(reply: &[u8]) -> Parsed<Answers<'_>> {
+        let mut reader = ReplyReader::new(reply);
+        let elements = (0..reader.array()?).map(|_| reader.value()).collect::<Parsed<Vec<_>>>()?;
+        let mut last = ReplyReader::new(elements.last().copied().unwrap_or_default());
+        let watermarks =
+            (0..last.array()? / 3).map(|_| Ok((slot_of(last.integer()?), last.integer()?, last.integer()?)));
+        Ok(Answers { watermarks: watermarks.collect::<Parsed<_>>()?, elements })
+    }
+}
+
+/// Copies a value, with its nils and its absent objects as the client wants them. A link's absences are all dated, so no other
+/// array begins with a number and a nil.
+fn copy(value: &[u8], protocol: Protocol, dates_absences: bool, out: &mut Vec<u8>) -> Parsed<()> {
+    let mut reader = ReplyReader::new(value);
+    while reader.consumed() < value.len() {
+        let mut ahead = ReplyReader::new(&value[reader.consumed()..]);
+        if let Ok(version) = ahead.array_of(3).and_then(|()| ahead.integer())
+            && ahead.nil()?
+        {
+            reader.value()?;
+            Reply::new(out, protocol).object(&[], dates_absences.then_some(version));
+        } else if reader.nil()? {
+            Reply::new(out, protocol).nil();
+        } else if reader.is_next(b'*')? {
+            Reply::new(out, protocol).array(reader.array()? as usize);
+        } else {
+            out.extend_from_slice(reader.value()?);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_nils_and_absences_change_in_a_copy() {
+        let value = "*4 _ *2 :7 *3 :90 _ _ *2 :5 :0 *3 :8 $1 t $1 _ ".replace(' ', "\r\n");
+        let mut out = Vec::new();
+        copy(value.as_bytes(), Protocol::Resp2, false, &mut out).unwrap();
+        assert_eq!(
+            String::from_utf8(out).unwrap().replace("\r\n", " "),
+            "*4 $-1 *2 :7 $-1 *2 :5 :0 *3 :8 $1 t $1 _ "
+        );
+    }
+}

@@ -136,7 +136,7 @@ test-cluster-clients: build ## Test all five Redis Cluster clients, including th
 
 test-backup: build ## Test continuous backups against an S3 server and lost regions, and restore 200 moments of a minute of failovers
 	@scripts/install.sh s3
-	LIANA_FAULTS=9 LIANA_MOMENTS=200 cargo test $(CARGO_FLAGS) --test processes -- --include-ignored backup_continuous backup_moments
+	LIANA_FAULTS=9 LIANA_MOMENTS=200 cargo test $(CARGO_FLAGS) --test processes -- --include-ignored backup_continuous backup_moments backup_resume
 
 test-dist: dist ## Install and run each part of a release, as root; it needs containers
 	@scripts/test/dist.sh

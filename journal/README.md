@@ -225,6 +225,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Following PostgreSQL](following-postgresql.md): resuming after a crash without going back, and ids that do not collide.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.
 - [Backing up and checking a cluster while writes go on](backup-and-check.md): reading every replica at the same position in the log.
+- [Full backups from the leaders](full-backups.md): why the files stayed as they were, how one reading finds one-sided links, and what a resumed backup may keep.
 - [Restoring any moment, with every block whole](continuous-backup.md): how little the feed must add to a write, which times are covered, and two writers without a lease.
 - [Collecting metrics without slowing a hit](sampled-metrics.md): latencies and hot items, from samples.
 - [Finding out why a read is slow](slow-commands.md): the slow log, late reads, what lag means, and a quarter of a hit's instructions that nobody had meant to spend.

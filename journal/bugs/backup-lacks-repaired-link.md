@@ -9,7 +9,7 @@ would have added writes that are later than their shard's view, such as half of 
 
 **Test.** `a_backup_holds_a_one_sided_link_that_is_repaired_while_it_runs`.
 
-**Cost.** Every backup reads the cluster twice. The first reading writes nothing.
+**Cost.** Every backup reads the cluster twice. The first reading writes nothing. [Later](../full-backups.md#reading-once), it came to read only the suspects' lists.
 
 **Review.** The table's unit test fails once a table that is too full is not noticed.
 

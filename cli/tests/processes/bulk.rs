@@ -7,6 +7,7 @@ use redis::Value;
 use rustix::process::Signal;
 
 use crate::backup::{count, second_server};
+use crate::backup_cut::refuse_marked;
 use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, editing_proxy, eventually};
 
 /// Runs a command that loads in bulk, until it is about to send this subcommand of `SHARD.LOAD` to this shard. It goes on if
@@ -354,4 +355,105 @@ fn replicas_that_are_down_restart_or_move_during_an_import_end_up_equal() {
     dev.await_ready("a-leader-1");
     env.run(&format!("check --connect {}", env.address()));
     assert_eq!(["a", "b", "c"].map(|region| count(&mut dev.client(region), 1, "fans")), [1500; 3]);
+}
+
+#[test]
+fn a_load_closes_nothing_if_a_row_exists_or_a_node_is_silent() {
+    let env = TestEnv::new();
+    let dev =
+        DevCluster::start(&env, &["a", "b"], 0, "--survive nothing --shards 2 --followers 1 --threads 1");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes INVERSE fans");
+    db.write_all(
+        ["LINK.ADD 9000 likes 2077", "OBJ.PUT 2077 user old", "LINK.ADD 5 likes 5", "LINK.DEL 5 likes 5"]
+            .map(Into::into),
+    );
+    fs::write(
+        env.path("rows.csv"),
+        format!("id1,id2\n{}", String::from_iter((0..3000).map(|n| format!("{n},{n}\n")))),
+    )
+    .unwrap();
+    let import = |what| format!("import --bulk {what} rows.csv");
+    let refusal = |mut import: Process| {
+        assert!(
+            !import.wait().success() && import.output().contains("nothing was loaded"),
+            "{}",
+            import.output()
+        );
+        assert!(!import.output().contains("Closing the cluster"), "{}", import.output());
+        import.output()
+    };
+    let spawn = |what| env.spawn(&format!("{} --connect {}", import(what), env.address()));
+    assert!(refusal(spawn("--links likes")).contains("the id 2077 already has links"));
+    assert!(refusal(spawn("--objects user --id id1")).contains("the object 2077 already exists"));
+
+    let (import, release) =
+        spawn_until(&env, &env.address(), &import("--links saw --no-inverse"), ("BEGIN", "0"));
+    dev.fault("pause b-follower-1");
+    release.send(()).unwrap();
+    assert!(refusal(import).contains("! b-follower-1"));
+}
+
+#[test]
+fn a_row_that_appears_or_a_node_that_falls_silent_just_before_the_close_still_stops_a_load() {
+    let env = TestEnv::new();
+    let dev =
+        DevCluster::start(&env, &["a", "b"], 0, "--survive nothing --shards 2 --followers 1 --threads 1");
+    fs::write(env.path("rows.csv"), "id,data\n1,x\n2,x\n").unwrap();
+    let mut db = Client::connect(&env.address());
+    for reason in ["the object 1 already exists", "! b-follower-1"] {
+        let (mut import, release) =
+            spawn_until(&env, &env.address(), "import --bulk --objects user rows.csv", ("CLOSE", "0"));
+        if reason.contains("exists") {
+            db.write("OBJ.PUT 1 user first");
+        } else {
+            dev.fault("pause b-follower-1");
+        }
+        release.send(()).unwrap();
+        assert!(!import.wait().success() && import.output().contains(reason), "{}", import.output());
+        db.write_with_retries("OBJ.DEL 1");
+        assert_eq!(db.data("2 FRESH"), None);
+    }
+}
+
+/// The proxy loses the answer to the first `CLOSE`. It then refuses the repeats, as shard 0 does while the open shards' isolated
+/// blocks keep taking locks there.
+#[test]
+fn a_load_goes_on_if_its_first_close_has_to_be_repeated_beside_isolated_blocks() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let (mut db, mut are_others_open) = (Client::connect(&env.address()), true);
+    let lose_answer = move |commands: String| {
+        let words: Vec<_> = commands.split("\r\n").collect();
+        let Some(close) = words.windows(9).find(|it| it[0] == "SHARD.LOAD" && it[6] == "CLOSE") else {
+            return commands;
+        };
+        are_others_open &= close[2] == "0";
+        if !are_others_open {
+            return commands;
+        }
+        db.write(&format!("SHARD.LOAD 0 {} CLOSE {}", close[4], close[8]));
+        commands.replace("*5\r\n$10\r\nSHARD.LOAD", "*5\r\n$10\r\nSHARD.XOAD")
+    };
+    let proxy = editing_proxy(env.address(), lose_answer, refuse_marked);
+    env.run(&load_of_one_row(&env).replace(&env.address(), &proxy));
+    assert_eq!(Client::connect(&env.address()).data(1).unwrap(), "x");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_restore_into_a_new_cluster_needs_only_majorities() {
+    let env = TestEnv::new();
+    let (_old, address) = second_server(&env);
+    Client::connect(&address).write("OBJ.PUT 1 user x");
+    env.run(&format!("backup copy --connect {address}"));
+    let mut nodes =
+        start_nodes(&env, "cluster", &[("eu-follower-1", 0), ("eu-follower-2", 1), ("eu-leader-1", 2)]);
+    await_healthy(&env);
+    nodes[1].stop(Signal::KILL);
+    let mut restore = env.spawn(&format!("restore copy --connect {}", env.address()));
+    let has_succeeded = restore.wait().success();
+    assert!(has_succeeded || restore.output().contains("! eu-follower-2"), "{}", restore.output());
+    assert!(has_succeeded, "the defect: {}", restore.output());
+    assert_eq!(Client::connect(&env.address()).data(1).unwrap(), "x");
 }

@@ -195,6 +195,22 @@ fn a_backup_fails_while_a_link_lacks_the_side_that_would_be_saved() {
 }
 
 #[test]
+fn a_resumed_backup_fails_for_a_one_sided_link_that_its_predecessor_has_read() {
+    let env = TestEnv::new();
+    let dev = cluster_with_a_link_that_lacks_its_saved_side(&env);
+    let mut db = dev.client("a");
+    crate::backup_resume::fill(&mut db);
+    let [large, low, high] =
+        [1, 905, 906].map(|id| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).0);
+    assert!(large != low && large != high);
+    let backup = format!("backup backup --connect {}", env.address());
+    let first = env.spawn(&format!("{backup} --rate 512KiB"));
+    crate::backup_resume::kill_before_last_shard(first, &mut db, || Some(env.path("backup")));
+    let output = env.run_failing(&format!("{backup} --resume"));
+    assert!(output.contains("Resuming") && output.contains("liana check --repair"), "{output}");
+}
+
+#[test]
 fn a_backup_holds_a_one_sided_link_that_is_repaired_while_it_runs() {
     let env = TestEnv::new();
     let dev = cluster_with_a_link_that_lacks_its_saved_side(&env);

@@ -16,6 +16,7 @@ mod backup_moments;
 mod backup_races;
 mod backup_random;
 mod backup_recoveries;
+mod backup_resume;
 mod bad_input;
 mod beats;
 mod bench;

@@ -2,6 +2,7 @@
 
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery};
+use liana_model::scan::Scan;
 use liana_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,20 @@ pub const ORDERS_PATH: &str = "/v1/admin/orders";
 /// A POST of a cluster config, by a leader or an admin, makes the node adopt it if it is a later one. It returns the
 /// epoch that the node then has.
 pub const CONFIG_PATH: &str = "/v1/admin/config";
+/// A POST of a [`PageRequest`] to a leader returns a [`Page`](liana_model::scan::Page), or else a
+/// [`ScanError`](liana_model::scan::ScanError), as a `Result` in postcard's encoding.
+pub const PAGE_PATH: &str = "/v1/admin/page";
+
+/// A backup's request for one page of a read view.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageRequest {
+    /// A view is named by a log index, which another cluster at the same address may have too.
+    pub cluster: String,
+    /// So may another history of the shard.
+    pub history: HistoryId,
+    /// The page.
+    pub scan: Scan,
+}
 
 /// Everything on one node that bears on a shard's history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -57,10 +57,15 @@ struct ReadView {
 }
 
 /// A page to be read, on any thread.
-pub struct PageRead {
-    number: u64,
+pub struct UnreadPage {
     scan: Scan,
     contents: ShardView,
+}
+
+/// The same, for a follower.
+pub struct PageRead {
+    number: u64,
+    view: UnreadPage,
 }
 
 /// The result of a [`PageRead`].
@@ -98,6 +103,21 @@ impl Scans {
         self.read_views.len()
     }
 
+    /// Finds the page's view, and keeps that open for longer.
+    pub fn use_view(
+        &mut self,
+        scan: Scan,
+        store: &Store,
+        now: Now,
+    ) -> std::result::Result<UnreadPage, ScanError> {
+        let Some(view) = self.read_views.get_mut(&(scan.shard, scan.read_view)) else {
+            let is_behind = store.replica(scan.shard).is_some_and(|it| it.applied().index < scan.read_view);
+            return Err(if is_behind { ScanError::Behind } else { ScanError::Gone });
+        };
+        view.used_at = now.steady;
+        Ok(UnreadPage { scan, contents: view.contents.clone() })
+    }
+
     /// Queues the read of a page, or tells the follower why there can be none.
     pub fn request_page(
         &mut self,
@@ -109,13 +129,13 @@ impl Scans {
         now: Now,
     ) {
         let reply = |page| Message::Scanned { request, page };
-        let Some(view) = self.read_views.get_mut(&(scan.shard, scan.read_view)) else {
-            let is_behind = store.replica(scan.shard).is_some_and(|it| it.applied().index < scan.read_view);
-            connections
-                .send(follower, &reply(Err(if is_behind { ScanError::Behind } else { ScanError::Gone })));
-            return;
+        let view = match self.use_view(scan, store, now) {
+            Ok(view) => view,
+            Err(error) => {
+                connections.send(follower, &reply(Err(error)));
+                return;
+            }
         };
-        view.used_at = now.steady;
         let asked = PageRequest { follower, request, scan, asked_at: now.steady };
         let is_congested = connections.is_congested(follower);
         let late = self.late_pages.iter().position(|late| late.0 == scan && !is_congested);
@@ -130,7 +150,7 @@ impl Scans {
         } else {
             self.reads_begun += 1;
             self.unfinished.insert(self.reads_begun, asked);
-            self.queued.push(PageRead { number: self.reads_begun, scan, contents: view.contents.clone() });
+            self.queued.push(PageRead { number: self.reads_begun, view });
         }
     }
 
@@ -152,6 +172,13 @@ impl Scans {
 
 impl PageRead {
     pub fn run(self) -> Result<PageResult> {
+        Ok(PageResult { number: self.number, page: self.view.read()? })
+    }
+}
+
+impl UnreadPage {
+    /// May block. Returns `None` if the read has met damage.
+    pub fn read(self) -> Result<Option<Page>> {
         let read = if self.scan.purged { ShardView::purged_links } else { ShardView::page };
         let mut page = unless_damaged(read(&self.contents, self.scan.cursor))?;
         if self.scan.digest
@@ -159,6 +186,6 @@ impl PageRead {
         {
             page.items.clear();
         }
-        Ok(PageResult { number: self.number, page })
+        Ok(page)
     }
 }

@@ -14,7 +14,7 @@ use crate::context::Options;
 /// The threads of every node: the main one, the log's, the allocator's and so on.
 const OF_PROCESS: usize = 11;
 /// A leader's readers, RocksDB's threads, and its others that do not grow with its workers.
-const OF_LEADER: usize = 53;
+const OF_LEADER: usize = 55;
 /// A worker's own thread, that of its write queue, and at most one more reader.
 const PER_WORKER: usize = 3;
 /// For threads that come and go. RocksDB starts 15 whenever it opens the store.

@@ -74,6 +74,11 @@ impl Nodes {
         Nodes { members, node_client: NodeClient::new(credentials) }
     }
 
+    /// The nodes, each with the address at which this command reaches it.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
     /// Leaves the other nodes out of all further surveys.
     pub(crate) fn keep_only(&mut self, names: &[String]) {
         self.members.retain(|member| names.contains(&member.name));

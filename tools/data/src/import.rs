@@ -321,7 +321,7 @@ async fn load_in_bulk(
 ) -> Result<()> {
     let mut link_types = link_types_to_load(cluster, args).await?;
     if bulk::check_cluster(cluster).await?.is_none() {
-        args.confirm.check_former_members(cluster).await.context("nothing was loaded")?;
+        args.confirm.check_nodes(cluster, &args.connect).await.context("nothing was loaded")?;
     }
     let (mut sorting, mut keys) = (args.sorting.clone(), None);
     if args.columns.has_hashed_keys() {
@@ -341,7 +341,8 @@ async fn load_in_bulk(
     let sorted = sorter.finish().context("nothing was imported")?;
     progress.bar.finish_and_clear();
     let confirm = async |load| args.confirm.confirm_close(load, cluster, &args.connect).await;
-    bulk::load(cluster, sorted, args.in_flight, async || Ok(()), confirm).await?;
+    let check = async || args.confirm.check_nodes(cluster, &args.connect).await;
+    bulk::load(cluster, sorted, args.in_flight, check, confirm).await?;
     println!("Imported {} {} {}", HumanCount(rows), args.row_type, progress.finish());
     Ok(())
 }

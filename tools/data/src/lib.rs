@@ -24,6 +24,7 @@ pub mod sql;
 mod bulk;
 mod cluster;
 mod files;
+mod parallel;
 mod progress;
 mod row;
 

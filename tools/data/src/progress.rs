@@ -1,9 +1,13 @@
 //! Shows progress: as a bar on a terminal, and otherwise as a line every few seconds.
 
-use std::cell::Cell;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+
+use crate::parallel::lock;
 
 /// Updating the display for every row would slow the command down.
 const ROWS_PER_UPDATE: u64 = 256;
@@ -11,8 +15,8 @@ const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Progress {
     pub bar: ProgressBar,
-    rows: Cell<u64>,
-    printed_at: Cell<Instant>,
+    rows: AtomicU64,
+    printed_at: Mutex<Instant>,
 }
 
 impl Progress {
@@ -25,17 +29,19 @@ impl Progress {
         let style = ProgressStyle::with_template(template).expect("the template is valid");
         let bar = ProgressBar::new(length).with_style(style).with_message("starting");
         bar.enable_steady_tick(Duration::from_millis(200));
-        Progress { bar, rows: Cell::new(0), printed_at: Cell::new(Instant::now()) }
+        Progress { bar, rows: AtomicU64::new(0), printed_at: Mutex::new(Instant::now()) }
     }
 
     pub fn add_rows(&self, count: usize) {
-        let before = self.rows.replace(self.rows.get() + count as u64);
-        if before / ROWS_PER_UPDATE == self.rows.get() / ROWS_PER_UPDATE {
+        let before = self.rows.fetch_add(count as u64, Relaxed);
+        let rows = before + count as u64;
+        if before / ROWS_PER_UPDATE == rows / ROWS_PER_UPDATE {
             return;
         }
-        self.bar.set_message(format!("{} rows", HumanCount(self.rows.get())));
-        if self.bar.is_hidden() && self.printed_at.get().elapsed() > LINE_INTERVAL {
-            self.printed_at.set(Instant::now());
+        self.bar.set_message(format!("{} rows", HumanCount(rows)));
+        let mut printed_at = lock(&self.printed_at);
+        if self.bar.is_hidden() && printed_at.elapsed() > LINE_INTERVAL {
+            *printed_at = Instant::now();
             let percent = (100 * self.bar.position()).checked_div(self.bar.length().unwrap_or(0));
             eprintln!(
                 "{}{}",
@@ -54,7 +60,10 @@ impl Progress {
     pub fn finish(&self) -> String {
         self.bar.finish_and_clear();
         let seconds = self.bar.elapsed().as_secs_f64();
-        format!("in {seconds:.1} s ({} rows a second)", HumanCount((self.rows.get() as f64 / seconds) as u64))
+        format!(
+            "in {seconds:.1} s ({} rows a second)",
+            HumanCount((self.rows.load(Relaxed) as f64 / seconds) as u64)
+        )
     }
 }
 

@@ -121,8 +121,13 @@ impl ShardView {
         let mut next = None;
         self.reader.view.scan(Space::Graph, keys::borrow(&range), &mut |key, head| {
             if size.has_room() {
+                let item = keys::item_of_row(key);
                 size.add(head.len());
-                heads.push((keys::item_of_row(key), Bytes::copy_from_slice(head)));
+                // A head's own links take room too, so any further heads would be read in vain.
+                if !item.is_object() && item != from {
+                    size.entries += Head::decode(head).list.links.count();
+                }
+                heads.push((item, Bytes::copy_from_slice(head)));
             } else {
                 next = Some(Cursor::at(keys::item_of_row(key)));
             }

@@ -59,6 +59,11 @@ impl From<&NodeSpec> for Endpoint {
     }
 }
 
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    serde_json::from_slice(body)
+        .map_err(|_| "answers in an unknown format; it may run another version".into())
+}
+
 impl NodeClient {
     /// Creates a client that authenticates every request with `credentials`.
     pub fn new(credentials: Credentials) -> NodeClient {
@@ -83,7 +88,7 @@ impl NodeClient {
         node: impl Into<Endpoint>,
         path: &str,
     ) -> Result<T, String> {
-        self.send(timeout, node.into(), Request::get(path), Body::empty()).await
+        decode(&self.send(timeout, node.into(), Request::get(path), Body::empty()).await?)
     }
 
     /// Posts `body` as JSON, and decodes the response. After an error, the node may or may not have acted on the
@@ -95,6 +100,17 @@ impl NodeClient {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, String> {
+        decode(&self.post_for_bytes(timeout, node, path, body).await?)
+    }
+
+    /// The same, for a response that is not JSON.
+    pub async fn post_for_bytes(
+        &self,
+        timeout: Duration,
+        node: impl Into<Endpoint>,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<Bytes, String> {
         let body = serde_json::to_vec(body).map_err(|error| error.to_string())?;
         let mut request = Request::post(path).header(header::CONTENT_TYPE, "application/json");
         let endpoint = node.into();
@@ -104,21 +120,20 @@ impl NodeClient {
         self.send(timeout, endpoint, request, body.into()).await
     }
 
-    async fn send<T: DeserializeOwned>(
+    async fn send(
         &self,
         timeout: Duration,
         node: Endpoint,
         request: request::Builder,
         body: Body,
-    ) -> Result<T, String> {
+    ) -> Result<Bytes, String> {
         let mut request = request.header(header::HOST, &node.address);
         if let Some(bearer) = (self.credentials)().bearer() {
             request = request.header(header::AUTHORIZATION, bearer);
         }
         let request = request.body(body).map_err(|_| "invalid HTTP address")?;
         match tokio::time::timeout(timeout, self.exchange(node, request)).await {
-            Ok(Some((StatusCode::OK, body))) => serde_json::from_slice(&body)
-                .map_err(|_| "answers in an unknown format; it may run another version".into()),
+            Ok(Some((StatusCode::OK, body))) => Ok(body),
             Ok(Some((status, _))) => Err(format!("answers {status}")),
             Ok(None) | Err(_) => Err("no answer".into()),
         }

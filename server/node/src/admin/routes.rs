@@ -1,4 +1,4 @@
-//! The HTTP routes for inventories and orders. The caller wraps them in the origin check and the login.
+//! The HTTP routes for inventories, orders and pages. The caller wraps them in the origin check and the login.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use liana_health::admin::{INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome};
+use liana_health::admin::{INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome, PAGE_PATH, PageRequest};
 
 use super::channel::{AdminChannel, Unanswered};
 
@@ -19,7 +19,9 @@ type Channel = State<Arc<AdminChannel>>;
 pub fn routes(channel: Arc<AdminChannel>, has_leader: bool) -> Router {
     let router = Router::new().route(INVENTORY_PATH, get(move |channel| inventories(channel, has_leader)));
     let router = if has_leader {
-        router.route(ORDERS_PATH, post(order).layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)))
+        router
+            .route(ORDERS_PATH, post(order).layer(DefaultBodyLimit::max(MAX_ORDER_BYTES)))
+            .route(PAGE_PATH, post(page))
     } else {
         router
     };
@@ -33,6 +35,10 @@ async fn inventories(channel: Channel, has_leader: bool) -> Result<Json<Vec<Inve
 
 async fn order(channel: Channel, Json(order): Json<Order>) -> Result<Json<Outcome>, Unanswered> {
     channel.order(order).await.map(Json)
+}
+
+async fn page(channel: Channel, Json(request): Json<PageRequest>) -> Result<Vec<u8>, Unanswered> {
+    channel.page(request).await
 }
 
 impl IntoResponse for Unanswered {

@@ -33,6 +33,7 @@
 //! | `read`, `slow-read`, `feed-read`, `page-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads; a few for the feed; one for purges and scans; a few for snapshots | [`disk_threads`] |
 //! | `maintenance`, `scrub` | one each | [`disk_threads`], [`crate::disk::Scrub`] |
 //! | `orders` | one, for an operator's orders | [`orders`] |
+//! | `backup-read` | two | [`backup_pages`] |
 //! | supervisor | the thread that calls [`run`] | [`supervisor`] |
 //!
 //! **A cache miss.** The network thread puts the request in the mailbox of the shard's worker. If the worker's cache
@@ -55,6 +56,7 @@
 //! damage while they run.
 
 mod backlog;
+mod backup_pages;
 mod disk_queues;
 mod disk_threads;
 mod generation;

@@ -44,6 +44,7 @@ pub struct LeaderNode<'a> {
     /// The logic of each worker, which is locked during each iteration. The supervisor and the maintenance thread
     /// lock it between iterations. The lock is fair, so a busy worker cannot starve them.
     pub leaders: Vec<Mutex<Leader>>,
+    pub assignment: WorkerAssignment,
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
     /// The network thread learns these from peers, and the supervisor saves them.
@@ -92,6 +93,7 @@ impl<'a> LeaderNode<'a> {
             context,
             rocks,
             leaders,
+            assignment: assignment.clone(),
             write_queues,
             mailboxes,
             token_keys: Arc::default(),

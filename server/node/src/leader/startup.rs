@@ -8,6 +8,7 @@ use liana_store::engine::DiskError;
 use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
+use super::backup_pages;
 use super::disk_queues::DiskSenders;
 use super::generation::GenerationWatch;
 use super::network::Network;
@@ -115,6 +116,9 @@ fn run_threads<'a>(
         node.spawn(scope, "network", move || scheduler.run_network(poll));
         let orders = OrderHandler::new(node, folder, disk.clone());
         node.spawn(scope, "orders", move || Ok(orders.run()?));
+        for _ in 0..backup_pages::THREADS {
+            node.spawn(scope, "backup-read", move || Ok(backup_pages::serve(node)?));
+        }
         node.end(Supervisor::new(node, folder, key_files, evidence, disk).run(read_only));
         scheduler.stop();
     });

@@ -4,16 +4,17 @@
 //!   cluster-ID                          an empty file, which keeps other clusters' backups out
 //!   full/TIME-RANDOM/shard-N.jsonl.gz   a full backup, which is complete once it has SHA256SUMS
 //!   full/TIME-RANDOM/COMPLETE           an empty file, which exists only while SHA256SUMS should
+//!   full/TIME-RANDOM/resume-N           how far an unfinished full backup has come
 //!   changes/1-of-4/000000000123         a segment of the chain of the first of four processes
 //!   changes/1-of-4.end                  the number of that chain's newest segment; a bucket has notes in `1-of-4.ends/` instead
 //! ```
 //!
 //! No other file is ever replaced, and no two full backups have one name.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::io::Write;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -22,8 +23,8 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use liana_model::volume::is_system_entry;
 use sha2::{Digest, Sha256};
 
-use super::folder::{self, CHECKSUMS, MANIFEST, Manifest};
-use super::place::{LABEL, Place, Store, Upload, is_outage};
+use super::folder::{self, CHECKSUMS, MANIFEST, Manifest, NOTE};
+use super::place::{LABEL, Place, Store, Upload, is_outage, patiently};
 use super::segment::{Body, Chain, Header, Part};
 use super::time::Time;
 use crate::cluster::Shard;
@@ -53,7 +54,6 @@ pub struct Damaged;
 pub struct NewFull<'s> {
     store: &'s Store,
     folder: String,
-    checksums: Mutex<BTreeMap<String, String>>,
 }
 
 /// Whether the place has this layout. A folder may instead be a single full backup.
@@ -224,44 +224,91 @@ impl<'s> NewFull<'s> {
             .filter_map(|it| time_in_name(it))
             .map(|it| it.plus_millis(1))
             .fold(began, Time::max);
+        Ok(NewFull::at(store, time))
+    }
+
+    /// The successor of an interrupted backup takes that one's place in the order. It needs a folder of its own, since the other's
+    /// writer may only have been paused.
+    pub fn succeeding(store: &'s Store, folder: &str) -> NewFull<'s> {
+        NewFull::at(store, time_in_name(folder).expect("it is the folder of a full backup"))
+    }
+
+    fn at(store: &'s Store, time: Time) -> NewFull<'s> {
         let time = time.to_string().replace(['-', ':'], "");
-        Ok(NewFull {
-            store,
-            folder: format!("{FULL}/{time}-{:08x}/", rand::random::<u32>()),
-            checksums: Mutex::default(),
-        })
+        NewFull { store, folder: format!("{FULL}/{time}-{:08x}/", rand::random::<u32>()) }
     }
 
     pub fn create_rows(&self, shard: Shard) -> Upload {
         self.store.upload(&format!("{}{}", self.folder, folder::rows_name(shard)))
     }
 
-    pub async fn finish_rows(&self, shard: Shard, upload: Upload) -> Result<()> {
-        let hash = upload.finish().await?;
-        self.checksums.lock().expect("nothing panics with it").insert(folder::rows_name(shard), hash);
+    pub async fn copy_rows(&self, shard: Shard, from_folder: &str) -> Result<()> {
+        let name = folder::rows_name(shard);
+        self.store.copy(&format!("{from_folder}{name}"), &format!("{}{name}", self.folder)).await
+    }
+
+    /// Writes the note with this number, and deletes the one before it.
+    pub async fn write_note(&self, number: u64, note: Vec<u8>) -> Result<()> {
+        let name = |number| format!("{}{NOTE}-{number:09}", self.folder);
+        self.store.write(&name(number), note).await?;
+        self.store.delete(Vec::from_iter(number.checked_sub(1).map(|before| name(before).into()))).await
+    }
+
+    /// Writes the manifest and the checksums. Only then is the backup complete. `hashes` is by shard.
+    pub async fn finish(&self, manifest: &Manifest, hashes: &[String]) -> Result<()> {
+        let (text, checksums) = manifest.text_and_checksums(hashes)?;
+        let write = async |name: &str, contents: &[u8]| {
+            let name = format!("{}{name}", self.folder);
+            patiently(|| self.store.write(&name, contents.into())).await
+        };
+        write(MANIFEST, &text).await?;
+        // Retention takes a backup that has been paused for long enough for an abandoned one.
+        if let Some(name) = patiently(|| missing_file(self.store, &self.folder, manifest)).await? {
+            bail!("{name} has been deleted meanwhile");
+        }
+        write(CHECKSUMS, checksums.as_bytes()).await?;
+        write(COMPLETE, &[]).await?;
+        // A writer may lack the right to delete, and a note that stays does no harm.
+        let notes = notes(self.store, &self.folder).await.unwrap_or_default();
+        _ = self.store.delete(notes.into_iter().map(Into::into).collect()).await;
         Ok(())
     }
 
-    /// Writes the manifest and the checksums. Only then is the backup complete.
-    pub async fn finish(&self, manifest: &Manifest) -> Result<()> {
-        let text = serde_json::to_vec_pretty(manifest)?;
-        let mut hashes = std::mem::take(&mut *self.checksums.lock().expect("nothing panics with it"));
-        hashes.insert(MANIFEST.into(), format!("{:x}", Sha256::digest(&text)));
-        let lines: String =
-            folder::names(manifest).map(|name| folder::checksum_line(&hashes[&name], &name)).collect();
-        self.store.write(&format!("{}{MANIFEST}", self.folder), text).await?;
-        // Retention takes a backup that has been paused for long enough for an abandoned one.
-        if let Some(name) = missing_file(self.store, &self.folder, manifest).await? {
-            bail!("{name} has been deleted meanwhile");
-        }
-        self.store.write(&format!("{}{CHECKSUMS}", self.folder), lines.into()).await?;
-        self.store.write(&format!("{}{COMPLETE}", self.folder), Vec::new()).await
-    }
-
     /// Deletes what a failed backup has written, as far as the store allows. [Retention](super::retention) does the rest.
-    pub async fn discard(self) {
+    pub async fn discard(&self) {
         _ = delete_full(self.store, &self.folder).await;
     }
+}
+
+/// Deletes the backups that a complete one has finished, as far as the store allows. One whose writer has gone on to its manifest
+/// stays, since that writer may report success.
+pub async fn discard_unfinished(store: &Store, folders: &[String]) {
+    for folder in folders {
+        if store.exists(&format!("{folder}{MANIFEST}")).await.is_ok_and(|exists| !exists) {
+            _ = delete_full(store, folder).await;
+        }
+    }
+}
+
+/// The newest note of each unfinished backup that is later than every finished one, with its folder.
+pub async fn unfinished_notes(store: &Store) -> Result<Vec<(String, Bytes)>> {
+    let (mut found, mut finished) = (Vec::new(), None);
+    for folder in full_folders(store).await?.into_iter().rev() {
+        if time_in_name(&folder) < finished {
+            break;
+        } else if store.exists(&format!("{folder}{MANIFEST}")).await? {
+            finished = time_in_name(&folder);
+        } else if let Some(name) = notes(store, &folder).await?.pop() {
+            found.extend(store.read_unless_damaged(&name).await?.ok().flatten().map(|note| (folder, note)));
+        }
+    }
+    found.retain(|(folder, _)| time_in_name(folder) > finished);
+    Ok(found)
+}
+
+async fn notes(store: &Store, folder: &str) -> Result<Vec<String>> {
+    let names = store.entries(folder).await?.into_iter().filter(|name| name.starts_with(NOTE));
+    Ok(names.map(|name| format!("{folder}{name}")).collect())
 }
 
 /// Makes a full backup incomplete, so that no reader chooses it while the files that it needs are deleted.

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::archive;
+use super::copy::Speed;
 use super::inventory::{Findings, Inventory};
 use super::metrics::Metrics;
 use super::monitor::Monitor;
@@ -42,7 +43,7 @@ pub struct Options {
     metrics: Option<SocketAddr>,
 }
 
-pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()> {
+pub fn run(place: &Place, options: Options, speed: Speed, connect: &ConnectArgs) -> Result<()> {
     let Options { schedule, part, metrics: address } = options;
     connect.run(async |client| {
         let cluster = Cluster::new(client).await?;
@@ -73,7 +74,8 @@ pub fn run(place: &Place, options: Options, connect: &ConnectArgs) -> Result<()>
             has_read_back =
                 Some(scrub::spawn(place.open()?, part.count.into(), findings.clone(), metrics.clone())?);
             retention::spawn(place.open()?, schedule.keep, part.count.into(), findings, metrics.clone())?;
-            scheduler = Some(Scheduler::new(schedule.full_every, connect, place, &cluster.id, &metrics));
+            scheduler =
+                Some(Scheduler::new(schedule.full_every, speed, connect, place, &cluster.id, &metrics));
         }
         eprintln!("Saving the changes of cluster {} to {place}", cluster.id);
         let (own_chains, watched, stop) = (chains(), chains(), watch::Sender::new(false));

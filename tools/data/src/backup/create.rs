@@ -1,37 +1,34 @@
 //! `liana backup`: copies a live cluster to a folder or to object storage.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::io::BufWriter;
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanBytes, HumanCount};
 use liana_admin::ConnectArgs;
 use liana_client::{Error, Id};
 use liana_model::new_ids::follows_lost_history;
+use tokio::sync::oneshot;
 
 use super::archive::{self, NewFull};
+use super::copy::{Copier, Speed, Target};
 use super::cut::Cut;
-use super::folder::{BackupFolder, Base, FORMAT_OF_FLEET, LockedFolder, Manifest, SavedRows};
+use super::folder::{BackupFolder, Base, FORMAT_OF_FLEET, LockedFolder, Manifest};
 use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::inventory::{Findings, Inventory};
-use super::late_writes::{Redo, is_saved_side};
-use super::place::{Place, Store, Upload};
+use super::leaders::Leaders;
+use super::one_sided::{self, MayBeRepaired};
+use super::place::{Place, Store};
 use super::purged_links::PurgedLinks;
+use super::resume::{self, Copied, Plan};
 use super::segment::{Chain, Part};
 use super::time::Time;
-use super::unsaved_links::UnsavedLinks;
 use super::{continuous, tail};
-use crate::check::{check_inverses, check_suspects};
-use crate::cluster::{Cluster, Scan};
-use crate::files::{OutputFile, json};
+use crate::cluster::{Cluster, ReadView};
 use crate::progress::Progress;
-use crate::row::Row;
 
-/// A reading starts again if no replica of some shard has kept its read view.
+/// A backup starts again if no replica of some shard has kept its read view.
 const ATTEMPTS: usize = 3;
-const REPAIR_ADVICE: &str =
-    "the links have not been shown to agree with their inverses; first run: liana check --repair";
 
 /// The arguments of `liana backup`.
 #[derive(clap::Args)]
@@ -46,119 +43,162 @@ pub struct Args {
     /// Take a full backup, and then save every change until stopped
     #[arg(long)]
     continuous: bool,
+    /// Finish a backup that was killed within the last minute, if there is one. It lacks the writes since that one began.
+    /// A continuous backup always does so, and loses nothing
+    #[arg(long, conflicts_with_all = ["verify", "continuous"])]
+    resume: bool,
+    #[command(flatten)]
+    speed: Speed,
     #[command(flatten)]
     options: continuous::Options,
     #[command(flatten)]
     connect: ConnectArgs,
 }
 
-/// Where a full backup's files go.
+/// One full backup, with all its attempts.
+pub(super) struct FullBackup<'b> {
+    pub cluster: &'b Cluster,
+    pub connect: &'b ConnectArgs,
+    pub speed: Speed,
+    /// A continuous backup gives the [segments](Base::segments) that will follow it.
+    pub segments: Option<Vec<u64>>,
+    pub may_resume: bool,
+    pub progress: &'b Progress,
+}
+
 #[derive(Clone, Copy)]
-enum Target<'t> {
-    Folder(&'t LockedFolder<'t>),
-    Archive(&'t NewFull<'t>),
+pub(super) enum Destination<'d> {
+    Folder(&'d LockedFolder<'d>),
+    Archive(&'d Store),
 }
 
-/// What is noted before a backup reads anything. The fields are the [`Manifest`]'s.
-struct Start {
-    began: Time,
-    after: BTreeMap<String, u64>,
-    has_ends: bool,
-}
-
-/// One shard's file.
-enum Output<'t> {
-    Nowhere,
-    File(Box<BufWriter<OutputFile>>),
-    Upload(&'t NewFull<'t>, Box<Upload>),
-}
+/// Keeps views open until it is dropped. It has a thread, since the copy blocks its caller's.
+struct Keeper(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
 /// Writes a complete backup, or fails and leaves nothing that `liana restore` would take for one.
-pub fn run(Args { place, verify, continuous, options, connect }: Args) -> Result<()> {
+pub fn run(Args { place, verify, continuous, resume, speed, options, connect }: Args) -> Result<()> {
     if verify {
         return super::runtime()?.block_on(super::verify::run(&place));
     } else if continuous {
-        return continuous::run(&place, options, &connect);
+        return continuous::run(&place, options, speed, &connect);
     }
     connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::new(client).await?;
-        let begin = || {
+        let take = async |destination: Destination<'_>| {
             eprintln!("Copying the {} shards of cluster {} to {place}", cluster.shards.len(), cluster.id);
-            Progress::new(cluster.shards.len() as u64)
+            let progress = &Progress::new(cluster.shards.len() as u64);
+            let backup = FullBackup {
+                cluster,
+                connect: &connect,
+                speed,
+                segments: None,
+                may_resume: resume,
+                progress,
+            };
+            let manifest =
+                backup.take(destination).await.context("the backup is incomplete; run it again")?;
+            anyhow::Ok((manifest, progress.finish()))
         };
-        let (result, progress, size) = match &place {
+        let ((Manifest { objects, links, .. }, time), size) = match &place {
             Place::Folder(path) if !archive::is_archive(&place) => {
                 let folder = BackupFolder(path.clone());
-                let (locked, progress) = (folder.prepare()?, begin());
-                let start = Start::now(cluster, BTreeMap::new()).await?;
-                let result = back_up(cluster, Target::Folder(&locked), start, None, &progress).await;
-                (result, progress, format!("{}, ", HumanBytes(folder.bytes())))
+                (
+                    take(Destination::Folder(&folder.prepare()?)).await?,
+                    format!("{}, ", HumanBytes(folder.bytes())),
+                )
             }
             _ => {
                 let store = place.create()?;
                 archive::claim(&store, &cluster.id).await.with_context(|| format!("cannot use {place}"))?;
-                let progress = begin();
-                (add_full(cluster, &store, None, &progress).await, progress, String::new())
+                (take(Destination::Archive(&store)).await?, String::new())
             }
         };
-        let Manifest { objects, links, .. } = result.context("the backup is incomplete; run it again")?;
-        let time = progress.finish();
         println!("Backed up {} objects and {} links, {size}{time}", HumanCount(objects), HumanCount(links));
         Ok(())
     })
 }
 
-/// Adds a full backup to an archive. A continuous backup gives the [segments](Base::segments) that will follow it.
-pub(super) async fn add_full(
-    cluster: &Cluster,
-    store: &Store,
-    segments: Option<Vec<u64>>,
-    progress: &Progress,
-) -> Result<Manifest> {
-    let fulls = Inventory::new(store, Findings::default()).readable_fulls().await?;
-    let mut after = BTreeMap::new();
-    for chain in Chain::all(store, &cluster.id).await? {
-        let known = archive::known_segment(&fulls, &chain.folder);
-        after.insert(chain.folder.clone(), chain.last_number(known).await?.unwrap_or(known));
+impl FullBackup<'_> {
+    pub async fn take(&self, destination: Destination<'_>) -> Result<Manifest> {
+        let cluster = self.cluster;
+        if let Some((plan, copied)) = self.interrupted(destination).await? {
+            let (files, began) = (copied.files.len(), plan.began);
+            eprintln!("Resuming the backup that began at {began}, which has copied {files} shards");
+            match self.attempt(destination, &plan, copied).await {
+                Err(error) if is_worth_repeating(&error) => eprintln!("Starting again: {error:#}"),
+                result => return result,
+            }
+        }
+        // A later attempt must not pass over a recovery either.
+        let histories = Histories::read(cluster).await?;
+        let was_recovered = follows_lost_history(last_id(cluster).await?);
+        let mut are_links_checked = was_recovered && one_sided::check_after_recovery(cluster).await?;
+        let mut attempts_left = ATTEMPTS;
+        loop {
+            let attempt = async {
+                let plan =
+                    self.plan(destination, histories.clone(), was_recovered, are_links_checked).await?;
+                self.attempt(destination, &plan, Copied::default()).await
+            };
+            match attempt.await {
+                Err(error) if is_worth_repeating(&error) && attempts_left > 1 => {
+                    eprintln!("Starting again: {error:#}");
+                    are_links_checked |= error.is::<MayBeRepaired>();
+                    attempts_left -= usize::from(!error.is::<MayBeRepaired>());
+                }
+                result => return result,
+            }
+        }
     }
-    let mut has_ends = true;
-    for part in Part::all(segments.as_ref().map_or(0, Vec::len)) {
-        has_ends &= !matches!(Chain::new(store, &cluster.id, part).ends().read().await?, Ok(None));
-    }
-    let start = Start { has_ends, ..Start::now(cluster, after).await? };
-    let full = NewFull::new(store, start.began).await?;
-    let result = back_up(cluster, Target::Archive(&full), start, segments, progress).await;
-    if result.is_err() {
-        full.discard().await;
-    }
-    result
-}
 
-impl Start {
-    async fn now(cluster: &Cluster, after: BTreeMap<String, u64>) -> Result<Start> {
+    /// The interrupted backup that has come furthest, of those that began last.
+    async fn interrupted(&self, destination: Destination<'_>) -> Result<Option<(Plan, Copied)>> {
+        let decode =
+            |note: &[u8]| resume::decode(note, &self.cluster.id, self.segments.as_ref().map(Vec::len));
+        let found = match destination {
+            _ if !self.may_resume => None,
+            Destination::Folder(folder) => folder.read_note().and_then(|note| decode(&note)),
+            Destination::Archive(store) => {
+                let notes = archive::unfinished_notes(store).await?.into_iter();
+                let all = notes.filter_map(|(folder, note)| {
+                    let (plan, mut copied) = decode(&note)?;
+                    copied.predecessors.push(folder);
+                    Some((plan, copied))
+                });
+                all.max_by_key(|(plan, copied)| (plan.began, copied.files.len()))
+            }
+        };
+        let Some((mut plan, copied)) = found else { return Ok(None) };
+        plan.cut.link_types = self.cluster.link_types().await?;
+        // In another history, the views' numbers would name other views.
+        Ok(plan.histories.check_unchanged(self.cluster).await.is_ok().then_some((plan, copied)))
+    }
+
+    async fn plan(
+        &self,
+        destination: Destination<'_>,
+        histories: Histories,
+        was_recovered: bool,
+        are_links_checked: bool,
+    ) -> Result<Plan> {
+        let cluster = self.cluster;
+        let (after, has_ends) = match destination {
+            Destination::Folder(_) => (BTreeMap::new(), false),
+            Destination::Archive(store) => self.read_chains(store).await?,
+        };
         let began = match tail::settle(cluster, cluster.shards.end).await {
             // A cluster without a feed has no continuous backup with whose times this one could be compared.
             Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => Time::now(),
             settled => settled?.time,
         };
-        Ok(Start { began, after, has_ends: false })
-    }
-}
-
-async fn back_up(
-    cluster: &Cluster,
-    target: Target<'_>,
-    Start { began, after, has_ends }: Start,
-    segments: Option<Vec<u64>>,
-    progress: &Progress,
-) -> Result<Manifest> {
-    let histories = Histories::read(cluster).await?;
-    let was_recovered = follows_lost_history(last_id(cluster).await?);
-    check_links(cluster, was_recovered, progress).await?;
-    let copy = async || {
-        let cut = Cut { leaves_blocks_partial: segments.is_some(), ..Cut::open(cluster).await? };
+        let mut earlier_views = Vec::new();
+        if !are_links_checked {
+            earlier_views = cluster.on_every_shard(async |shard| cluster.open_read_view(shard).await).await?;
+        }
+        let _keeper = Keeper::new(cluster, earlier_views.clone());
+        let cut = Cut { leaves_blocks_partial: self.segments.is_some(), ..Cut::open(cluster).await? };
         let mut base = None;
-        if let Some(segments) = segments.clone() {
+        if let Some(segments) = self.segments.clone() {
             // No view has a change that was decided later than this.
             let times =
                 cluster.on_every_shard(async |shard| Ok(tail::settle(cluster, shard).await?.time)).await?;
@@ -166,61 +206,102 @@ async fn back_up(
                 (times.into_iter().max().unwrap_or_default(), cut.views.iter().map(|it| it.index).collect());
             base = Some(Base { from, views, segments, rows: Vec::new(), has_ends });
         }
-        Ok((read_shards(cluster, cut, Some(target), progress).await?, base))
-    };
-    let (rows, base) = retrying(copy).await?;
-    // The ids and the link types are read after the rows, so that they cover everything that a row names.
-    let last_id = last_id(cluster).await?;
-    ensure!(was_recovered || !follows_lost_history(last_id), RECOVERED_MEANWHILE);
-    let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
-    histories.check_unchanged(cluster).await?;
-    let (cluster, shards) = (cluster.id.clone(), cluster.shards.end);
-    let base = base.map(|base| Base { rows: rows.clone(), ..base });
-    let manifest = Manifest {
-        format: FORMAT_OF_FLEET,
-        cluster,
-        began: began.0 / 1_000_000,
-        began_exactly: Some(began),
-        after,
-        shards,
-        link_types,
-        last_id,
-        objects: 0,
-        links: 0,
-        has_ttls: None,
-        is_marked_complete: matches!(target, Target::Archive(_)),
-        base,
+        Ok(Plan {
+            cluster: cluster.id.clone(),
+            began,
+            after,
+            base,
+            histories,
+            was_recovered,
+            earlier_views,
+            cut,
+        })
     }
-    .with_rows(&rows);
-    match target {
-        Target::Folder(folder) => folder.finish(&manifest)?,
-        Target::Archive(full) => full.finish(&manifest).await?,
-    }
-    Ok(manifest)
-}
 
-/// A backup holds one side of each link, and a loss may have taken just that side.
-///
-/// The copy looks for such links too, but it cannot tell one that is repaired meanwhile from one that is being added.
-async fn check_links(cluster: &Cluster, was_recovered: bool, progress: &Progress) -> Result<()> {
-    if was_recovered {
-        eprintln!(
-            "The cluster has been recovered or restored, so first checking that every link has its inverse"
-        );
-        return check_inverses(cluster).await.context(REPAIR_ADVICE);
-    }
-    let look = async || read_shards(cluster, Cut::open_rough(cluster).await?, None, progress).await;
-    retrying(look).await.map(drop)
-}
-
-async fn retrying<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
-    for _ in 1..ATTEMPTS {
-        match attempt().await {
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
-            result => return result,
+    /// Returns [`Manifest::after`] and [`Base::has_ends`].
+    async fn read_chains(&self, store: &Store) -> Result<(BTreeMap<String, u64>, bool)> {
+        let fulls = Inventory::new(store, Findings::default()).readable_fulls().await?;
+        let mut after = BTreeMap::new();
+        for chain in Chain::all(store, &self.cluster.id).await? {
+            let known = archive::known_segment(&fulls, &chain.folder);
+            after.insert(chain.folder.clone(), chain.last_number(known).await?.unwrap_or(known));
         }
+        let mut has_ends = true;
+        for part in Part::all(self.segments.as_ref().map_or(0, Vec::len)) {
+            has_ends &= !matches!(Chain::new(store, &self.cluster.id, part).ends().read().await?, Ok(None));
+        }
+        Ok((after, has_ends))
     }
-    attempt().await
+
+    /// No attempt finds the files of another plan, and in an archive none writes a name that another has used.
+    async fn attempt(&self, destination: Destination<'_>, plan: &Plan, copied: Copied) -> Result<Manifest> {
+        let predecessors = copied.predecessors.clone();
+        let target = match (destination, predecessors.last()) {
+            (Destination::Folder(folder), _) => {
+                if copied.files.is_empty() {
+                    folder.clear()?;
+                }
+                Target::Folder(folder)
+            }
+            (Destination::Archive(store), None) => Target::Archive(NewFull::new(store, plan.began).await?),
+            (Destination::Archive(store), Some(folder)) => {
+                Target::Archive(NewFull::succeeding(store, folder))
+            }
+        };
+        let result = self.carry_out(plan, copied, &target).await;
+        if let (Destination::Archive(store), Target::Archive(full)) = (destination, &target) {
+            match result {
+                Ok(_) => archive::discard_unfinished(store, &predecessors).await,
+                Err(_) => full.discard().await,
+            }
+        }
+        result
+    }
+
+    async fn carry_out(&self, plan: &Plan, copied: Copied, target: &Target<'_>) -> Result<Manifest> {
+        let FullBackup { cluster, progress, .. } = *self;
+        let keepers = [&plan.cut.views, &plan.earlier_views].map(|views| Keeper::new(cluster, views.clone()));
+        let leaders = &Leaders::find(cluster, self.connect, &plan.histories, self.speed.rate).await?;
+        let purged = &PurgedLinks::read(cluster, &plan.cut).await?;
+        let Copied { files, unsaved, .. } =
+            Copier { plan, leaders, purged, target, threads: self.speed.threads, progress }
+                .copy_all(copied)?;
+        one_sided::check_copy(cluster, leaders, unsaved, &plan.earlier_views, progress).await?;
+        drop(keepers);
+
+        // The ids and the link types are read after the rows, so that they cover everything that a row names.
+        let last_id = last_id(cluster).await?;
+        ensure!(plan.was_recovered || !follows_lost_history(last_id), RECOVERED_MEANWHILE);
+        let link_types =
+            cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
+        plan.histories.check_unchanged(cluster).await?;
+        let (rows, hashes): (Vec<_>, Vec<_>) = files.into_values().unzip();
+        let manifest = Manifest {
+            format: FORMAT_OF_FLEET,
+            cluster: cluster.id.clone(),
+            began: plan.began.0 / 1_000_000,
+            began_exactly: Some(plan.began),
+            after: plan.after.clone(),
+            shards: cluster.shards.end,
+            link_types,
+            last_id,
+            objects: 0,
+            links: 0,
+            has_ttls: None,
+            is_marked_complete: matches!(target, Target::Archive(_)),
+            base: plan.base.clone().map(|base| Base { rows: rows.clone(), ..base }),
+        }
+        .with_rows(&rows);
+        match target {
+            Target::Folder(folder) => folder.finish(&manifest, &hashes)?,
+            Target::Archive(full) => full.finish(&manifest, &hashes).await?,
+        }
+        Ok(manifest)
+    }
+}
+
+fn is_worth_repeating(error: &anyhow::Error) -> bool {
+    error.is::<MayBeRepaired>() || matches!(error.downcast_ref(), Some(Error::Invalid(_)))
 }
 
 async fn last_id(cluster: &Cluster) -> Result<Id> {
@@ -228,95 +309,21 @@ async fn last_id(cluster: &Cluster) -> Result<Id> {
     Ok(cluster.for_each_shard(cluster.shards.clone(), ask).await?.into_iter().max().unwrap_or(0))
 }
 
-/// Fails if a link lacks the side that is saved. If given a target, it writes every shard's file there, and returns the
-/// numbers of objects and links in each, by shard.
-async fn read_shards(
-    cluster: &Cluster,
-    cut: Cut,
-    target: Option<Target<'_>>,
-    progress: &Progress,
-) -> Result<Vec<SavedRows>> {
-    progress.bar.set_position(0);
-    let unsaved = RefCell::new(UnsavedLinks::new());
-    let copy = async {
-        let purged = PurgedLinks::read(cluster, &cut).await?;
-        let copy_one = async |shard| {
-            let scan = cluster.scan_view(cut.views[usize::from(shard)]);
-            let redo = cut.redo(shard)?;
-            Ok((shard, read_shard(scan, redo, &purged, &unsaved, target, progress).await?))
-        };
-        cluster.for_each_shard(cluster.shards.clone(), copy_one).await
-    };
-    let counts = tokio::select! {
-        counts = copy => counts?,
-        never = cluster.keep_open(&cut.views) => never,
-    };
-    // Most of these links were just being written. Any other would be missing from the backup.
-    match unsaved.into_inner().list() {
-        Some(suspects) => check_suspects(cluster, suspects, progress).await.context(REPAIR_ADVICE)?,
-        None => check_inverses(cluster).await.context(REPAIR_ADVICE)?,
+impl Keeper {
+    fn new(cluster: &Cluster, views: Vec<ReadView>) -> Keeper {
+        let (cluster, runtime, (stop, stopped)) =
+            (cluster.clone(), tokio::runtime::Handle::current(), oneshot::channel());
+        let keep =
+            async move || tokio::select! { never = cluster.keep_open(&views) => never, _ = stopped => {} };
+        Keeper(Some((stop, std::thread::spawn(move || runtime.block_on(keep())))))
     }
-    Ok(BTreeMap::from_iter(counts).into_values().collect())
 }
 
-/// Does the work of [`read_shards`] for one shard.
-async fn read_shard(
-    mut scan: Scan<'_>,
-    mut redo: Redo<'_>,
-    purged: &PurgedLinks,
-    unsaved: &RefCell<UnsavedLinks>,
-    target: Option<Target<'_>>,
-    progress: &Progress,
-) -> Result<SavedRows> {
-    let shard = scan.read_view.shard;
-    let mut output = match target {
-        None => Output::Nowhere,
-        Some(Target::Folder(folder)) => Output::File(folder.create_rows(shard)?.into()),
-        Some(Target::Archive(full)) => Output::Upload(full, full.create_rows(shard).into()),
-    };
-    let mut saved = SavedRows::default();
-    let mut save = |output: &mut Output, kind: &str, row: Row| {
-        saved.count(&row);
-        match output {
-            Output::Nowhere => Ok(()),
-            Output::File(file) => json::write_typed(file, kind, &row),
-            Output::Upload(_, upload) => json::write_typed(&mut upload.unsent, kind, &row),
-        }
-    };
-    while let Some(page) = scan.next_page().await? {
-        progress.add_rows(if target.is_some() { page.rows() } else { 0 });
-        for (id, object) in page.objects {
-            let ttl = page.ttls.get(&id).copied();
-            if !redo.takes_object(id, &object, ttl) {
-                save(&mut output, &object.kind, Row::Object { id, data: object.data, ttl })?;
-            }
-        }
-        for mut list in page.lists {
-            let mut unsaved = unsaved.borrow_mut();
-            let mut sides = unsaved.sides_of(list.id, &list.kind);
-            for link in std::mem::take(&mut list.links) {
-                let is_doomed = purged.is_doomed(&list, link.id2);
-                let is_saved = is_saved_side(list.id, &list.kind, link.id2);
-                if !is_doomed && let Some(sides) = &mut sides {
-                    sides.add(link.id2, is_saved);
-                }
-                if is_saved && !redo.takes_link(&list, &link, is_doomed) && !is_doomed {
-                    save(&mut output, &list.kind.name, Row::link(list.id, link))?;
-                }
-            }
-        }
-        if let Output::Upload(_, upload) = &mut output {
-            upload.send().await?;
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.0.take() {
+            drop(stop);
+            _ = thread.join();
         }
     }
-    redo.finish(|id1, kind, id2| purged.is_inverse_doomed(id1, kind, id2))?
-        .into_iter()
-        .try_for_each(|(kind, row)| save(&mut output, &kind, row))?;
-    match output {
-        Output::Nowhere => {}
-        Output::File(file) => OutputFile::finish(*file)?,
-        Output::Upload(full, upload) => full.finish_rows(shard, *upload).await?,
-    }
-    progress.bar.inc(1);
-    Ok(saved)
 }

@@ -14,13 +14,14 @@ use crate::cluster::{Cluster, LateWrite, ReadView, Shard};
 const ATTEMPTS: u32 = 8;
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct Cut {
     /// By shard.
     pub views: Vec<ReadView>,
-    /// By shard, unless the cut is rough.
+    /// By shard.
     pub late_writes: Vec<Vec<LateWrite>>,
     /// Every type that the late writes name.
+    #[serde(skip)]
     pub link_types: Vec<LinkType>,
     /// The late writes of blocks are not redone, since a continuous backup has them among its changes.
     pub leaves_blocks_partial: bool,
@@ -57,12 +58,6 @@ impl Cut {
             link_types: cluster.link_types().await?,
             leaves_blocks_partial: false,
         }))
-    }
-
-    /// Opens the views at nearly the same moment, and no more. So they may hold parts of blocks and purges.
-    pub async fn open_rough(cluster: &Cluster) -> Result<Cut> {
-        let views = cluster.on_every_shard(async |shard| cluster.open_read_view(shard).await).await?;
-        Ok(Cut { views, ..Cut::default() })
     }
 
     pub fn redo(&self, shard: Shard) -> Result<Redo<'_>> {

@@ -1,6 +1,6 @@
 //! A backup's folder: a file of rows for each shard, a manifest, and a file of checksums, which is written last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -16,6 +16,7 @@ use sha2::{Digest, Sha256};
 use super::time::Time;
 use crate::cluster::Shard;
 use crate::files::{OutputFile, ensure_still_at, lock_for_writing};
+use crate::parallel;
 use crate::row::Row;
 
 pub const FORMAT: u32 = 1;
@@ -27,6 +28,8 @@ pub const FORMAT_WITH_BASE: u32 = 3;
 pub const MANIFEST: &str = "manifest.json";
 /// This file has the format that `sha256sum --check` reads.
 pub const CHECKSUMS: &str = "SHA256SUMS";
+/// The name of an unfinished backup's [note](super::resume). In an archive, a number follows it.
+pub const NOTE: &str = "resume";
 
 /// Each link type, with its inverse.
 pub type LinkTypes = BTreeMap<String, Option<String>>;
@@ -112,6 +115,16 @@ impl Manifest {
         self.base.as_ref().map_or(began, |base| base.from)
     }
 
+    /// The contents of its own file and of [`CHECKSUMS`]. `hashes` is by shard.
+    pub fn text_and_checksums(&self, hashes: &[String]) -> Result<(Vec<u8>, String)> {
+        ensure!(hashes.len() == usize::from(self.shards), "some shard has not been copied");
+        let text = serde_json::to_vec_pretty(self)?;
+        let own = format!("{:x}", Sha256::digest(&text));
+        let lines =
+            [&own].into_iter().chain(hashes).zip(names(self)).map(|(hash, name)| checksum_line(hash, &name));
+        Ok((text, lines.collect()))
+    }
+
     /// Sets the totals from what each shard's file holds, and raises the format to what they need.
     pub fn with_rows(self, rows: &[SavedRows]) -> Manifest {
         let has_ttls = rows.iter().any(|it| it.has_ttls);
@@ -135,8 +148,7 @@ pub struct LockedFolder<'f> {
 }
 
 impl BackupFolder {
-    /// Prepares the folder for a new backup. It must be missing, be empty, or hold only the files of an interrupted
-    /// backup.
+    /// Locks the folder for a new backup. It must be missing, be empty, or hold only the files of an interrupted backup.
     pub fn prepare(&self) -> Result<LockedFolder<'_>> {
         let shown = self.0.display();
         fs::DirBuilder::new()
@@ -148,7 +160,7 @@ impl BackupFolder {
         self.unfinished_files()?;
         let lock = File::open(&self.0)?;
         lock_for_writing(&lock).with_context(|| format!("cannot use {shown}"))?;
-        self.unfinished_files()?.iter().try_for_each(fs::remove_file)?;
+        self.unfinished_files()?;
         Ok(LockedFolder { folder: self, lock })
     }
 
@@ -182,25 +194,26 @@ impl BackupFolder {
     pub fn verify(&self, bar: &ProgressBar) -> Result<Manifest> {
         let sums =
             fs::read(self.0.join(CHECKSUMS)).with_context(|| format!("cannot read its {CHECKSUMS}"))?;
-        let mut lines = sums.split_inclusive(|&byte| byte == b'\n');
-        let mut check = |name: &str| {
-            let is_intact = lines.next() == Some(self.checksum_line(name, bar)?.as_bytes());
+        let lines = Vec::from_iter(sums.split_inclusive(|&byte| byte == b'\n'));
+        let check = |line: usize, name: &str| {
+            let is_intact = lines.get(line) == Some(&checksum_line(&self.hash(name, bar)?, name).as_bytes());
             ensure!(is_intact, "{name} does not match {CHECKSUMS}");
             Ok(())
         };
-        check(MANIFEST)?;
+        check(0, MANIFEST)?;
         let manifest = Manifest::parse(&fs::read(self.0.join(MANIFEST))?)?;
-        names(&manifest).skip(1).try_for_each(|name| check(&name))?;
-        ensure!(lines.next().is_none(), "{CHECKSUMS} has extra lines");
+        let check_rows = |shard, _: &_| check(1 + usize::from(shard), &rows_name(shard));
+        parallel::map_shards(manifest.shards, parallel::cores(), check_rows)?;
+        ensure!(lines.len() == 1 + usize::from(manifest.shards), "{CHECKSUMS} has extra lines");
         Ok(manifest)
     }
 
-    fn checksum_line(&self, name: &str, bar: &ProgressBar) -> Result<String> {
+    fn hash(&self, name: &str, bar: &ProgressBar) -> Result<String> {
         let mut hash = Sha256::new();
         let read =
             File::open(self.0.join(name)).and_then(|file| std::io::copy(&mut bar.wrap_read(file), &mut hash));
         read.with_context(|| format!("cannot read {name}"))?;
-        Ok(checksum_line(&format!("{:x}", hash.finalize()), name))
+        Ok(format!("{:x}", hash.finalize()))
     }
 }
 
@@ -209,16 +222,42 @@ impl LockedFolder<'_> {
         self.create(&rows_name(shard))
     }
 
-    /// Writes the manifest and the checksums. Only then is the folder a complete backup.
-    pub fn finish(&self, manifest: &Manifest) -> Result<()> {
-        self.save(MANIFEST, &serde_json::to_string_pretty(manifest)?)?;
-        let lines = names(manifest).map(|name| self.folder.checksum_line(&name, &ProgressBar::hidden()));
-        self.save(CHECKSUMS, &lines.collect::<Result<String>>()?)
+    /// The SHA-256 of the shard's file, as it is on the disk.
+    pub fn hash_rows(&self, shard: Shard) -> Result<String> {
+        self.folder.hash(&rows_name(shard), &ProgressBar::hidden())
     }
 
-    fn save(&self, name: &str, text: &str) -> Result<()> {
+    /// Deletes what an interrupted backup has left.
+    pub fn clear(&self) -> Result<()> {
+        ensure_still_at(&self.lock, &self.folder.0)?;
+        Ok(self.folder.unfinished_files()?.iter().try_for_each(fs::remove_file)?)
+    }
+
+    pub fn read_note(&self) -> Option<Vec<u8>> {
+        fs::read(self.folder.0.join(NOTE)).ok()
+    }
+
+    pub fn write_note(&self, note: &[u8]) -> Result<()> {
+        self.save(NOTE, note)
+    }
+
+    /// Writes the manifest and the checksums. Only then is the folder a complete backup. `hashes` is by shard.
+    pub fn finish(&self, manifest: &Manifest, hashes: &[String]) -> Result<()> {
+        let (text, checksums) = manifest.text_and_checksums(hashes)?;
+        self.save(MANIFEST, &text)?;
+        let mut missing: BTreeSet<_> = names(manifest).map(|name| self.folder.0.join(name)).collect();
+        for file in self.folder.unfinished_files()?.into_iter().filter(|file| !missing.remove(file)) {
+            fs::remove_file(file)?;
+        }
+        if let Some(file) = missing.first() {
+            bail!("{} has been deleted meanwhile", file.display());
+        }
+        self.save(CHECKSUMS, checksums.as_bytes())
+    }
+
+    fn save(&self, name: &str, contents: &[u8]) -> Result<()> {
         let mut output = self.create(name)?;
-        output.write_all(text.as_bytes())?;
+        output.write_all(contents)?;
         Ok(OutputFile::finish(output)?)
     }
 
@@ -246,5 +285,5 @@ fn is_from_interrupted_backup(file: &Path) -> bool {
     let shard = name.trim_matches(|c: char| !c.is_ascii_digit()).parse();
     // `manifest.json` is a common name, so the file is taken for a backup's only if a file of rows is beside it.
     let is_manifest = name == MANIFEST && file.with_file_name(rows_name(0)).exists();
-    is_manifest || name == CHECKSUMS || shard.is_ok_and(|shard| name == rows_name(shard))
+    is_manifest || [CHECKSUMS, NOTE].contains(&name) || shard.is_ok_and(|shard| name == rows_name(shard))
 }

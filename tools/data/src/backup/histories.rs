@@ -3,13 +3,15 @@
 
 use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
+use liana_model::history::HistoryId;
 
 use crate::bulk::Statuses;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Shard};
 
 pub const RECOVERED_MEANWHILE: &str = "a shard has been recovered meanwhile";
 
 /// The id of each shard's history. The last is the catalog's.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Histories(Vec<u64>, Statuses);
 
 impl Histories {
@@ -20,6 +22,10 @@ impl Histories {
             try_join_all((0..=cluster.shards.end).map(|shard| cluster.history(shard))).await?,
             loads,
         ))
+    }
+
+    pub fn of(&self, shard: Shard) -> HistoryId {
+        HistoryId(self.0[usize::from(shard)])
     }
 
     /// Fails unless every shard has the same history still.

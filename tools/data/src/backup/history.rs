@@ -1,10 +1,8 @@
 //! A full backup and the changes since, checked and copied to a temporary folder, from which [any moment](super::moment) of them
 //! can be worked out.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -26,6 +24,7 @@ use super::spill::Spill;
 use super::time::Time;
 use crate::cluster::Shard;
 use crate::files::{Lines, json};
+use crate::parallel;
 use crate::row::Row;
 
 const DEFAULT_MEMORY: u64 = 512 << 20;
@@ -168,7 +167,7 @@ impl History {
         while let Some(line) = lines.next()? {
             let (kind, row) =
                 json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
-            visit(kind, row)?;
+            visit(kind.into(), row)?;
         }
         Ok(())
     }
@@ -193,16 +192,7 @@ impl History {
 
     /// Runs `job` for every data shard, on several threads. The results are by shard.
     pub fn for_each_shard<T: Send>(&self, job: impl Fn(Shard) -> Result<T> + Sync) -> Result<Vec<T>> {
-        let waiting = Mutex::new(0..self.manifest.shards);
-        let next = || waiting.lock().expect("nothing panics with it").next();
-        let work =
-            || std::iter::from_fn(next).map(|shard| Ok((shard, job(shard)?))).collect::<Result<Vec<_>>>();
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
-        let results: Result<Vec<_>> = std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a replay does not panic")).collect()
-        });
-        Ok(BTreeMap::from_iter(results?.into_iter().flatten()).into_values().collect())
+        parallel::map_shards(self.manifest.shards, parallel::cores().min(MAX_THREADS), |shard, _| job(shard))
     }
 
     /// Divides the shard, so that the events of one slice fit in memory.

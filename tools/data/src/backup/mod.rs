@@ -7,7 +7,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A full backup | [`create`] reads a [`cut`], and writes it to a [`folder`], or to the [`archive`] in any [`place`]. |
+//! | A full backup | [`create`] opens a [`cut`]. [`copy`] reads it from the [`leaders`], and writes it to a [`folder`], or to the [`archive`] in any [`place`], with notes from which to [`resume`]. [`one_sided`] checks that it lacks no link. |
 //! | Saving every change | [`continuous`] runs the [`saver`], which reads the feed's [`tail`], and saves its [`records`] in a chain of [`segment`]s. Beside it run the [`monitor`], the [`schedule`] of full backups, the [`scrub`] and [`retention`]. |
 //! | What a place can restore | [`coverage`] says so, from an [`inventory`] of its files. [`verify`] prints it. |
 //! | Going back | [`history`] fetches what is needed, and [`moment`] replays it up to a [`boundary`]. [`source`] hands that to [`restore`], and [`undo`] writes it to a live cluster. Both refuse [`guesses`]. |
@@ -19,6 +19,7 @@ mod archive;
 mod boundary;
 mod bucket;
 mod continuous;
+mod copy;
 mod coverage;
 pub mod create;
 mod cut;
@@ -29,14 +30,17 @@ pub(crate) mod histories;
 mod history;
 mod inventory;
 mod late_writes;
+mod leaders;
 mod metrics;
 mod moment;
 mod monitor;
+mod one_sided;
 mod open_purges;
 mod place;
 mod purged_links;
 mod records;
 pub mod restore;
+mod resume;
 mod retention;
 mod saver;
 mod schedule;

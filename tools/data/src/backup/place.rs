@@ -219,6 +219,11 @@ impl Store {
         Ok(self.files.put(&name.into(), contents.into()).await.map(drop)?)
     }
 
+    /// Has the store copy a file. A folder gets a hard link.
+    pub async fn copy(&self, from: &str, to: &str) -> Result<()> {
+        Ok(self.files.copy(&from.into(), &to.into()).await?)
+    }
+
     /// Starts a file. No other writer may have its name.
     pub fn upload(&self, name: &str) -> Upload {
         Upload {
@@ -367,7 +372,10 @@ impl Upload {
         self.gzip.write_all(&self.unsent)?;
         self.gzip.try_finish()?;
         self.send_zipped().await?;
-        self.writer.shutdown().await?;
+        // Only the library's own error counts as an outage.
+        let unwrap =
+            |error: std::io::Error| error.downcast::<Error>().map_or_else(anyhow::Error::from, Into::into);
+        self.writer.shutdown().await.map_err(unwrap)?;
         Ok(format!("{:x}", self.hash.finalize()))
     }
 

@@ -21,10 +21,6 @@ impl PurgedLinks {
         let inverses =
             cut.link_types.iter().filter_map(|kind| Some((kind.name.clone(), kind.inverse.clone()?)));
         let mut purged = PurgedLinks { inverses: inverses.collect(), ..PurgedLinks::default() };
-        let is_rough = cut.late_writes.is_empty();
-        if is_rough {
-            return Ok(purged);
-        }
         let read_shard = async |shard| {
             let mut lists = Vec::new();
             let mut scan = cluster.scan_purged_links(cut.views[usize::from(shard)]);

@@ -15,11 +15,15 @@ use super::guesses::InexactArgs;
 use super::place::Place;
 use super::source::Source;
 use super::time::Time;
-use crate::bulk::{self, BulkArgs, ConfirmArgs, Sorter, Statuses};
-use crate::cluster::{Cluster, InFlightArgs, Page};
+use crate::bulk::{self, BulkArgs, ConfirmArgs, Sorted, Sorter, Statuses};
+use crate::cluster::{Cluster, InFlightArgs, Page, Shard};
 use crate::files::{Lines, json};
+use crate::parallel::{self, Failure};
 use crate::progress::Progress;
 use crate::row::Row;
+
+/// The threads would contend for the display if they counted each row there.
+const LINES_PER_REPORT: u64 = 4096;
 
 /// The arguments of `liana restore`.
 #[derive(clap::Args)]
@@ -53,7 +57,7 @@ pub fn run(Args { place, until, inexact, in_flight, sorting, confirm, connect }:
         let sort = async {
             let interrupted = bulk::check_cluster(cluster).await?;
             if interrupted.is_none() {
-                confirm.check_former_members(cluster).await?;
+                confirm.check_nodes(cluster, &connect).await?;
                 check_empty(cluster, &manifest).await?;
             }
             progress.print(format!(
@@ -62,9 +66,8 @@ pub fn run(Args { place, until, inexact, in_flight, sorting, confirm, connect }:
                 manifest.cluster,
                 cluster.id
             ));
-            let mut sorter = Sorter::new(cluster.shards.end, &manifest.link_types, &sorting)?;
-            let rows = sort_rows(&folder, &manifest, &mut sorter, &progress)?;
-            let sorted = sorter.finish()?;
+            let sorter = Sorter::new(cluster.shards.end, &manifest.link_types, &sorting)?;
+            let (sorted, rows) = sort_rows(&folder, &manifest, sorter, &progress)?;
             if interrupted.is_some_and(|load| !sorted.repeats(&load)) {
                 let is_closed = Statuses::read(cluster).await?.is_closed();
                 ensure!(!is_closed, "the cluster holds part of another backup or bulk import");
@@ -74,7 +77,10 @@ pub fn run(Args { place, until, inexact, in_flight, sorting, confirm, connect }:
         };
         let (sorted, rows) = sort.await.context("the restore has not begun")?;
         progress.bar.finish_and_clear();
-        let reserve = async || reserve_old_ids(cluster, &manifest).await;
+        let reserve = async || {
+            confirm.check_nodes(cluster, &connect).await?;
+            reserve_old_ids(cluster, &manifest).await
+        };
         let confirm = async |load| confirm.confirm_close(load, cluster, &connect).await;
         bulk::load(cluster, sorted, in_flight, reserve, confirm).await?;
         println!("Restored {} {}", contents(rows.objects, rows.links), progress.finish());
@@ -95,51 +101,65 @@ async fn check_empty(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
 fn sort_rows(
     folder: &BackupFolder,
     manifest: &Manifest,
-    sorter: &mut Sorter,
+    sorter: Sorter,
     progress: &Progress,
-) -> Result<SavedRows> {
-    let (mut expired, mut sorted) = (HashSet::new(), SavedRows::default());
-    if manifest.has_ttls != Some(false) {
-        read_rows(folder, manifest, &ProgressBar::hidden(), json::may_have_ttl, |_, row| {
+) -> Result<(Sorted, SavedRows)> {
+    let find_expired = |shard, failure: &Failure| {
+        let mut expired = Vec::new();
+        read_rows(folder, shard, None, failure, json::may_have_ttl, |_, row| {
             if let Row::Object { id, ttl: Some(Row::EXPIRED), .. } = row {
-                expired.insert(id);
+                expired.push(id);
             }
             Ok(())
         })?;
+        Ok(expired)
+    };
+    let mut expired = HashSet::new();
+    if manifest.has_ttls != Some(false) {
+        expired.extend(
+            parallel::map_shards(manifest.shards, parallel::cores(), find_expired)?.into_iter().flatten(),
+        );
     }
     let has_inverse = |kind: &str| manifest.link_types.get(kind).is_some_and(Option::is_some);
-    let sort = |kind: &str, row| {
-        progress.add_rows(1);
-        match row {
+    let (sorted, counts) = sorter.sort_files(manifest.shards, |shard, sorter, failure| {
+        let mut sorted = SavedRows::default();
+        let sort = |kind: &str, row| match row {
             Row::Object { id, .. } | Row::Link { id1: id, .. } if expired.contains(&id) => Ok(()),
             Row::Link { id2, .. } if expired.contains(&id2) && has_inverse(kind) => Ok(()),
             row => {
                 sorted.count(&row);
                 sorter.put(sorter.check(kind, row).map_err(Error::msg)?)
             }
-        }
-    };
-    read_rows(folder, manifest, &progress.bar, |_| true, sort)?;
-    Ok(sorted)
+        };
+        read_rows(folder, shard, Some(progress), failure, |_| true, sort).map(|()| sorted)
+    })?;
+    let Manifest { objects, links, .. } = manifest.clone().with_rows(&counts);
+    Ok((sorted, SavedRows { objects, links, ..SavedRows::default() }))
 }
 
 fn read_rows(
     folder: &BackupFolder,
-    manifest: &Manifest,
-    bar: &ProgressBar,
+    shard: Shard,
+    progress: Option<&Progress>,
+    failure: &Failure,
     is_wanted: impl Fn(&[u8]) -> bool,
     mut visit: impl FnMut(&str, Row) -> Result<()>,
 ) -> Result<()> {
-    for shard in 0..manifest.shards {
-        let mut lines = Lines::open(&folder.rows_path(shard), bar)?;
-        while let Some(line) = lines.next()? {
-            if is_wanted(&line) {
-                let visited =
-                    json::read_typed(&line).map_err(Error::msg).and_then(|(kind, row)| visit(&kind, row));
-                visited.with_context(|| format!("{}:{}", lines.name, lines.number))?;
-            }
+    let bar = progress.map_or_else(ProgressBar::hidden, |progress| progress.bar.clone());
+    let mut lines = Lines::open(&folder.rows_path(shard), &bar)?;
+    let report = |rows: u64| progress.iter().for_each(|progress| progress.add_rows(rows as usize));
+    while let Some(line) = lines.next()? {
+        if is_wanted(&line) {
+            let visited =
+                json::read_typed(&line).map_err(Error::msg).and_then(|(kind, row)| visit(&kind, row));
+            visited.with_context(|| format!("{}:{}", lines.name, lines.number))?;
+        }
+        if lines.number % LINES_PER_REPORT == 0 {
+            report(LINES_PER_REPORT);
+            failure.check()?;
         }
     }
+    report(lines.number % LINES_PER_REPORT);
     Ok(())
 }
 

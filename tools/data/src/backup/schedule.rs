@@ -11,7 +11,8 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 
 use super::archive::Full;
-use super::create;
+use super::copy::Speed;
+use super::create::{Destination, FullBackup};
 use super::metrics::Metrics;
 use super::place::Place;
 use super::time::{Age, Time};
@@ -34,6 +35,7 @@ pub struct Schedule {
 
 pub struct Scheduler {
     every: Duration,
+    speed: Speed,
     connect: ConnectArgs,
     place: Place,
     cluster_id: String,
@@ -59,6 +61,7 @@ fn retry_pause(failures: u32) -> Duration {
 impl Scheduler {
     pub fn new(
         every: Duration,
+        speed: Speed,
         connect: &ConnectArgs,
         place: &Place,
         cluster_id: &str,
@@ -66,6 +69,7 @@ impl Scheduler {
     ) -> Scheduler {
         Scheduler {
             every,
+            speed,
             connect: connect.clone(),
             place: place.clone(),
             cluster_id: cluster_id.into(),
@@ -111,14 +115,22 @@ impl Scheduler {
 
     /// Begins a full backup that these [segments](super::folder::Base::segments) will follow.
     pub fn begin(&mut self, segments: Vec<u64>) {
-        let (connect, place, id, moves) =
-            (self.connect.clone(), self.place.clone(), self.cluster_id.clone(), self.moves);
+        let (connect, place, id, moves, speed) =
+            (self.connect.clone(), self.place.clone(), self.cluster_id.clone(), self.moves, self.speed);
         let take = async move || {
             let cluster = Cluster::new(connect.connect_from(moves).await?).await?;
             ensure!(cluster.id == id, "the cluster has been replaced");
             eprintln!("Taking a full backup");
             let progress = Progress::new(cluster.shards.len() as u64);
-            let manifest = create::add_full(&cluster, &place.open()?, Some(segments), &progress).await?;
+            let backup = FullBackup {
+                cluster: &cluster,
+                connect: &connect,
+                speed,
+                segments: Some(segments),
+                may_resume: true,
+                progress: &progress,
+            };
+            let manifest = backup.take(Destination::Archive(&place.open()?)).await?;
             let (objects, links) = (HumanCount(manifest.objects), HumanCount(manifest.links));
             eprintln!("Backed up {objects} objects and {links} links {}", progress.finish());
             Ok(())

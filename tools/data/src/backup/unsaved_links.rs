@@ -4,29 +4,37 @@
 //! subtracted from the same three. What remains are the links that had one side: those that were being written, and those
 //! that have lost the other. A cell with just one of them names it, and removing it from its other cells exposes more.
 
-use std::rc::Rc;
+use std::collections::BTreeMap;
 
 use liana_client::{Id, LinkType};
-use xxhash_rust::xxh3::xxh3_128;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::check::LinkPair;
 
 /// Each of the three parts has this many cells. That takes 12 MiB in all, and can list about 300,000 links.
 const CELLS: usize = 1 << 17;
 
-/// A link as its saved side has it: id1, the type's place in [`UnsavedLinks::kinds`], and id2.
+/// The cells miss the processor's cache, so this many updates are made together, and their misses overlap.
+const BATCH: usize = 256;
+
+/// A link as its saved side has it: id1, the hash of the type's name, and id2.
 type LinkKey = [u64; 3];
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Cell {
     key_sum: LinkKey,
     hash_sum: u64,
 }
 
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct UnsavedLinks {
+    /// It is empty until the first link.
     cells: Vec<Cell>,
+    /// What has yet to be added, each with its places.
+    pending: Vec<(Cell, [usize; 3])>,
     /// The type of a saved side, and its inverse.
-    kinds: Vec<(Rc<str>, Rc<str>)>,
+    kinds: BTreeMap<u64, (String, String)>,
 }
 
 /// The sides of one list, which are of one type.
@@ -37,39 +45,67 @@ pub struct Sides<'t> {
     inverse: u64,
 }
 
+impl Cell {
+    fn add(&mut self, Cell { key_sum: [id1, kind, id2], hash_sum }: Cell) {
+        let [a, b, c] = self.key_sum;
+        self.key_sum = [a.wrapping_add(id1), b.wrapping_add(kind), c.wrapping_add(id2)];
+        self.hash_sum = self.hash_sum.wrapping_add(hash_sum);
+    }
+
+    fn negated(self) -> Cell {
+        let [a, b, c] = self.key_sum;
+        Cell {
+            key_sum: [a.wrapping_neg(), b.wrapping_neg(), c.wrapping_neg()],
+            hash_sum: self.hash_sum.wrapping_neg(),
+        }
+    }
+}
+
 impl UnsavedLinks {
     pub fn new() -> UnsavedLinks {
-        UnsavedLinks { cells: vec![Cell::default(); 3 * CELLS], kinds: Vec::new() }
+        UnsavedLinks::default()
     }
 
     /// Returns `None` if the list's links have no inverses.
     pub fn sides_of(&mut self, id: Id, kind: &LinkType) -> Option<Sides<'_>> {
         let (name, inverse) = (&kind.name, kind.inverse.as_ref()?);
-        Some(Sides {
-            id,
-            kind: self.place_of(name, inverse),
-            inverse: self.place_of(inverse, name),
-            table: self,
-        })
+        self.cells.resize(3 * CELLS, Cell::default());
+        Some(Sides { id, kind: self.key_of(name, inverse), inverse: self.key_of(inverse, name), table: self })
     }
 
-    fn place_of(&mut self, name: &str, inverse: &str) -> u64 {
-        let known = self.kinds.iter().position(|kind| (&*kind.0, &*kind.1) == (name, inverse));
-        known.unwrap_or_else(|| {
-            self.kinds.push((name.into(), inverse.into()));
-            self.kinds.len() - 1
-        }) as u64
+    fn key_of(&mut self, name: &str, inverse: &str) -> u64 {
+        let key = xxh3_64(name.as_bytes());
+        self.kinds.entry(key).or_insert_with(|| (name.into(), inverse.into()));
+        key
     }
 
-    /// Returns the cells that have changed.
-    fn update(&mut self, key: LinkKey, operation: fn(u64, u64) -> u64) -> [usize; 3] {
-        let (hash, places) = hash_and_places(key);
-        for place in places {
-            let cell = &mut self.cells[place];
-            cell.key_sum = [0, 1, 2].map(|part| operation(cell.key_sum[part], key[part]));
-            cell.hash_sum = operation(cell.hash_sum, hash);
+    /// Adds the links of other shards.
+    pub fn merge(&mut self, other: UnsavedLinks) {
+        self.cells.resize(self.cells.len().max(other.cells.len()), Cell::default());
+        self.cells.iter_mut().zip(other.cells).for_each(|(cell, more)| cell.add(more));
+        self.pending.extend(other.pending);
+        self.kinds.extend(other.kinds);
+        self.flush();
+    }
+
+    /// Adds or subtracts a link. Returns the cells that will change.
+    fn update(&mut self, key_sum: LinkKey, adds: bool) -> [usize; 3] {
+        let (hash_sum, places) = hash_and_places(key_sum);
+        let cell = Cell { key_sum, hash_sum };
+        self.pending.push((if adds { cell } else { cell.negated() }, places));
+        if self.pending.len() == BATCH {
+            self.flush();
         }
         places
+    }
+
+    fn flush(&mut self) {
+        for &(more, [a, b, c]) in &self.pending {
+            self.cells[a].add(more);
+            self.cells[b].add(more);
+            self.cells[c].add(more);
+        }
+        self.pending.clear();
     }
 
     /// Returns `None` if too many links had one side to list them.
@@ -77,16 +113,17 @@ impl UnsavedLinks {
         let mut unsaved = Vec::new();
         let mut to_visit: Vec<_> = (0..self.cells.len()).collect();
         while let Some(place) = to_visit.pop() {
-            let Cell { key_sum, hash_sum } = self.cells[place];
-            let negated @ [id1, kind, id2] = key_sum.map(u64::wrapping_neg);
+            self.flush();
+            let cell @ Cell { key_sum, hash_sum } = self.cells[place];
+            let negated @ [id1, kind, id2] = cell.negated().key_sum;
             if hash_sum == 0 {
                 continue;
             } else if hash_and_places(key_sum).0 == hash_sum {
-                to_visit.extend(self.update(key_sum, u64::wrapping_sub));
+                to_visit.extend(self.update(key_sum, false));
             } else if hash_and_places(negated).0 == hash_sum.wrapping_neg() {
-                to_visit.extend(self.update(negated, u64::wrapping_add));
-                let (name, inverse) = self.kinds.get(kind as usize)?.clone();
-                unsaved.push(LinkPair::new((id1, name), (id2, inverse)));
+                to_visit.extend(self.update(negated, true));
+                let (name, inverse) = self.kinds.get(&kind)?;
+                unsaved.push(LinkPair::new((id1, name.as_str().into()), (id2, inverse.as_str().into())));
             }
         }
         self.cells.iter().all(|cell| *cell == Cell::default()).then_some(unsaved)
@@ -97,16 +134,17 @@ impl Sides<'_> {
     pub fn add(&mut self, id2: Id, is_saved: bool) {
         // Both sides of a link from an id to itself are saved.
         if id2 != self.id && is_saved {
-            self.table.update([self.id, self.kind, id2], u64::wrapping_add);
+            self.table.update([self.id, self.kind, id2], true);
         } else if id2 != self.id {
-            self.table.update([id2, self.inverse, self.id], u64::wrapping_sub);
+            self.table.update([id2, self.inverse, self.id], false);
         }
     }
 }
 
-fn hash_and_places(key: LinkKey) -> (u64, [usize; 3]) {
-    let hash = xxh3_128(key.map(u64::to_le_bytes).as_flattened());
-    ((hash >> 64) as u64, [0, 1, 2].map(|part| part * CELLS + (hash >> (20 * part)) as usize % CELLS))
+fn hash_and_places([id1, kind, id2]: LinkKey) -> (u64, [usize; 3]) {
+    let hash = xxh3_128([id1.to_le_bytes(), kind.to_le_bytes(), id2.to_le_bytes()].as_flattened());
+    let place = |part: usize| part * CELLS + (hash >> (20 * part)) as usize % CELLS;
+    ((hash >> 64) as u64, [place(0), place(1), place(2)])
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ use serde::Deserialize;
 
 use crate::cluster::{Cluster, Shard};
 
-/// Outlasts a failover or a restart. Clients are refused meanwhile.
+/// Outlasts a failover or a restart. After the close, clients are refused meanwhile.
 const PATIENCE: Duration = Duration::from_secs(15);
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -75,8 +75,8 @@ struct Replica {
 }
 
 impl ConfirmArgs {
-    /// Fails, before the cluster is closed for nothing, if the load would have to wait for a node that is no member and is silent.
-    pub async fn check_former_members(&self, cluster: &Cluster) -> Result<()> {
+    /// Fails, before the cluster is closed for nothing, if the load would have to wait for a node that is silent or cut off.
+    pub async fn check_nodes(&self, cluster: &Cluster, connect: &ConnectArgs) -> Result<()> {
         let config = cluster.config().await?;
         for name in &self.stopped {
             ensure!(
@@ -86,7 +86,16 @@ impl ConfirmArgs {
         }
         let former =
             self.nodes(&config).filter(|node| !node.is_member && !node.is_said_to_be_stopped).collect();
-        ask_all(former, Duration::ZERO, |node| dial(node.asked_address()).map(drop)).await
+        ask_all(former, Duration::ZERO, |node| dial(node.asked_address()).map(drop)).await?;
+        let (credentials, catalog) = (connect.settings()?.1, cluster.shards.end);
+        let ask = move |node: &NodeSpec| {
+            let socket = dial(node.asked_address())?;
+            match node.role {
+                Role::Leader => credentials.get(socket, "/v1/report").map(drop).context("no answer"),
+                Role::Follower => reaches_catalog(credentials.wrap_and_log_in(socket)?, catalog),
+            }
+        };
+        ask_all(self.nodes(&config).filter(|node| node.is_member).collect(), PATIENCE, ask).await
     }
 
     /// Fails unless every replica has applied the close of this load, and every follower refuses every shard because of it.
@@ -191,11 +200,17 @@ fn explain(absent: &[(Node, anyhow::Error)]) -> String {
         )
     });
     format!(
-        "these nodes have not confirmed that the cluster is closed, so a Redis Cluster client could see a part of the load. \
+        "these nodes cannot confirm that the cluster is closed, so a Redis Cluster client could see a part of the load. \
          Bring them back, or stop them and remove them with `liana reconfigure`. Name a vacant seat, a removed node or \
          one that has moved with --stopped, once you know that it is not running there{}",
         String::from_iter(lines)
     )
+}
+
+/// Sends an empty write, which a follower that is cut off cannot have answered.
+fn reaches_catalog(mut socket: impl std::io::Read + Write, catalog: Shard) -> Result<()> {
+    socket.write_all(&redis::cmd("SHARD.RESERVE").arg(catalog).arg(0).get_packed_command())?;
+    Ok(redis::Parser::new().parse_value(&mut socket).context("no answer")?.extract_error().map(drop)?)
 }
 
 /// This refusal comes on the shard's stream, so the follower has by then dropped what it had cached of the shard.

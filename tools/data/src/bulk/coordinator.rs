@@ -9,7 +9,7 @@ use liana_client::LinkType;
 use liana_model::load::{LoadCommand, LoadStatus, Phase, STEP_BYTES};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::presence::find_missing;
+use super::presence::{find_missing, refuse_existing};
 use super::sorter::Sorted;
 use super::staging::{Staged, stage};
 use super::status::{Load, Statuses};
@@ -82,6 +82,9 @@ pub async fn load(
         "the cluster holds part of another backup or bulk import; try again once it has finished that"
     );
     crate::check::settle_if_empty(cluster).await?;
+    if !statuses.is_closed() {
+        refuse_existing(cluster, &sorted).await.context("nothing was loaded")?;
+    }
     // The random part keeps two commands that start together from sharing a number.
     let number =
         statuses.latest().max(UNIX_EPOCH.elapsed()?.as_micros() as u64) + rand::random_range(2..1 << 20);
@@ -175,7 +178,9 @@ impl Load<'_> {
         let names: Vec<_> = types.iter().map(|(name, _)| name).collect();
         let close =
             async |shard| self.order(shard, ("CLOSE", staged[usize::from(shard)].chunks, &names)).await;
-        close(0).await.context("shard 0")?;
+        // A repeated `CLOSE` waits for the shard's locks, which the open shards' blocks may keep taking for ever.
+        tokio::select! { closed = close(0) => closed.map(drop), closed = self.await_first_close() => closed }
+            .context("shard 0")?;
         for _ in 0..=DRAINS {
             self.cluster.on_every_shard(&close).await?;
         }
@@ -193,6 +198,15 @@ impl Load<'_> {
         };
         self.on_a_few_shards_at_once(check).await?;
         Ok(staged)
+    }
+
+    async fn await_first_close(self) -> Result<()> {
+        loop {
+            tokio::time::sleep(HEARTBEAT_EVERY).await;
+            if self.order(0, "STATUS").await?.is_closed() {
+                return Ok(());
+            }
+        }
     }
 
     async fn commit(self) -> Result<()> {
@@ -288,12 +302,16 @@ fn progress_of(staged: &[Staged]) -> Progress {
 
 fn explain_rejection(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(liana_client::Error::Invalid(reason)) if reason.contains("already") => anyhow!(
-            "{reason}. A bulk load only adds new objects and new lists, so give it all the files of a type at once, or \
-             import without --bulk"
-        ),
+        Some(liana_client::Error::Invalid(reason)) if reason.contains("already") => only_adds(reason),
         _ => error,
     }
+}
+
+pub(super) fn only_adds(reason: &str) -> anyhow::Error {
+    anyhow!(
+        "{reason}. A bulk load only adds new objects and new lists, so give it all the files of a type at once, or \
+         import without --bulk"
+    )
 }
 
 fn ensure_complete(incomplete: Vec<Shard>) -> Result<()> {

@@ -21,7 +21,7 @@ pub use self::confirm::ConfirmArgs;
 pub use self::coordinator::{check_cluster, check_link_types, end_interrupted, finish_interrupted, load};
 pub use self::keys::KeySorter;
 pub use self::lists::replace_lists;
-pub use self::sorter::Sorter;
+pub use self::sorter::{Sorted, Sorter};
 pub use self::status::Statuses;
 
 /// The flags of a bulk load.

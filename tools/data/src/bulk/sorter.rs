@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::UNIX_EPOCH;
 
@@ -19,12 +20,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::BulkArgs;
 use super::runs::{Run, RunWriter, merge};
 use crate::cluster::Shard;
+use crate::parallel::{self, Failure, lock};
 use crate::row::Row;
 
 /// How many buffers may be sorted at once, beside the one that is being filled.
 const SORTING_THREADS: usize = 4;
 /// This many runs of one size are merged into one, which bounds the open files and the memory of the last merge.
 const FAN_IN: usize = if cfg!(test) { 3 } else { 128 };
+/// The most files that are read at once. Their sorters share [`FAN_IN`]'s bounds, so each merges sooner.
+const MAX_LANES: usize = 16;
+const LANE_FAN_IN: usize = if cfg!(test) { 3 } else { 16 };
 
 /// Takes a load's rows in any order.
 pub struct Sorter {
@@ -37,6 +42,8 @@ pub struct Sorter {
     fingerprint: u64,
     buffer: Buffer,
     buffer_bytes: usize,
+    /// It is one of several, and so sorts on its caller's thread.
+    is_lane: bool,
     sorting: VecDeque<JoinHandle<Result<(Run, Buffer)>>>,
     /// Oldest first. A run of each level has been merged from [`FAN_IN`] of the level below.
     runs: Vec<Run>,
@@ -47,7 +54,7 @@ pub struct Sorter {
 pub struct Sorted {
     pub(super) types: Vec<(String, Option<String>)>,
     pub(super) fingerprint: u64,
-    pub(super) runs: Vec<Run>,
+    pub(super) runs: Arc<[Run]>,
 }
 
 impl Sorted {
@@ -112,6 +119,7 @@ impl Sorter {
             default_time: UNIX_EPOCH.elapsed()?.as_millis() as u64,
             buffer: Buffer::default(),
             buffer_bytes: ((args.sort_memory as usize) << 20) / (SORTING_THREADS + 1),
+            is_lane: false,
             sorting: VecDeque::new(),
             runs: Vec::new(),
             levels: Vec::new(),
@@ -184,18 +192,59 @@ impl Sorter {
     }
 
     pub fn finish(mut self) -> Result<Sorted> {
+        let runs = self.finish_runs()?.into();
+        Ok(Sorted { types: self.types, fingerprint: self.fingerprint & LoadStatus::MAX_FINGERPRINT, runs })
+    }
+
+    fn finish_runs(&mut self) -> Result<Vec<Run>> {
         self.start_sort()?;
         while !self.sorting.is_empty() {
             self.await_oldest_sort()?;
         }
-        Ok(Sorted {
-            types: self.types,
-            fingerprint: self.fingerprint & LoadStatus::MAX_FINGERPRINT,
-            runs: self.runs,
-        })
+        Ok(std::mem::take(&mut self.runs))
+    }
+
+    /// Has `read` put the rows of each of a backup's files, on several threads. No object or link may be in two files.
+    pub fn sort_files<T: Send>(
+        self,
+        files: Shard,
+        read: impl Fn(Shard, &mut Sorter, &Failure) -> Result<T> + Sync,
+    ) -> Result<(Sorted, Vec<T>)> {
+        let count = parallel::cores().min(MAX_LANES).min(files.into()).max(1);
+        let lane = |_| Sorter {
+            dir: self.dir.clone(),
+            types: self.types.clone(),
+            positions: self.positions.clone(),
+            buffer: Buffer::default(),
+            buffer_bytes: self.buffer_bytes * (SORTING_THREADS + 1) / count,
+            is_lane: true,
+            sorting: VecDeque::new(),
+            runs: Vec::new(),
+            levels: Vec::new(),
+            ..self
+        };
+        let lanes = Mutex::new(Vec::from_iter((0..count).map(lane)));
+        let take_lane = || lock(&lanes).pop().expect("each thread has a lane");
+        let results = parallel::map_shards(files, count, |file, failure| {
+            // The fingerprint must not depend on which files share a lane.
+            let mut lane = Sorter { fingerprint: self.fingerprint, ..take_lane() };
+            let result = read(file, &mut lane, failure).map(|result| (lane.fingerprint, result));
+            lock(&lanes).push(lane);
+            result
+        })?;
+        let (fingerprints, results): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        let sorted = parallel::map_shards(count as Shard, count, |_, _| take_lane().finish_runs())?;
+        let fingerprint = fingerprints.into_iter().fold(0, u64::wrapping_add) & LoadStatus::MAX_FINGERPRINT;
+        let runs = sorted.into_iter().flatten().collect();
+        Ok((Sorted { types: self.types, fingerprint, runs }, results))
     }
 
     fn start_sort(&mut self) -> Result<()> {
+        if self.is_lane {
+            let sorted = std::mem::take(&mut self.buffer).write_run(self.shards, &self.dir);
+            self.buffer = self.take_run(sorted)?;
+            return Ok(());
+        }
         // New memory would cost the thread that reads the input a page fault for every few dozen rows.
         let is_one_free = self.sorting.len() == SORTING_THREADS
             || self.sorting.front().is_some_and(JoinHandle::is_finished);
@@ -210,6 +259,10 @@ impl Sorter {
     fn await_oldest_sort(&mut self) -> Result<Buffer> {
         let sorted =
             self.sorting.pop_front().expect("a sort is running").join().expect("a sort does not panic");
+        self.take_run(sorted)
+    }
+
+    fn take_run(&mut self, sorted: Result<(Run, Buffer)>) -> Result<Buffer> {
         sorted
             .and_then(|(run, buffer)| self.add_run(run, 0).map(|()| buffer))
             .with_context(|| cannot_sort_in(&self.dir))
@@ -218,7 +271,8 @@ impl Sorter {
     fn add_run(&mut self, run: Run, level: u32) -> Result<()> {
         self.runs.push(run);
         self.levels.push(level);
-        let Some(first) = self.levels.len().checked_sub(FAN_IN).filter(|&first| self.levels[first] == level)
+        let fan_in = if self.is_lane { LANE_FAN_IN } else { FAN_IN };
+        let Some(first) = self.levels.len().checked_sub(fan_in).filter(|&first| self.levels[first] == level)
         else {
             return Ok(());
         };
@@ -257,6 +311,36 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn files_that_are_read_at_once_give_the_same_records_and_always_one_fingerprint() -> Result<()> {
+        let types =
+            [("a", "b"), ("b", "a")].map(|(kind, inverse)| (kind.into(), Some(inverse.into()))).into();
+        let sorter = || {
+            Sorter::new(3, &types, &BulkArgs { sort_dir: None, sort_memory: 1 })
+                .map(|it| Sorter { buffer_bytes: 400, ..it })
+        };
+        let put = |file: Shard, sorter: &mut Sorter, time| {
+            let row = |id2| Row::Link { id1: file.into(), id2, time: Some(time), data: Vec::new() };
+            (0..100).try_for_each(|id2| sorter.put(sorter.check("a", row(id2)).unwrap()))
+        };
+        let keys = |sorted: &Sorted| {
+            let mut keys = Vec::new();
+            let mut push = |record: &Record| {
+                keys.push(record.key());
+                Ok(())
+            };
+            (0..3).try_for_each(|shard| merge(&sorted.runs, shard, &mut push)).map(|()| keys)
+        };
+        let mut alone = sorter()?;
+        (0..20).try_for_each(|file| put(file, &mut alone, 1))?;
+        let at_once = |time| anyhow::Ok(sorter()?.sort_files(20, |file, lane, _| put(file, lane, time))?.0);
+        let (first, expected) = (at_once(1)?, keys(&alone.finish()?)?);
+        assert_eq!((expected.len(), keys(&first)?), (4000, expected));
+        assert_eq!(first.fingerprint, at_once(1)?.fingerprint);
+        assert_ne!(first.fingerprint, at_once(2)?.fingerprint);
+        Ok(())
+    }
 
     #[test]
     fn the_last_record_of_each_link_wins_from_either_end_through_every_level_of_merges() -> Result<()> {

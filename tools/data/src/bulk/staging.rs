@@ -40,7 +40,7 @@ struct Chunk {
 }
 
 /// Returns what each shard has been sent. At most `max_in_flight` chunks are unanswered.
-pub async fn stage(load: Load<'_>, runs: Vec<Run>, max_in_flight: usize) -> Result<Vec<Staged>> {
+pub async fn stage(load: Load<'_>, runs: Arc<[Run]>, max_in_flight: usize) -> Result<Vec<Staged>> {
     let progress = Progress::new(runs.iter().map(Run::bytes).sum());
     let mut chunks = start_merging(runs, load.cluster.shards.end);
     let mut staged = vec![Staged::default(); load.cluster.shards.len()];
@@ -85,7 +85,7 @@ async fn send(load: Load<'_>, index: u64, chunk: Chunk) -> Result<(Chunk, Instan
 }
 
 /// Each shard's chunks come in order. The threads end when the receiver is dropped.
-fn start_merging(runs: Vec<Run>, shards: Shard) -> mpsc::Receiver<Result<Chunk>> {
+fn start_merging(runs: Arc<[Run]>, shards: Shard) -> mpsc::Receiver<Result<Chunk>> {
     let (sender, receiver) = mpsc::channel(MERGING_THREADS);
     let work = Arc::new((runs, AtomicUsize::new(0)));
     for _ in 0..MERGING_THREADS {

@@ -20,7 +20,7 @@ pub(super) struct Load<'c> {
 }
 
 /// The latest load of each shard.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Statuses(pub(super) Vec<LoadStatus>);
 
 impl Load<'_> {

@@ -14,6 +14,7 @@ use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use liana_model::cluster::Topology;
 use liana_model::scan::{KEEP_OPEN_INTERVAL, KEEP_OPEN_WHILE_IDLE_INTERVAL};
 use redis::{FromRedisValue, Value, cmd};
+use serde::{Deserialize, Serialize};
 
 /// A shard's number.
 pub type Shard = u16;
@@ -27,10 +28,13 @@ const LOAD_CLIENTS: usize = 8;
 const KEEP_OPEN_EVERY: Duration = Duration::from_millis(KEEP_OPEN_INTERVAL);
 const IDLE_TURNS_PER_TOUCH: u64 = KEEP_OPEN_WHILE_IDLE_INTERVAL / KEEP_OPEN_INTERVAL;
 const CONCURRENT_KEEP_OPENS: usize = 32;
+/// The views of other shards would expire if each of a dead leader's were asked for as long as a command is repeated.
+const KEEP_OPEN_PATIENCE: Duration = Duration::from_secs(2);
 /// The cursor of an empty last page.
 const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
 
 /// A client, with the facts that the commands need about its cluster.
+#[derive(Clone)]
 pub struct Cluster {
     /// The connection to the followers of one region.
     pub client: Client,
@@ -43,7 +47,7 @@ pub struct Cluster {
 }
 
 /// A snapshot of a shard at one log index, which includes every write acknowledged before the view was opened.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ReadView {
     /// The shard that the view shows.
     pub shard: Shard,
@@ -60,7 +64,7 @@ pub struct Scan<'c> {
     /// The view whose pages are read.
     pub read_view: ReadView,
     /// The cursor of the next page, or `None` at the end of the shard.
-    cursor: Option<String>,
+    pub cursor: Option<String>,
     /// An option of `SHARD.SCAN` that selects what the pages hold.
     selection: Option<&'static str>,
     fallback_replica: Option<String>,
@@ -96,6 +100,7 @@ pub struct ScannedList {
 }
 
 /// A write that belongs to a [cut](liana_model::cut), and has reached its shard after that shard's view.
+#[derive(Serialize, Deserialize)]
 pub struct LateWrite {
     /// One of the operations that `SHARD.READCUT` names.
     pub operation: String,
@@ -104,9 +109,18 @@ pub struct LateWrite {
     /// The type of the object or of the link.
     pub kind: String,
     /// For an object only the data counts. The data of a retype is the new type.
+    #[serde(with = "StoredLink")]
     pub link: Link,
     /// The argument of `KEEP` or `TTL`.
     pub limit: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Link")]
+struct StoredLink {
+    id2: Id,
+    time: u64,
+    data: Vec<u8>,
 }
 
 impl LateWrite {
@@ -259,7 +273,7 @@ impl Cluster {
         let touch = async |&view: &ReadView| {
             let replicas = self.replicas(view.shard).await.unwrap_or_default();
             let touch_replica = async |node: &String| self.page(view, END_OF_SHARD, &["REPLICA", node]).await;
-            join_all(replicas.iter().map(touch_replica)).await;
+            _ = tokio::time::timeout(KEEP_OPEN_PATIENCE, join_all(replicas.iter().map(touch_replica))).await;
         };
         loop {
             tokio::time::sleep(KEEP_OPEN_EVERY).await;

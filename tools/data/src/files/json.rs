@@ -1,11 +1,12 @@
 //! Reads and writes JSON lines. Data is a string in `data` if it is UTF-8, and otherwise goes in `data_base64`.
 
+use std::borrow::Cow;
 use std::io::Write;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use indexmap::IndexMap;
 use liana_client::{Id, Version};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::columns::{Columns, Parsed, TTL, UNCLEAR_METADATA, link_time, number, time_left};
@@ -24,14 +25,27 @@ pub struct Fields<'l>(IndexMap<String, &'l RawValue>);
 
 #[derive(Serialize)]
 struct Line<'r> {
-    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
-    kind: Option<&'r str>,
     #[serde(flatten)]
     numbers: IndexMap<&'static str, Number>,
     #[serde(skip_serializing_if = "Option::is_none")]
     data: Option<&'r str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     data_base64: Option<String>,
+}
+
+/// A line of a backup.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TypedLine<'l> {
+    #[serde(rename = "type", borrow)]
+    kind: Cow<'l, str>,
+    id: Option<Id>,
+    ttl_ms: Option<u64>,
+    id1: Option<Id>,
+    id2: Option<Id>,
+    time: Option<u64>,
+    data: Option<String>,
+    data_base64: Option<&'l str>,
 }
 
 #[derive(Serialize)]
@@ -43,8 +57,21 @@ enum Number {
 
 /// Writes one row of a backup. Its format is frozen, and only Liana reads it, so its ids are numbers.
 pub fn write_typed(out: &mut impl Write, kind: &str, row: &Row) -> std::io::Result<()> {
-    let numbers = ids(row).chain(amount(row)).map(|(name, number)| (name, Number::Bare(number)));
-    write(out, Some(kind), numbers.collect(), row)
+    out.write_all(b"{\"type\":")?;
+    serde_json::to_writer(&mut *out, kind)?;
+    for (name, number) in ids(row).chain(amount(row)) {
+        [",\"", name, "\":", itoa::Buffer::new().format(number)]
+            .iter()
+            .try_for_each(|it| out.write_all(it.as_bytes()))?;
+    }
+    match str::from_utf8(row.data()) {
+        Ok(text) => {
+            out.write_all(b",\"data\":")?;
+            serde_json::to_writer(&mut *out, text)?;
+        }
+        Err(_) => write!(out, ",\"{BASE64}\":\"{}\"", BASE64_STANDARD.encode(row.data()))?,
+    }
+    out.write_all(b"}\n")
 }
 
 /// Writes one row of an export, so that a program which reads numbers as floats changes none.
@@ -57,7 +84,10 @@ pub fn write_exported(out: &mut impl Write, row: &Row, version: Option<Version>)
             },
         );
     let numbers = ids(row).chain(version.map(|version| (VERSION, version))).map(quoted).chain(amount);
-    write(out, None, numbers.collect(), row)
+    let data = str::from_utf8(row.data()).ok();
+    let data_base64 = if data.is_none() { Some(BASE64_STANDARD.encode(row.data())) } else { None };
+    serde_json::to_writer(&mut *out, &Line { numbers: numbers.collect(), data, data_base64 })?;
+    out.write_all(b"\n")
 }
 
 fn ids(row: &Row) -> impl Iterator<Item = (&'static str, Id)> {
@@ -76,18 +106,6 @@ fn amount(row: &Row) -> Option<(&'static str, u64)> {
     }
 }
 
-fn write(
-    out: &mut impl Write,
-    kind: Option<&str>,
-    numbers: IndexMap<&'static str, Number>,
-    row: &Row,
-) -> std::io::Result<()> {
-    let data = str::from_utf8(row.data()).ok();
-    let data_base64 = if data.is_none() { Some(BASE64_STANDARD.encode(row.data())) } else { None };
-    serde_json::to_writer(&mut *out, &Line { kind, numbers, data, data_base64 })?;
-    out.write_all(b"\n")
-}
-
 /// Is true for every line with a TTL, and takes far less time than reading it.
 pub fn may_have_ttl(line: &[u8]) -> bool {
     memchr::memmem::find(line, TTL.as_bytes()).is_some()
@@ -102,11 +120,20 @@ fn is_metadata(name: &str, value: &RawValue) -> bool {
 }
 
 /// Reads a line that was written with its type.
-pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
-    let mut fields = Fields::parse(line)?;
-    let kind = String::from_utf8_lossy(&fields.require("type")?).into_owned();
-    let is_link = fields.0.contains_key("id1");
-    Ok((kind, fields.row(is_link, &Columns::default(), &mut IdParser::default())?))
+pub fn read_typed(line: &[u8]) -> Parsed<(Cow<'_, str>, Row)> {
+    let line = str::from_utf8(line).map_err(|_| "it is not Unicode")?;
+    let line: TypedLine = serde_json::from_str(line).map_err(|error| error.to_string())?;
+    let data = match (line.data, line.data_base64) {
+        (Some(text), None) => text.into_bytes(),
+        (None, Some(text)) => BASE64_STANDARD.decode(text).map_err(|_| format!("{BASE64} is not base64"))?,
+        _ => return Err(format!("it needs either 'data' or '{BASE64}'")),
+    };
+    let row = match (line.id, line.ttl_ms, line.id1, line.id2, line.time) {
+        (Some(id), ttl, None, None, None) => Row::Object { id, data, ttl },
+        (None, None, Some(id1), Some(id2), time @ Some(_)) => Row::Link { id1, id2, time, data },
+        _ => return Err("it is neither an object nor a link".into()),
+    };
+    Ok((line.kind, row))
 }
 
 impl<'l> Fields<'l> {
@@ -230,5 +257,32 @@ impl<'l> Fields<'l> {
                 .map(String::into_bytes)
                 .map_err(|_| format!("'{name}' is not Unicode")),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backups_lines_keep_their_frozen_form() {
+        let link = |data: &[u8]| Row::Link { id1: 1, id2: i64::MAX as u64, time: Some(0), data: data.into() };
+        for (row, line) in [
+            (Row::Object { id: 7, data: "é\"\n".into(), ttl: None }, r#"{"type":"a","id":7,"data":"é\"\n"}"#),
+            (
+                Row::Object { id: 7, data: vec![], ttl: Some(9) },
+                r#"{"type":"a","id":7,"ttl_ms":9,"data":""}"#,
+            ),
+            (link(b""), r#"{"type":"a","id1":1,"id2":9223372036854775807,"time":0,"data":""}"#),
+            (
+                link(b"\xff"),
+                r#"{"type":"a","id1":1,"id2":9223372036854775807,"time":0,"data_base64":"/w=="}"#,
+            ),
+        ] {
+            let mut written = Vec::new();
+            write_typed(&mut written, "a", &row).unwrap();
+            assert_eq!(String::from_utf8_lossy(&written), format!("{line}\n"));
+            assert_eq!(read_typed(&written), Ok(("a".into(), row)));
+        }
     }
 }

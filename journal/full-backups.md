@@ -1,0 +1,42 @@
+# Full backups from the leaders
+
+A full backup was one task that read the cluster twice, through one follower, as RESP. By estimate, 8 TB would have taken four days, and an outage of the store or a kill threw all of it away.
+[The manual](../docs/operate/backups.md#full-backups) has the present rules, and [the benchmarks](../docs/benchmarks.md#full-backups) have the figures.
+
+## What a backup holds
+
+| Option | For | Against |
+|---|---|---|
+| Each leader uploads tables of its shards | It grows with the leaders, and a restore could ingest them. | The leaders need the store's credentials. A table has both sides of each link, the links that a purge has yet to delete, and parts of blocks. So the cut's late writes, purges, moments and undo would all need a second implementation, in the tools that have lost data most often. |
+| A binary file of records | It spares the JSON and some compression. | It is a fourth format, and the previous release could not restore it. |
+| **The same files, from pages that the leaders give to the command** | No rule about rows changes, and either release restores the other's backups. The follower's path stays as a fallback, and a test compares the two byte for byte. | All bytes pass through one machine. |
+
+The pages come over the leader's HTTP port, which the command already used, and two threads of their own read them. A request names the cluster and the shard's history, since a view is only a log index.
+
+## Reading once
+
+The first reading looked for [links that lack their saved side](bugs/backup-lacks-repaired-link.md). In the copy, such a link looks like one that is being written, and it passes the later check if it has been repaired meanwhile.
+
+- Refusing every suspect that exists afterwards would have refused nearly every backup of a cluster in which likes are taken back and given again.
+- **The earlier views are still opened, but only the suspects' lists are read from them.** If a suspect was one-sided there too, the copy counts as the first reading, and the backup is taken once more.
+
+A restored cluster used to get a whole `liana check` before every backup, for ever. Format 13 records whether a repair is due, so it now gets one only then.
+
+## Resuming
+
+A note has the cut, the finished files with their hashes, and the table of one-sided links. The successor reads the same views, so it writes what the first process would have.
+
+- **A single backup resumes only with `--resume`.** Otherwise a command that exits with 0 would lack writes from before it began. A continuous backup has those among its changes.
+- **In an archive, the successor has a folder of its own,** and has the store copy the files. The first process may only be paused, and would delete a shared folder when it failed.
+- **The views live for a minute,** as before. A longer life would keep purged data on the leaders' disks after a command has died.
+- **Shards from two cuts are never mixed.** A continuous backup's changes might make up for that, but its purges and late blocks assume one cut.
+
+## A restore with only majorities
+
+It is [not built](../docs/known-issues.md). A node that the command cannot reach may be cut off and serving, and would show an empty graph beside a restored one. The command cannot know that no client has come since it looked.
+So a new cluster's nodes would have to refuse clients until the catalog records the first one. That changes the path of every read, and what a cut-off region may answer, and needs the simulator.
+
+## Refusals before the close
+
+A bulk load now reads its objects and lists as a client would, and asks every node, before it closes anything. The checks after the close remain, and have the last word.
+A check by the shards during the staging would spare the follower, but each step holds up its shard's log, which is then serving clients.

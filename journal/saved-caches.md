@@ -35,6 +35,13 @@ Any part of a cache is a cache. So the file is a chain of checksummed blocks, wi
 
 In 300 seeds, the streams proved 1,858 saved shards, and 123 were dropped. [The benchmarks](../docs/benchmarks.md#on-noisy-hosts) have the figures under load.
 
+## Lent slots
+
+We had expected a restart of 0.1 s to go unseen. But in two of four, the controller's round fell into it, and the follower lent all of its slots. Its clients then read from cold substitutes for up to 16 s, beside a warm cache.
+So a follower's vitals now say that it has started warm, and it gets everything back in the next round.
+
+A cold follower whose restart goes unseen still gets all of its slots at once. Steps would not help it: its substitutes have had no time to warm, so they would only fill every entry twice.
+
 ## What stands in the way
 
 - **The replay buffer must cover the stop.** It is a sixteenth of a leader's memory. A leader that has restarted has an empty one.

@@ -2,7 +2,7 @@
 //!
 //! A slow follower lends one more part in each step, while the others have room. A follower that is down has lent everything,
 //! since clients have left it anyway. It has an empty cache when it returns, so it takes one part back in each step, and only
-//! while its misses are answered promptly.
+//! while its misses are answered promptly. One that has kept its cache takes all at once, since its substitutes are colder.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -95,6 +95,12 @@ impl Lending {
                 None if config.node(follower).seat => lent,
                 None if self.known.contains(&follower) || lent > 0 => LENT_PARTS,
                 None => lent,
+                Some(_)
+                    if !is_slow && reports.vitals.get(&follower).is_some_and(|it| it.has_started_warm) =>
+                {
+                    changes.extend((lent > 0).then_some((follower, 0)));
+                    continue;
+                }
                 Some(_) if steps == 0 => lent,
                 Some(_) if is_slow && has_room && waited >= LEND_EVERY => LENT_PARTS.min(lent + 1),
                 Some(&keeps_up) if (!is_slow || is_full) && keeps_up && waited >= STEP_EVERY => {

@@ -3,9 +3,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use liana_health::LagMeter;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{Topology, Vitals};
 use liana_model::command::Command;
 use liana_model::format::Format;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
@@ -22,7 +23,7 @@ use crate::mutex::lock;
 use crate::outage::Outage;
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::subscriptions::ActiveShards;
-use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK};
+use crate::timeouts::{HEDGE_AFTER, INACTIVE_HEARTBEAT_EVERY, TICK, WARM_START_FOR};
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
@@ -220,7 +221,10 @@ impl PartitionContext {
             let keeps_up = self.shared.miss_wait() < HEDGE_AFTER;
             self.connections.send(leader, &Message::Attendance { keeps_up });
             if self.shared.schema().topology.format() >= Format::EXACT {
-                self.connections.send(leader, &Message::Vitals(*lock(&self.shared.vitals)));
+                let has_started_warm =
+                    self.now.steady < WARM_START_FOR && self.shared.kept_shards.load(Relaxed) > 0;
+                let vitals = Vitals { has_started_warm, ..*lock(&self.shared.vitals) };
+                self.connections.send(leader, &Message::Vitals(vitals));
             }
         }
     }

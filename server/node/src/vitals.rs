@@ -57,5 +57,6 @@ pub fn of_node(threads: usize) -> Vitals {
     Vitals {
         delay_us: (delay_seconds * 1e6) as u32,
         busy_percent: (100.0 * cores / threads as f64).min(100.0) as u8,
+        ..Vitals::default()
     }
 }

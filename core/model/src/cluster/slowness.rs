@@ -16,7 +16,7 @@ pub const LENT_PARTS: u8 = 4;
 /// The parts take turns in runs of this many slots, which keeps the reply to `CLUSTER SLOTS` short.
 const LENT_RUN: Slot = 16;
 
-/// What a node measures of its own machine.
+/// What a node measures of itself and its machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     /// The *scheduling delay*: by how much a thread that does nothing else has lately overslept, on average. It hardly depends on the
@@ -24,6 +24,8 @@ pub struct Vitals {
     pub delay_us: u32,
     /// How much of its threads' time the node has lately used.
     pub busy_percent: u8,
+    /// The node is a follower that has just started, and has kept most of its cache from before.
+    pub has_started_warm: bool,
 }
 
 /// A node that is slow, or has lately been.

@@ -80,7 +80,7 @@ pub struct Machine {
 
 impl Process {
     fn set_vitals(&mut self, Latencies { iteration, busy_percent, .. }: Latencies) {
-        let vitals = Vitals { delay_us: (iteration / 2) as u32, busy_percent };
+        let vitals = Vitals { delay_us: (iteration / 2) as u32, busy_percent, ..Vitals::default() };
         match self {
             Process::Follower(process) => *process.shared.vitals.lock().expect("no thread panics") = vitals,
             Process::Leader(process) => process.dispatcher.vitals = vitals,

@@ -250,6 +250,19 @@ fn a_follower_that_returns_with_an_empty_cache_gets_its_slots_back_in_steps() ->
 }
 
 #[test]
+fn a_follower_that_returns_with_its_cache_gets_its_slots_back_at_once() -> Checked {
+    let mut cluster = start()?;
+    cluster.read(5, crate::fixtures::get(1))?;
+    cluster.world.stop(5);
+    assert_eq!(lent_in(&mut cluster, 6 * SECOND, 5)?, [0, LENT_PARTS]);
+    cluster.world.start(5)?;
+    let steps = lent_in(&mut cluster, 6 * SECOND, 5)?;
+    // The first part may return before any stream has proved the cache.
+    assert!(steps == [LENT_PARTS, 0] || steps == [LENT_PARTS, LENT_PARTS - 1, 0], "{steps:?}");
+    check_data(&mut cluster)
+}
+
+#[test]
 fn no_follower_lends_when_all_of_them_restart() -> Checked {
     let mut cluster = start()?;
     FOLLOWERS.into_iter().for_each(|follower| cluster.world.kill(follower));

@@ -1,5 +1,7 @@
 //! Applies the events of a shard's stream to the cache, in the order in which they arrive.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use liana_model::change::Change;
 use liana_model::history::ShardPosition;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Watermark};
@@ -153,16 +155,9 @@ impl PartitionState {
         view: &mut PartitionView,
         now: Now,
     ) {
-        let saved = view.saved_position(shard);
-        let missed = if saved.is_some() { replay_since_stop(missed) } else { missed };
         let opened = self.context.source(shard).position();
-        let restored = saved.filter(|saved| continues(saved, &opened, missed.is_some()));
-        if restored.is_some() {
-            view.reveal_saved(shard);
-            self.context.activity.saved_shards_kept += 1;
-        } else if saved.is_some() {
-            self.context.activity.saved_shards_dropped += 1;
-        }
+        let missed = if view.saved_position(shard).is_some() { replay_since_stop(missed) } else { missed };
+        let restored = self.prove_saved(shard, missed.is_some(), view);
         let had = restored.unwrap_or(had);
         let is_same_history = opened.history == had.history;
         self.forget_ledger(shard, view);
@@ -213,6 +208,26 @@ impl PartitionState {
             self.fetch_catalog(view);
         }
         self.shards_to_check.insert(shard);
+    }
+
+    /// Reveals the shard's saved entries, and returns their position, if the stream that has just opened continues from there. A
+    /// follower at no position is sent no replay, so one that comes is from the saved position.
+    fn prove_saved(
+        &mut self,
+        shard: ShardId,
+        has_replay: bool,
+        view: &mut PartitionView,
+    ) -> Option<ShardPosition> {
+        let (saved, opened) = (view.saved_position(shard)?, self.context.source(shard).position());
+        let is_proved = has_replay && saved.history == opened.history && saved.version <= opened.version;
+        self.context.shared.kept_shards.fetch_add(if is_proved { 1 } else { -1 }, Relaxed);
+        if is_proved {
+            view.reveal_saved(shard);
+            self.context.activity.saved_shards_kept += 1;
+        } else {
+            self.context.activity.saved_shards_dropped += 1;
+        }
+        is_proved.then_some(saved)
     }
 
     fn on_advanced(
@@ -293,12 +308,6 @@ fn replay_since_stop(missed: Option<Vec<Change>>) -> Option<Vec<Change>> {
     fail::fail_point!("saved-cache-not-replayed", |_| missed.as_ref().map(|_| Vec::new()));
     fail::fail_point!("saved-cache-kept-after-gap", |_| Some(missed.clone().unwrap_or_default()));
     missed
-}
-
-/// Whether a shard's first stream proves its saved entries. A follower at no position is sent no replay, so one that comes is
-/// from the saved position.
-fn continues(saved: &ShardPosition, opened: &ShardPosition, has_replay: bool) -> bool {
-    has_replay && saved.history == opened.history && saved.version <= opened.version
 }
 
 /// A replay of missed changes keeps the cache valid only if the new stream continues from the follower's own

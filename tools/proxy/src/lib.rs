@@ -75,8 +75,8 @@ pub struct Args {
     /// The number of serving threads. Each gathers by itself, so use no more than the load needs
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: u16,
-    /// Under load, reads wait for a common tick, which comes this many milliseconds apart. 0 turns that off [default: 0.15 for each
-    /// follower, from 1 to 4]
+    /// Under load, reads wait for a common tick, which comes this many milliseconds apart. 0 turns that off [default: 0.22 for each
+    /// follower, from 1 to 5, or to 6 for plans]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(0..=8))]
     gather_ms: Option<u8>,
     /// The memory for commands and replies. Above it, the largest connections are closed [default: 512MiB for each thread]

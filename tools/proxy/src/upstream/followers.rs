@@ -1,6 +1,7 @@
 //! The region's followers, and how healthy each seems to this thread. A follower is named by its index in the directory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use liana_client::Directory;
 use liana_client::hedging::{Monitor, Progress};
@@ -31,6 +32,8 @@ pub(super) struct Health {
     pub progress: Progress,
     pub sheds_until: Millis,
     pub next_probe: Millis,
+    /// The least time that a probe has taken. Any more was spent in waiting, and not on the network.
+    pub round_trip: Option<Duration>,
     /// Its `--max-request`, if it has replied since it was last suspected.
     pub max_request: Option<usize>,
 }

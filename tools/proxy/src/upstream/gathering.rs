@@ -85,11 +85,12 @@ impl Gathering {
         self.setting.unwrap_or((TICK_PER_FOLLOWER * followers as u32).clamp(SHORTEST_TICK, longest))
     }
 
-    /// How long a follower may take to look at a read. A reply that comes before the next tick delays no later round, and the
-    /// last quarter is for its misses.
+    /// How long a follower may take to look at a read. A reply that comes before the next tick delays no later round. The
+    /// network takes its `round_trip` of that time, and the last quarter is for misses.
     #[inline]
-    pub fn slack(&self, followers: usize) -> Duration {
-        if self.is_on() { MOST_SLACK.min(self.tick(followers) * 3 / 4) } else { Duration::ZERO }
+    pub fn slack(&self, followers: usize, round_trip: Option<Duration>) -> Duration {
+        let Some(round_trip) = round_trip.filter(|_| self.is_on()) else { return Duration::ZERO };
+        MOST_SLACK.min((self.tick(followers) * 3 / 4).saturating_sub(round_trip))
     }
 
     #[inline]
@@ -186,12 +187,22 @@ mod tests {
     #[test]
     fn plans_get_a_longer_tick_and_followers_get_slack_only_while_the_thread_gathers() {
         let mut gathering = Gathering::new(None);
-        let times =
-            |it: &Gathering, followers| [it.tick(followers), it.slack(followers)].map(|it| it.as_micros());
+        let times = |it: &Gathering, followers| {
+            [it.tick(followers), it.slack(followers, Some(Duration::ZERO))].map(|it| it.as_micros())
+        };
         assert_eq!(times(&gathering, 28), [5000, 0]);
         (0..1000).for_each(|_| gathering.note_later_round(&mut Counted::default()));
         gathering.keep_up(WINDOW);
         assert_eq!([2, 28].map(|followers| times(&gathering, followers)), [[1000, 750], [6000, 3000]]);
+    }
+
+    #[test]
+    fn the_round_trip_comes_out_of_the_slack_so_that_a_reply_still_makes_the_next_tick() {
+        let mut gathering = Gathering::new(None);
+        (0..1000).for_each(|_| gathering.note_read(&mut Counted::default()));
+        gathering.keep_up(WINDOW);
+        let slack = |micros: Option<u64>| gathering.slack(28, micros.map(Duration::from_micros)).as_micros();
+        assert_eq!([Some(200), Some(2000), Some(4000), None].map(slack), [3000, 1750, 0, 0]);
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use liana_client::timeouts::{RENEW_LEASE_AFTER, SEND_WITHIN};
 use liana_client::{Stopwatch, check_region, info_field};
@@ -86,6 +86,7 @@ enum Expected {
 
 pub(super) struct Probed {
     pub is_cut_off: bool,
+    pub took: Duration,
 }
 
 pub struct Link {
@@ -114,6 +115,8 @@ pub struct Link {
     pub(super) checks_password: bool,
     /// The answer to a probe, if there has been one since the last upkeep.
     pub(super) probed: Option<Probed>,
+    /// When each unanswered probe was sent.
+    probes: VecDeque<Instant>,
     /// On a private link, the follower has been made to catch up with the connection's writes on other links.
     pub has_own_writes: bool,
     pub(super) must_log_in_again: bool,
@@ -147,6 +150,7 @@ impl Link {
             is_greeted: false,
             checks_password: false,
             probed: None,
+            probes: VecDeque::new(),
             has_own_writes: false,
             must_log_in_again: false,
             max_request: None,
@@ -217,6 +221,7 @@ impl Link {
     }
 
     pub(super) fn probe(&mut self) {
+        self.probes.push_back(Instant::now());
         self.send(&[b"INFO"], Expected::Probe);
     }
 
@@ -415,7 +420,9 @@ impl Link {
                 self.open_gate();
             }
             (Expected::Probe, _) => {
-                self.probed = Some(Probed { is_cut_off: matches!(info_field(&text(), "cut_off"), Ok("1")) })
+                let took = self.probes.pop_front().expect("each probe has a time").elapsed();
+                self.probed =
+                    Some(Probed { is_cut_off: matches!(info_field(&text(), "cut_off"), Ok("1")), took })
             }
             (Expected::Gate, _) => self.open_gate(),
             _ => {}

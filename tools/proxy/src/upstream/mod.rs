@@ -228,7 +228,8 @@ impl Upstream {
             }
             self.held_links.push(id);
         }
-        if link.allow_slack(self.gathering.slack(self.followers.health.len())) {
+        let health = &self.followers.health;
+        if link.allow_slack(self.gathering.slack(health.len(), health[follower].round_trip)) {
             self.followers.health[follower].progress.sent += 1;
         }
         id

@@ -76,9 +76,11 @@ impl Upstream {
             link.shrink();
             link.silent_for = if link.is_awaited() { link.silent_for + UPKEEP_EVERY } else { 0 };
             link.unused_for += UPKEEP_EVERY;
-            if let Some(Probed { is_cut_off }) = link.probed.take() {
-                let since = &mut self.followers.health[link.follower].cut_off_since;
+            if let Some(Probed { is_cut_off, took }) = link.probed.take() {
+                let Health { cut_off_since: since, round_trip, .. } =
+                    &mut self.followers.health[link.follower];
                 *since = is_cut_off.then(|| since.unwrap_or(self.now));
+                *round_trip = Some(round_trip.map_or(took, |least| least.min(took)));
                 alive.push(link.follower);
             } else if link.lane == Lane::Reads
                 && link.unreplied() > 0

@@ -31,6 +31,7 @@ mod connection;
 mod listener;
 mod metrics;
 mod port;
+mod prefetch;
 mod relay;
 mod strangers;
 mod unix_socket;
@@ -111,4 +112,9 @@ pub fn run(args: Args) -> Result<()> {
     );
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(listener::serve(&args, config, credentials))
+}
+
+pub(crate) fn x(bit: u32) -> bool {
+    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
+    *X & bit != 0
 }

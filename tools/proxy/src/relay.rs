@@ -8,10 +8,11 @@ use liana_model::Millis;
 use liana_protocol::resp::ReadRequest;
 use prometheus::IntGauge;
 use slotmap::SlotMap;
+use smallvec::SmallVec;
 
-use crate::connection::{Connection, ConnectionId};
+use crate::connection::{Connection, ConnectionId, prefetch_for_answers};
 use crate::strangers::Stranger;
-use crate::upstream::{Failure, Lane, LinkId, Upstream};
+use crate::upstream::{Failure, Lane, LinkId, NEXT_REPLIES, Upstream};
 
 /// How often deadlines and memory are checked.
 pub const UPKEEP_EVERY: Millis = 50;
@@ -75,6 +76,7 @@ impl Relay {
 
     /// Gives the replies in a link's input to the connections that wait for them.
     pub fn take_replies(&mut self, id: LinkId) {
+        if crate::x(1) { self.prefetch_for_replies(id); }
         let mut input = std::mem::take(&mut self.upstream.links[id].port.input);
         let mut rest = &input[..];
         loop {
@@ -106,6 +108,12 @@ impl Relay {
             }
         }
         self.note_growth(taken);
+    }
+
+    fn prefetch_for_replies(&self, id: LinkId) {
+        let waiters = self.upstream.links[id].next_waiters();
+        let waiters = waiters.filter_map(|waiter| Some((self.connections.get(waiter.connection)?, waiter)));
+        prefetch_for_answers(&SmallVec::<[_; NEXT_REPLIES]>::from_iter(waiters), &self.upstream.floors);
     }
 
     /// Closes a link, and lets the connections that were waiting for it try another.

@@ -39,6 +39,8 @@ use self::pacing::Pacing;
 use self::queue::{Queue, State};
 use self::reads::ReadWindow;
 use crate::port::Port;
+use crate::prefetch::prefetch;
+use crate::upstream::floors::Floors;
 use crate::relay::UPKEEP_EVERY;
 use crate::strangers::Stranger;
 use crate::upstream::gathering::Counted;
@@ -275,6 +277,24 @@ impl Connection {
             self.start_read_again(outdated, upstream);
         }
         self.port.wake();
+    }
+}
+
+/// Prefetches what the answers to these commands will touch. Each step follows the pointers that the one before has fetched.
+pub fn prefetch_for_answers(waiters: &[(&Connection, Waiter)], floors: &Floors) {
+    waiters.iter().for_each(|(connection, _)| prefetch(*connection));
+    let states = || waiters.iter().filter_map(|(it, waiter)| Some((it.queue.peek(waiter.number)?, waiter.part)));
+    states().for_each(|(state, _)| prefetch(state));
+    let reads = || {
+        states().filter_map(|(state, part)| match state {
+            State::Read(read) => Some((read, usize::from(part.unwrap_or(0)))),
+            _ => None,
+        })
+    };
+    reads().for_each(|(read, part)| read.prefetch_for_answer(part));
+    for (read, part) in reads() {
+        read.parts.get(part).into_iter().for_each(|part| floors.prefetch(part.slot));
+        read.prefetch_for_last_answer();
     }
 }
 

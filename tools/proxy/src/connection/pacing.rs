@@ -81,6 +81,9 @@ impl Connection {
                 if self.pacing.in_flight >= self.pacing.limit {
                     return;
                 }
+                if at == 0 && crate::x(1) {
+                    read.parts.iter().take(8).for_each(|part| upstream.floors.prefetch(part.slot));
+                }
                 read.sent_parts = at + 1;
                 read.parts[at].weight_in_flight = read.weight(at);
                 self.pacing.in_flight += read.parts[at].weight_in_flight;

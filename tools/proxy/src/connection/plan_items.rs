@@ -10,6 +10,7 @@ use liana_protocol::resp::{Code, CommandWriter, Parsed, Protocol, Reply, ReplyRe
 use smallvec::SmallVec;
 
 use super::encoded;
+use crate::prefetch::{prefetch, prefetch_addresses};
 
 pub struct PlanItems {
     plan: Plan,
@@ -41,18 +42,24 @@ impl PlanItems {
         }
         Box::new(PlanItems {
             plan,
-            run: Run::default(),
+            run: if crate::x(2) { Run::with_room() } else { Run::default() },
             protocol,
             type_names,
             type_ends,
             checks_types,
             room,
-            items: Vec::new(),
+            items: Vec::with_capacity(if crate::x(2) { 8 } else { 0 }),
         })
     }
 
     pub fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    #[inline]
+    pub fn prefetch_working_set(&self) {
+        prefetch(&self.items[..]);
+        self.run.working_set(&self.plan).into_iter().for_each(prefetch_addresses);
     }
 
     /// Begins the first round, and forgets any answers.

@@ -109,6 +109,11 @@ impl Queue {
         Some(&mut self.entries.get_mut(number.checked_sub(self.first)? as usize)?.state)
     }
 
+    #[inline]
+    pub fn peek(&self, number: u64) -> Option<&State> {
+        Some(&self.entries.get(number.checked_sub(self.first)? as usize)?.state)
+    }
+
     pub fn arrived_at(&self, number: u64) -> Millis {
         self.entries[(number - self.first) as usize].arrived_at
     }

@@ -12,6 +12,7 @@ use liana_model::Version;
 use liana_model::slot::{SLOTS, Slot};
 
 use super::LinkId;
+use crate::prefetch::prefetch;
 
 pub struct Floors(Vec<Shown>);
 
@@ -30,6 +31,11 @@ impl Default for Floors {
 }
 
 impl Floors {
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        prefetch(&self.0[usize::from(slot)]);
+    }
+
     /// Records an answer. For an absent object, `version` is one at which it was absent.
     pub fn note(&mut self, slot: Slot, link: LinkId, version: Version) {
         let shown = &mut self.0[usize::from(slot)];

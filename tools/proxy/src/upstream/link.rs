@@ -23,6 +23,8 @@ use crate::connection::ConnectionId;
 use crate::port::Port;
 
 const KEPT_REPLIES: usize = 64;
+/// About as many as one packet holds.
+pub const NEXT_REPLIES: usize = 24;
 
 /// What a link carries.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -296,6 +298,12 @@ impl Link {
     /// How many commands have had no reply, not even a ticket.
     pub(super) fn unreplied(&self) -> usize {
         self.expected.len()
+    }
+
+    /// Those whose replies are due next, in order.
+    pub fn next_waiters(&self) -> impl Iterator<Item = Waiter> {
+        let next = self.expected.iter().take(NEXT_REPLIES);
+        next.filter_map(|it| if let Expected::Answer(waiter) = *it { Some(waiter) } else { None })
     }
 
     pub fn is_gated(&self) -> bool {

@@ -26,7 +26,7 @@ use self::floors::Floors;
 use self::followers::Followers;
 pub use self::followers::Tried;
 use self::gathering::Gathering;
-pub use self::link::{Answer, Lane, Link, Waiter};
+pub use self::link::{Answer, Lane, Link, NEXT_REPLIES, Waiter};
 pub use self::max_request::Fit;
 pub use self::write_load::WriteLoad;
 use crate::connection::ConnectionId;

@@ -24,8 +24,6 @@ impl Plan {
     /// The same, into this plan's memory. After an error the plan must not be run.
     pub fn parse_from<'w>(&mut self, mut words: &[&'w [u8]], parser: &mut ReadParser<'_, 'w>) -> Parsed<()> {
         self.steps.clear();
-        // A typical step has four words.
-        self.steps.reserve(MAX_STEPS.min(words.len() / 3));
         while let Some(step) = take_step(&mut words, &mut self.steps, parser)? {
             require(self.steps.len() < MAX_STEPS, || format!("a plan has at most {MAX_STEPS} steps"))?;
             self.steps.push(step);

@@ -17,8 +17,8 @@ const FEW_IDS: usize = 32;
 /// About what a reply adds to each answer and to each step.
 const FRAMING: usize = 32;
 
-const TYPICAL_READS: usize = 16;
-const TYPICAL_BYTES: usize = 6 << 10;
+/// About the size of one answer.
+const TYPICAL_ANSWER: usize = 512;
 
 /// The state of a plan that is being carried out. Each method must be given the plan with which it was started.
 #[derive(Debug, Default)]
@@ -70,17 +70,6 @@ enum State {
 }
 
 impl Run {
-    /// A run with room for a typical page, for a host that does not reuse its runs.
-    pub fn with_room() -> Run {
-        Run {
-            reads: Vec::with_capacity(TYPICAL_READS / 2),
-            answers: Vec::with_capacity(TYPICAL_READS),
-            text: Vec::with_capacity(TYPICAL_BYTES),
-            id2s: Vec::with_capacity(2 * TYPICAL_READS),
-            ..Run::default()
-        }
-    }
-
     /// The addresses that the end of a round touches, for a host that prefetches them.
     #[inline]
     pub fn working_set(&self, plan: &Plan) -> [Range<usize>; 6] {
@@ -88,7 +77,14 @@ impl Run {
             items.as_ptr().addr()..items.as_ptr_range().end.addr()
         }
         let end = of(&self.text).end;
-        [of(&plan.steps), of(&self.reads), of(&self.outcomes), of(&self.answers), of(&self.id2s), end..end + 512]
+        [
+            of(&plan.steps),
+            of(&self.reads),
+            of(&self.outcomes),
+            of(&self.answers),
+            of(&self.id2s),
+            end..end + TYPICAL_ANSWER,
+        ]
     }
 
     /// Forgets any earlier plan, and begins the first round of this one.

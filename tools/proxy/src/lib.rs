@@ -113,8 +113,3 @@ pub fn run(args: Args) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(listener::serve(&args, config, credentials))
 }
-
-pub(crate) fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
-    *X & bit != 0
-}

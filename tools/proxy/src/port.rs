@@ -9,9 +9,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 /// An empty buffer keeps this much memory, so that thousands of idle connections take little.
 const KEPT_BYTES: usize = 4 << 10;
 
-/// The allocator keeps blocks of up to this size for each thread.
-const SMALL_BYTES: usize = 16 << 10;
-
 #[derive(Default)]
 pub struct Port {
     pub input: Vec<u8>,
@@ -49,16 +46,6 @@ impl Port {
     pub fn shrink(&mut self) {
         for buffer in [&mut self.input, &mut self.output] {
             buffer.shrink_to(KEPT_BYTES.max(2 * buffer.len()));
-        }
-    }
-
-    /// Gives small empty buffers back. The allocator hands out the latest first, which are still in the processor's cache.
-    #[inline]
-    pub fn free_if_empty(&mut self) {
-        for buffer in [&mut self.input, &mut self.output] {
-            if buffer.is_empty() && buffer.capacity() <= SMALL_BYTES {
-                *buffer = Vec::new();
-            }
         }
     }
 

@@ -76,7 +76,7 @@ impl Relay {
 
     /// Gives the replies in a link's input to the connections that wait for them.
     pub fn take_replies(&mut self, id: LinkId) {
-        if crate::x(1) { self.prefetch_for_replies(id); }
+        self.prefetch_for_replies(id);
         let mut input = std::mem::take(&mut self.upstream.links[id].port.input);
         let mut rest = &input[..];
         loop {

@@ -40,9 +40,9 @@ use self::queue::{Queue, State};
 use self::reads::ReadWindow;
 use crate::port::Port;
 use crate::prefetch::prefetch;
-use crate::upstream::floors::Floors;
 use crate::relay::UPKEEP_EVERY;
 use crate::strangers::Stranger;
+use crate::upstream::floors::Floors;
 use crate::upstream::gathering::Counted;
 use crate::upstream::{Account, Answer, Failure, Lane, LinkId, Upstream, Waiter};
 
@@ -283,7 +283,8 @@ impl Connection {
 /// Prefetches what the answers to these commands will touch. Each step follows the pointers that the one before has fetched.
 pub fn prefetch_for_answers(waiters: &[(&Connection, Waiter)], floors: &Floors) {
     waiters.iter().for_each(|(connection, _)| prefetch(*connection));
-    let states = || waiters.iter().filter_map(|(it, waiter)| Some((it.queue.peek(waiter.number)?, waiter.part)));
+    let states =
+        || waiters.iter().filter_map(|(it, waiter)| Some((it.queue.peek(waiter.number)?, waiter.part)));
     states().for_each(|(state, _)| prefetch(state));
     let reads = || {
         states().filter_map(|(state, part)| match state {

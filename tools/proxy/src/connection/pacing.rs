@@ -22,6 +22,8 @@ const ANSWER_BYTES: usize = 8 << 20;
 const MAX_PACED_WAIT: Millis = 250;
 /// Larger answers take longer to copy than to wait for, and would fill the memory if they were not paced.
 const SMALL_ITEM_BYTES: usize = 1 << 10;
+/// As many as a typical round has.
+const PREFETCHED_PARTS: usize = 8;
 
 pub struct Pacing {
     /// The numbers of the reads that may have parts left to send.
@@ -81,8 +83,11 @@ impl Connection {
                 if self.pacing.in_flight >= self.pacing.limit {
                     return;
                 }
-                if at == 0 && crate::x(1) {
-                    read.parts.iter().take(8).for_each(|part| upstream.floors.prefetch(part.slot));
+                if at == 0 {
+                    read.parts
+                        .iter()
+                        .take(PREFETCHED_PARTS)
+                        .for_each(|part| upstream.floors.prefetch(part.slot));
                 }
                 read.sent_parts = at + 1;
                 read.parts[at].weight_in_flight = read.weight(at);

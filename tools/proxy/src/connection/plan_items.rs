@@ -42,13 +42,13 @@ impl PlanItems {
         }
         Box::new(PlanItems {
             plan,
-            run: if crate::x(2) { Run::with_room() } else { Run::default() },
+            run: Run::default(),
             protocol,
             type_names,
             type_ends,
             checks_types,
             room,
-            items: Vec::with_capacity(if crate::x(2) { 8 } else { 0 }),
+            items: Vec::new(),
         })
     }
 

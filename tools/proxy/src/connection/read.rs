@@ -18,10 +18,8 @@ use super::plan_items::PlanItems;
 use crate::prefetch::{prefetch, prefetch_addresses};
 use crate::upstream::Tried;
 
-/// Room for a typical item and its answer, so that a read allocates once.
+/// Room for a typical command and its answers, so that a read allocates once.
 const TYPICAL_BYTES: usize = 768;
-/// A read gets that room for no more items than this, and a plan's rounds get as much.
-const TYPICAL_ITEMS: usize = 5;
 /// This much of a command weighs as much as an item.
 const BYTES_PER_WEIGHT: usize = 1 << 10;
 
@@ -129,7 +127,7 @@ impl Read {
     pub fn new(words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
         let words = without_timeout(words, request);
         let (items, options) = request.split_words(&words);
-        let mut read = Read::without_parts(options, request, items.len(), is_private);
+        let mut read = Read::without_parts(options, request, is_private);
         read.as_array = request.as_array;
         read.set_parts(
             items.len(),
@@ -162,16 +160,16 @@ impl Read {
         let Plan { options, option_words, .. } = items.plan();
         let words = without_timeout(&words[words.len() - option_words..], options);
         let mut read =
-            Read::without_parts(options.freshness.split_at_up_to(&words), options, TYPICAL_ITEMS, items.checks_types);
+            Read::without_parts(options.freshness.split_at_up_to(&words), options, items.checks_types);
         items.start();
         read.take_items(items);
         read
     }
 
     #[inline]
-    fn without_parts(option_words: [&[&[u8]]; 2], request: &ReadRequest, items: usize, is_private: bool) -> Read {
+    fn without_parts(option_words: [&[&[u8]]; 2], request: &ReadRequest, is_private: bool) -> Read {
         let freshness = &request.freshness;
-        let mut text = Vec::with_capacity(TYPICAL_BYTES * if crate::x(2) { items.min(TYPICAL_ITEMS) } else { 1 });
+        let mut text = Vec::with_capacity(TYPICAL_BYTES);
         let mut options = Words::default();
         option_words.into_iter().for_each(|words| options.append(&mut text, |text| copy_words(words, text)));
         let is_short = |age| u128::from(age) < SHORT_MAX_AGE.as_millis();
@@ -370,7 +368,6 @@ impl Read {
         if let Some(plan) = &self.plan {
             return plan.write_reply(out);
         }
-        if crate::x(4) { out.reserve(self.text.len()); }
         if self.as_array {
             Reply::new(out, Protocol::Resp2).array(self.answers.len());
         }

@@ -85,12 +85,6 @@ impl Gathering {
         self.setting.unwrap_or((TICK_PER_FOLLOWER * followers as u32).clamp(SHORTEST_TICK, longest))
     }
 
-    /// Whether the thread may look at its sockets only twice in a tick. A plan's next round needs nothing more, whereas a caller
-    /// that sends its own rounds would get its reply too late for the next tick.
-    pub fn allows_naps(&self) -> bool {
-        self.is_on() && self.has_mostly_plans
-    }
-
     /// How long a follower may take to look at a read. A reply that comes before the next tick delays no later round. The
     /// network takes its `round_trip` of that time, and the last quarter is for misses.
     #[inline]

@@ -5,7 +5,7 @@
 
 mod socket;
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
@@ -24,7 +24,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::watch;
-use tokio::task::{JoinSet, LocalSet, spawn_local, yield_now};
+use tokio::task::{JoinSet, LocalSet, spawn_local};
 use tokio::time::{sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -66,8 +66,6 @@ struct Worker {
     relay: RefCell<Relay>,
     scratch: RefCell<Vec<u8>>,
     started: Instant,
-    /// How often a task has taken the relay.
-    turns: Cell<u64>,
 }
 
 /// Starts a thread that serves the `sockets`. Once their sender is dropped, it drains and ends.
@@ -97,7 +95,6 @@ async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<A
         settings,
         scratch: vec![0; READ_BYTES].into(),
         started: Instant::now(),
-        turns: Cell::new(0),
     });
     spawn_local(worker.clone().do_chores(to_do));
     spawn_local(worker.clone().keep_up());
@@ -117,7 +114,6 @@ async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<A
 
 impl Worker {
     fn relay(&self) -> RefMut<'_, Relay> {
-        self.turns.set(self.turns.get() + 1);
         let mut relay = self.relay.borrow_mut();
         relay.upstream.now = self.started.elapsed().as_millis() as u64;
         relay
@@ -161,27 +157,8 @@ impl Worker {
             let Some(period) = self.relay().upstream.tick() else { break };
             // Timers fire up to a millisecond late, which must not add up. Nor is a missed tick made up for.
             due = (due + period).max(Instant::now());
-            if crate::x(8) && self.relay().upstream.gathering.allows_naps() {
-                if !crate::x(16) { self.nap_until(due - period / 2).await; }
-                self.nap_until(due).await;
-            } else {
-                sleep_until(due.into()).await;
-            }
+            sleep_until(due.into()).await;
         }
-    }
-
-    /// Lets the other tasks finish their work, and then blocks the thread, so that no socket wakes it. Returns once they have had
-    /// a turn at what has arrived meanwhile. A thread that has no time to spare never finishes, and so is not slowed.
-    async fn nap_until(&self, end: Instant) {
-        while Instant::now() < end {
-            let turns = self.turns.get();
-            yield_now().await;
-            if self.turns.get() == turns {
-                std::thread::sleep(end.saturating_duration_since(Instant::now()));
-            }
-        }
-        // The runtime looks at the sockets before it resumes a task that has yielded.
-        yield_now().await;
     }
 
     async fn serve_link(&self, id: LinkId, address: &str) -> io::Result<()> {
@@ -320,7 +297,6 @@ impl Worker {
             let has_resumed = !is_listening && connection.wants_input();
             if !has_news && !has_made_room && !has_resumed && !has_more {
                 connection.port.waker = Some(context.waker().clone());
-                if crate::x(4) { connection.port.free_if_empty(); }
                 relay.note_growth(growth);
                 return Poll::Pending;
             }

@@ -24,7 +24,7 @@ train() {
     local fleet=("$liana" bench fleet "${traffic[@]}" --clients 256 --threads 2 --rate 5000 --warm-up 0 --seconds 5)
     start_server dev --dir "$scratch/dev" --port "$port" --regions a,b,c --threads "$3" --follower-memory 24MiB --leader-memory 32MiB
     "$liana" bench load "${graph[@]}"
-    "${run[@]}" --route --threads 2 --connections 1 --rate $((4000 * $(getconf _NPROCESSORS_ONLN) / $3)) --seconds 6
+    "${run[@]}" --route --threads 2 --connections 1 --rate $((2000 * $(getconf _NPROCESSORS_ONLN) / $3)) --seconds 6
     "${run[@]}" --stock-cluster commands --rate 4000 --seconds 2
     start_proxy --connect "127.0.0.1:$port" --port $((port + 900)) --socket "$socket"
     for plans in "" --plans; do

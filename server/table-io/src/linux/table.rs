@@ -14,6 +14,10 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2};
 /// An alignment that is enough for the buffers and offsets of direct I/O on every common disk.
 pub const PAGE: usize = 4096;
 
+/// The sizes of a compaction's reads, which end with a whole block.
+const READAHEAD_BYTES: Range<usize> = 64 << 10..(2 << 20) + (64 << 10);
+const MAX_SPARE_BUFFERS: usize = 8;
+
 static BYPASS_PAGE_CACHE: AtomicBool = AtomicBool::new(false);
 
 /// Sets whether all of the process's tables are read with direct I/O from now on. On a file system that refuses
@@ -102,9 +106,10 @@ impl Table {
             }
         }
         let sectors = self.sectors(offset, buffer.len());
-        let mut memory = AlignedBuffer::new((sectors.end - sectors.start) as usize);
-        let read = self.read_to_end(sectors.start, memory.bytes())?;
-        Ok(copy_from(&memory.bytes()[..read], (offset - sectors.start) as usize, buffer))
+        with_aligned_memory((sectors.end - sectors.start) as usize, |memory| {
+            let read = self.read_to_end(sectors.start, memory)?;
+            Ok(copy_from(&memory[..read], (offset - sectors.start) as usize, buffer))
+        })
     }
 
     fn read_to_end(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -119,6 +124,25 @@ impl Table {
         }
         Ok(done)
     }
+}
+
+/// Lends memory whose contents are arbitrary. A compaction's reads share a few buffers, because the kernel would otherwise map,
+/// clear and unmap a page for each page that they read.
+fn with_aligned_memory<T>(length: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    static SPARE: Mutex<Vec<AlignedBuffer>> = Mutex::new(Vec::new());
+    let spare = || SPARE.lock().expect("no holder panics");
+    if !READAHEAD_BYTES.contains(&length) {
+        return work(AlignedBuffer::new(length).bytes());
+    }
+    let reused = spare().pop();
+    // Only the pages that a read has filled take memory.
+    let mut memory = reused.unwrap_or_else(|| AlignedBuffer::new(READAHEAD_BYTES.end));
+    let result = work(&mut memory.bytes()[..length]);
+    let mut spare = spare();
+    if spare.len() < MAX_SPARE_BUFFERS {
+        spare.push(memory);
+    }
+    result
 }
 
 /// Copies `source[start..]` into `buffer`, as far as both reach. Returns the number of bytes copied.

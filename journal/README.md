@@ -106,6 +106,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [What limits a bulk load](loading.md): replies in order, Bloom filters at level 0, and a window that filled with writes for the slowest shard.
 - [Write amplification: how often a byte is written to disk](write-volume.md): what saved a sixth, and why saving half needs another design.
 - [Writes that failed in a flood](flooded-shards.md): prefetches that follow the backlog, and a window for a shard that is behind.
+- [Copies for each region, and a log that crosses once](relayed-log.md): why only the entries' bytes go by way of the relay.
 - [Sizing the store](sizing-the-store.md): write buffers that grow with the data, and why tiered compaction lost.
 - [The feed in segments](feed-segments.md): tables that are merged once, and a retention that follows the disks.
 - [Measuring a deep store](deep-stores.md): a scale model of a large leader, and how far it can be trusted.

@@ -68,6 +68,8 @@ class Planners(Workload):
                 futures = [self.ask(connection, self.any_item, options())]
                 if via == "http":
                     await futures[0]
+                    if not connection.is_open:
+                        break
                 futures.append(connection.read(self.queries(self.any_item), options()))
                 await asyncio.wait(futures)
                 await self.pause(mean)

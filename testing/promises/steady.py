@@ -69,7 +69,7 @@ class Steady(Workload, Everyday, Transactions, LoadReaders, Archivist, Editors):
                         reader.read([self.query(items_of(w)[0])], ["UPTO", reply[0][1]])
                 await self.pause(0.1)
 
-    async def purger(self, node):
+    async def purger(self, node, rest_between=0):
         """Gives a new person 200 links, purges the person, and at once adds a few links again."""
 
         def link(person, fan):
@@ -96,6 +96,10 @@ class Steady(Workload, Everyday, Transactions, LoadReaders, Archivist, Editors):
                     if code(await self.insist(node, connection, write, attempts)):
                         break
                     await asyncio.sleep(rest)
+                await asyncio.sleep(rest_between)
+
+    async def slow_purger(self, node):
+        await self.purger(node, rest_between=30)
 
     async def token_keeper(self, node):
         """Keeps its first token for the whole run, and also offers altered copies of it."""

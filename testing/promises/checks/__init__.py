@@ -20,6 +20,7 @@ from checks import (
     feed,
     fleets,
     follow,
+    isolation,
     loads,
     loss,
     moments,
@@ -42,6 +43,7 @@ def without(checks, *excepted):
 
 
 GENERAL = checks_in(judge)
+ISOLATION = without(checks_in(isolation), isolation.a_backup_holds_a_replaced_list_of_one_version)
 
 # These need a certain client or profile, or a coincidence that a short run may lack.
 INCIDENTAL = [
@@ -86,6 +88,9 @@ SELECTIONS = {
     "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),
     "everyday": Selection([*checks_in(conditions), judge.nodes_and_tools_work], []),
     "transactions": Selection([*checks_in(transactions), judge.nodes_and_tools_work], []),
+    "isolation": Selection(ISOLATION, GENERAL),
+    # Each lie needs a copy of the history, and this one takes gigabytes.
+    "marathon": Selection([], checks_in(judge, isolation, backups, moments, purges, writes)),
     "cells": Selection(checks_in(repairs), GENERAL),
     "balance": Selection([*checks_in(balancing), repairs.a_leader_that_stays_away_is_replaced], GENERAL),
     "power": Selection([*checks_in(excuses), balancing.upto_shows_the_writes_up_to_its_version], GENERAL),

@@ -58,7 +58,7 @@ def no_page_skips_an_acknowledged_write(h):
     stream_of = {item_in(entry)[0]: stream for _, stream, entries in pages(h) for entry in entries}
     written = defaultdict(list)
     for _, w, result, version, _ in acknowledged(h):
-        if w["op"] in ("put", "link") or (result and w["op"] not in ("clear", "newid")):
+        if w["op"] in ("put", "link") or (result and w["op"] not in ("clear", "newid", "replace")):
             item = sides_of(w, result)[0][:2]
             written[stream_of.get(item[0])].append((version, item))
     for writes in written.values():

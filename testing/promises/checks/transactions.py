@@ -58,11 +58,15 @@ def restore_half_a_transfer(h: History) -> None:
     account[2] = balance(account) + 1
 
 
+def colours_in(event: Event) -> list[str | None]:
+    walls, sides = event["r"][:4], event["r"][4:]
+    return [it and it[2] for it in walls] + [it[2][0][2] if it[2] else None for it in sides]
+
+
 @check("I1")
 def no_race_leaves_a_mixture(h: History) -> Cases:
     for event in h.of["after paint"]:
-        walls, sides = event["r"][:4], event["r"][4:]
-        colours = [it and it[2] for it in walls] + [it[2] and it[2][0][2] for it in sides]
+        colours = colours_in(event)
         is_one = colours[0] and colours == colours[:1] * len(colours)
         yield None if is_one else (event, "mixture", f"the colours are {colours}")
 
@@ -126,3 +130,49 @@ def every_block_is_decided_in_the_end(h: History) -> Cases:
 @lie(every_block_is_decided_in_the_end)
 def keep_a_lock(h: History) -> None:
     h.of["duty"][-1]["r"] = REFUSAL
+
+
+def counted(reply: Any) -> int:
+    return sum(link[1] for link in reply[2])
+
+
+@check("I6")
+def a_line_makes_each_block_whole_once_and_in_order(h: History) -> Cases:
+    lines = by_race(h.of["line"])
+    for event in h.of["after line"]:
+        # Another client may still have been repeating its blocks. That one reads later.
+        if any(line["t1"] > event["t0"] for line in lines[event["id"]]):
+            continue
+        followed, total = {link[0] for link in event["r"][0][2]}, counted(event["r"][1])
+        results = [reply[2][0] for line in lines[event["id"]] for reply in line["r"] if not code(reply)]
+        if total != len(followed) or len(set(results)) < len(results) or max(results, default=0) > total:
+            yield event, "count", f"{len(followed)} follows, a count of {total}, and the results {results}"
+        for line in lines[event["id"]]:
+            counts = [reply[2][0] for reply in line["first"] if not code(reply)]
+            yield None if counts == sorted(counts) else (line, "order", f"the counts were {counts}")
+            for other, reply in zip(line["others"], line["r"], strict=True):
+                is_made, is_doomed = other in followed, other in line["doomed"]
+                holds = code(reply) in ("UNKNOWN", "BROKEN") or is_made == (not code(reply))
+                holds &= not is_made if is_doomed else code(reply) != "CONFLICT"
+                yield None if holds else (line, "block", f"{other} got {reply}, and is made: {is_made}")
+
+
+@lie(a_line_makes_each_block_whole_once_and_in_order)
+def count_a_follow_twice(h: History) -> None:
+    next(event for event in reversed(h.of["after line"]) if event["r"][1][2])["r"][1][2][0][1] += 1
+
+
+@check("P11")
+def no_atomic_read_finds_a_mixture_or_a_wrong_count(h: History) -> Cases:
+    for event in made(h, "atomic paint") + made(h, "atomic line"):
+        if any(map(code, event["r"])):
+            yield event, "failed in part", f"{event['r']}"
+        elif event["k"] == "atomic paint":
+            yield None if len(set(colours_in(event))) == 1 else (event, "mixture", f"{event['r']}")
+        else:
+            yield None if event["r"][0][1] == counted(event["r"][1]) else (event, "count", f"{event['r']}")
+
+
+@lie(no_atomic_read_finds_a_mixture_or_a_wrong_count)
+def show_a_wall_unpainted(h: History) -> None:
+    next(event for event in made(h, "atomic paint") if event["r"][0])["r"][1] = None

@@ -17,7 +17,9 @@ class Isolators(Planners):
         """There are so few of these objects and links that most blocks which overlap share two."""
         if self.rng.random() < 0.6:
             return self.object_write(self.rng.choice(CONTENDED[:4]))
-        id, type, id2 = self.rng.choice([(44, "likes", 45), (45, "liked_by", 44), (40, "friend", 44), (41, "saw", 42)])
+        id, type, id2 = self.rng.choice(
+            [(44, "likes", 45), (45, "liked_by", 44), (40, "friend", 44), (41, "saw", 42)]
+        )
         return self.link_write(id, type, id2)
 
     def isolated_block(self, ids, **more):
@@ -110,7 +112,9 @@ class Isolators(Planners):
     async def run(self):
         vias = ["resp", "tickets", "http", "cluster"]
         for index, node in enumerate(self.nodes):
-            self.spawn(self.transactor(node, vias[index % 3], HOT if index % 3 == index // 3 % 3 else CONTENDED))
+            self.spawn(
+                self.transactor(node, vias[index % 3], HOT if index % 3 == index // 3 % 3 else CONTENDED)
+            )
             self.spawn(self.atomic_viewer(node, vias[index % 4]))
             self.spawn(self.replacer(node))
         self.spawn(self.scanner())

@@ -38,7 +38,8 @@ class Machines(Faults):
     @contextlib.contextmanager
     def second_process(self, name):
         cluster, node = self.cluster, self.cluster.nodes[name]
-        file = self.give_address(name, f"127.0.0.1:{cluster.port + 990}", f"127.0.0.1:{cluster.port + 991}")
+        address = f"127.0.0.1:{cluster.port + 990}"
+        file = self.give_address(name, address, f"127.0.0.1:{cluster.port + 991}", "--listen", address)
         (folder := cluster.dev / f"{name}-second").mkdir(exist_ok=True)
         file = shutil.move(file, folder / "cluster.toml")
         with open(folder / "log", "a") as log:
@@ -47,6 +48,7 @@ class Machines(Faults):
         try:
             assert not self.tool("reconfigure", "resume"), self.episode["tools"]
             self.wait_until_healthy()
+            assert process.poll() is None, (folder / "log").read_text()
             yield process
             self.wait_until_healthy()
             self.give_address(name, node["peer"], node["http"], "--listen", node["peer_listen"])

@@ -3,21 +3,22 @@
 import random
 import time
 
-from balancing import Balancing
+from warm_restarts import WARM, WarmRestarts
 
-LONG = ["very_long_cut", "long_region_pause", "forgotten_leader", "forgotten_region"]
+LONG = ["very_long_cut", "long_region_pause", "forgotten_leader", "forgotten_region", "long_stop"]
 BRIEF = [
     *("storm", "kill_all", "old_disk", "empty_disk", "move_and_loss", "drain", "replace_leader", "one_way"),
     *("restart_leader_in_cut", "lose_follower", "flap_then_cut", "weights_and_churn", "back_to_back"),
+    *WARM,
+    *["change_region_copies"] * 2,
 ]
-MARATHONS = [*LONG]
 
 
 def episodes(rng: random.Random) -> list[str]:
     return rng.sample(LONG + BRIEF, len(LONG + BRIEF))
 
 
-class Marathon(Balancing):
+class Marathon(WarmRestarts):
     def long_region_pause(self) -> None:
         self.do("pause", region := self.region())
         self.hold(region, seconds=150)

@@ -28,6 +28,7 @@ from checks import (
     repairs,
     sidecars,
     transactions,
+    warm_restarts,
     writes,
 )
 
@@ -90,7 +91,8 @@ SELECTIONS = {
     "transactions": Selection([*checks_in(transactions), judge.nodes_and_tools_work], []),
     "isolation": Selection(ISOLATION, GENERAL),
     # Each lie needs a copy of the history, and this one takes gigabytes.
-    "marathon": Selection([], checks_in(judge, isolation, backups, moments, purges, writes)),
+    "marathon": Selection([], checks_in(judge, isolation, backups, moments, purges, warm_restarts, writes)),
+    "warm": Selection(checks_in(warm_restarts), GENERAL + ISOLATION),
     "cells": Selection(checks_in(repairs), GENERAL),
     "balance": Selection([*checks_in(balancing), repairs.a_leader_that_stays_away_is_replaced], GENERAL),
     "power": Selection([*checks_in(excuses), balancing.upto_shows_the_writes_up_to_its_version], GENERAL),

@@ -35,7 +35,7 @@ def steps(h):
 
 @check("I1")
 def isolated_blocks_and_single_writes_have_one_order(h):
-    """No cycle is made of the order of each object and link, the deletes that found nothing, and real time."""
+    """The order of each object and link, the deletes that found nothing, and real time form no cycle."""
     step_of, earlier = steps(h), defaultdict(set)
 
     def order(first, second):
@@ -47,11 +47,16 @@ def isolated_blocks_and_single_writes_have_one_order(h):
         for first, second in zip(known, known[1:], strict=False):
             order(first, second)
     for write in isolated(h):
-        for w, changes, reply in zip(write.ws, write.changes, write.acks[0]["r"] if write.acks else (), strict=False):
+        for w, changes, reply in zip(
+            write.ws, write.changes, write.acks[0]["r"] if write.acks else (), strict=False
+        ):
             if w["op"] in ("unlink", "retype") and not changes:
                 side, step = sides_of(w)[0], (write.first["w"], None)
                 order(step_of.get(h.change_at(side, reply[1])), step)
-                order(step, step_of.get(next((c for c in h.by_side.get(side, ()) if c.version > reply[1]), None)))
+                order(
+                    step,
+                    step_of.get(next((c for c in h.by_side.get(side, ()) if c.version > reply[1]), None)),
+                )
     times = sorted({write.acked for write in h.writes.values()} - {NEVER})
     for first, second in zip(times, times[1:], strict=False):
         order(first, second)
@@ -99,7 +104,9 @@ def tear(h, reads, needs):
                 floor = needs.at((other[2], read[2]), version + 1)
                 if floor > versions[index]:
                     if (later := h.seen(read, floor)) is None:
-                        return f"{other[1]} at {version} shows a block that {read[1]} at {versions[index]} lacks"
+                        return (
+                            f"{other[1]} at {version} shows a block that {read[1]} at {versions[index]} lacks"
+                        )
                     versions[index], is_settled = later, False
 
 
@@ -135,7 +142,9 @@ def an_atomic_read_fails_whole(h):
 
 @lie(an_atomic_read_fails_whole)
 def refuse_one_item(h):
-    next(e for e in h.of["read"] if "ATOMIC" in e["opts"] and "round" not in e and not code(e["r"]))["r"][0] = REFUSAL
+    next(e for e in h.of["read"] if "ATOMIC" in e["opts"] and "round" not in e and not code(e["r"]))["r"][
+        0
+    ] = REFUSAL
 
 
 @check("A2")

@@ -10,6 +10,7 @@ BRIEF = [
     *("storm", "kill_all", "old_disk", "empty_disk", "move_and_loss", "drain", "replace_leader", "one_way"),
     *("restart_leader_in_cut", "lose_follower", "flap_then_cut", "weights_and_churn", "back_to_back"),
     *WARM,
+    "roll",
     *["change_region_copies"] * 2,
 ]
 

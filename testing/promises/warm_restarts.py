@@ -2,7 +2,9 @@
 
 import random
 import shutil
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from balancing import Balancing
@@ -14,7 +16,7 @@ WARM = ["warm_restart", "warm_restart_in_cut", "warm_restart_beside_old_disk", "
 
 
 def episodes(rng: random.Random) -> list[str]:
-    return rng.sample(WARM * 2, 2 * len(WARM))
+    return rng.sample([*WARM * 2, "roll"], 2 * len(WARM) + 1)
 
 
 class WarmRestarts(Balancing):
@@ -82,3 +84,18 @@ class WarmRestarts(Balancing):
             content[self.rng.randrange(len(content))] ^= 1
             path.write_bytes(content)
         self.do("start", name)
+
+    def restart_gently(self, name: str) -> str:
+        self.terminate(name)
+        self.do("start", name)
+        return name
+
+    def roll(self) -> None:
+        """Restarts each node as soon as `liana roll` prints its name."""
+        command = [self.cluster.program, "roll", "--print", "--connect", f"127.0.0.1:{self.cluster.port}"]
+        began, path = now(), self.cluster.dev.with_name("roll.log")
+        with open(path, "w") as log, ThreadPoolExecutor() as pool:
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True) as process:
+                restarted = list(pool.map(self.restart_gently, map(str.strip, process.stdout)))
+        outcome = {"status": process.returncode, "output": path.read_text()[-600:], "restarted": restarted}
+        self.log.note({"k": "roll", "t0": began, "t1": now(), "nodes": self.cluster.names(), **outcome})

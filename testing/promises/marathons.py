@@ -16,7 +16,8 @@ BRIEF = [
 
 
 def episodes(rng: random.Random) -> list[str]:
-    return rng.sample(LONG + BRIEF, len(LONG + BRIEF))
+    """Each comes once in about half an hour."""
+    return [name for _ in range(3) for name in rng.sample(LONG + BRIEF, len(LONG + BRIEF))]
 
 
 class Marathon(WarmRestarts):

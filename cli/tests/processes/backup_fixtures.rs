@@ -11,8 +11,8 @@ use rustix::process::Signal;
 use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, restored_at, rfc3339};
 use crate::fixtures::{
-    WRITES_THAT_FIND_NOTHING, archive, date_back, fixture_format, fixture_program, frozen_formats,
-    load_members, tar,
+    ISOLATED_AND_REPLACING_WRITES, WRITES_THAT_FIND_NOTHING, archive, date_back, fixture_format,
+    fixture_program, frozen_formats, load_members, send_writes, tar,
 };
 use crate::harness::{Client, List, Process, TestEnv, eventually};
 
@@ -113,18 +113,15 @@ fn start_server(env: &TestEnv) -> (Process, Client) {
     (server, db)
 }
 
-fn send(db: &mut Client, writes: &[&str]) {
-    for write in writes {
-        if write.contains("; ") { db.block::<()>(write.split("; ")).unwrap() } else { _ = db.write(write) }
-    }
-}
-
 #[test]
 #[ignore = "scripts/write-fixture.sh runs it"]
 fn write_fixture_of_a_single_backup() {
     let env = TestEnv::with_fault_injection();
     let (_server, mut db) = start_server(&env);
-    send(&mut db, &WRITES[..2].concat());
+    send_writes(&mut db, &WRITES[..2].concat());
+    if fixture_format() >= Format::EXACT {
+        send_writes(&mut db, &ISOLATED_AND_REPLACING_WRITES);
+    }
     fs::write(env.path("contents.txt"), contents(&mut db)).unwrap();
     db.write(&format!("OBJ.PUT {BRIEF} story brief TTL 2000"));
     run(&env, "backup backup");
@@ -143,7 +140,7 @@ fn write_fixture_of_a_continuous_backup() {
 
     let (mut backup, mut moments) = (None, String::new());
     for writes in WRITES {
-        send(&mut db, writes);
+        send_writes(&mut db, writes);
         backup.get_or_insert_with(|| {
             start(&env, "place", format!("backup place --continuous --connect {}", env.address()))
         });
@@ -160,12 +157,16 @@ fn write_fixture_of_a_continuous_backup() {
     }
     if fixture_format() >= Format::STRICT {
         let from = now();
-        send(&mut db, &["LINK.ADD 6 follows 7", "OBJ.DEL 1"]);
-        send(&mut db, &WRITES_THAT_FIND_NOTHING);
+        send_writes(&mut db, &["LINK.ADD 6 follows 7", "OBJ.DEL 1"]);
+        send_writes(&mut db, &WRITES_THAT_FIND_NOTHING);
         let to = now();
         moments += &format!("{to}\t{}\n", contents(&mut db));
         await_covered(&env, "place", to);
         run(&env, &format!("undo place --from {} --to {}", rfc3339(from), rfc3339(to)));
+        moments += &format!("{}\t{}\n", now(), contents(&mut db));
+    }
+    if fixture_format() >= Format::EXACT {
+        send_writes(&mut db, &ISOLATED_AND_REPLACING_WRITES);
         moments += &format!("{}\t{}\n", now(), contents(&mut db));
     }
     db.write(&format!("OBJ.PUT {BRIEF} story brief TTL 2000"));

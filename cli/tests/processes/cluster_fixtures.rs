@@ -4,6 +4,7 @@
 //! load, and region a has entries that nobody else has. So this build must apply entries of that format as its writer did.
 //! From format 11 on, it also has a bulk load, a seat that has never run, and settings for the controller.
 //! From format 12 on, that seat has a former address, and the entries that region c lacks include relayed merges.
+//! From format 13 on, its load has isolated blocks.
 //! With the folders come a backup, and each acknowledged command with its reply. `scripts/write-fixture.sh` makes one.
 
 use std::fs;
@@ -267,6 +268,15 @@ fn episode(writer: u64, round: u64, format: Format) -> Vec<String> {
             format!("OBJ.PUT {b} story lasting TTL 9000000000000"),
         ]);
         lists.extend([(a, "scores"), (d, "scores"), (9, "members")]);
+    }
+    if format >= Format::EXACT {
+        writes.extend([
+            format!("OBJ.CHECK {a} EXISTS; OBJ.PUT {d} post isolated; LINK.ADD {c} follows {d} LIMIT 1"),
+            format!("LINK.CHECK {d} likes {b} ABSENT ISOLATED; LINK.ADD {d} likes {b}"),
+            format!("OBJ.CHECK {c} EXISTS; OBJ.DEL {a}"),
+            format!("LINK.REPLACE {c} scores 2 {a} 1 first {b} 2 second"),
+        ]);
+        lists.extend([(c, "follows"), (d, "fans"), (b, "liked_by"), (c, "scores")]);
     }
     let with_key = |(place, write): (usize, String)| match write.split_once("; ") {
         Some((first, rest)) => format!("{first} ONCE {a}-{place}; {rest}"),

@@ -23,12 +23,27 @@ const WRITTEN_AT: i64 = 1_600_000_000;
 /// From format 12 on, each of these leaves a mark in the feed.
 pub const WRITES_THAT_FIND_NOTHING: [&str; 3] = ["OBJ.DEL 8", "LINK.DEL 8 follows 1", "LINK.CLEAR 8 fans"];
 
+/// Writes that need format 13. Semicolons separate a block's writes.
+pub const ISOLATED_AND_REPLACING_WRITES: [&str; 4] = [
+    "LINK.CHECK 6 follows 5 ABSENT ISOLATED; LINK.ADD 6 follows 5 TIME 7",
+    "OBJ.CHECK 1 EXISTS; OBJ.PUT 5 post isolated; LINK.ADD 5 follows 1 TIME 9",
+    "LINK.ADD 5 follows 7 TIME 8 LIMIT 3",
+    "LINK.REPLACE 5 scores 2 1 10 a 2 20 b",
+];
+
+/// Sends each write, or each block of writes with semicolons between them.
+pub fn send_writes(db: &mut Client, writes: &[&str]) {
+    for write in writes {
+        if write.contains("; ") { db.block::<()>(write.split("; ")).unwrap() } else { _ = db.write(write) }
+    }
+}
+
 pub fn archive(kind: &str, format: Format) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{kind}-{format}.tar.gz"))
 }
 
 pub fn frozen_formats() -> impl Iterator<Item = Format> {
-    (Format::FIRST.0..=Format::STRICT.0).map(Format)
+    (Format::FIRST.0..=Format::EXACT.0).map(Format)
 }
 
 /// The objects of [`unpack_expiring_objects`] that had 20 seconds to live.
@@ -159,6 +174,9 @@ fn write_fixture() {
     if fixture_format() >= Format::STRICT {
         db.write_all(WRITES_THAT_FIND_NOTHING.map(String::from));
     }
+    if fixture_format() >= Format::EXACT {
+        send_writes(&mut db, &ISOLATED_AND_REPLACING_WRITES);
+    }
     let (_, _, token) = db.write("OBJ.UPDATE 2 robert");
     fs::write(env.path("commands.txt"), commands_that_read_everything(&mut db, &token)).unwrap();
     fs::write(env.path("replies.txt"), replies(&env)).unwrap();
@@ -177,6 +195,15 @@ fn commands_that_read_everything(db: &mut Client, token: &str) -> String {
     if fixture_format() >= Format::FLEET {
         let lists = ["9 members", "550 groups", "1 scores", "2 scores"];
         commands.extend(lists.map(|list| format!("LINK.RANGE {list} 0 1000 FRESH")));
+    }
+    if fixture_format() >= Format::EXACT {
+        commands.extend(
+            [
+                "READ OBJ 5 COUNT 5 fans COUNT 6 follows COUNT 7 fans FRESH ATOMIC",
+                "LINK.REVRANGE 5 scores 0 1000 FRESH",
+            ]
+            .map(String::from),
+        );
     }
     let info: redis::InfoDict = db.call("INFO");
     for shard in 0..info.get::<u16>("shards").unwrap() {

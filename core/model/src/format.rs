@@ -36,7 +36,7 @@ impl Format {
     pub const FLEET: Format = Format(11);
     /// Shards record what a restore or an undo would have to guess, and nodes demand more proof before they serve.
     pub const STRICT: Format = Format(12);
-    /// Configs, histories and the feed's ids name what they descend from, so that none passes for another. Not frozen yet.
+    /// Configs, histories and the feed's ids name what they descend from, so that none passes for another.
     pub const EXACT: Format = Format(13);
 
     /// The clock that ids follow after a recovery or a restore. A node of format 10 would not look above the slow one.

@@ -5,6 +5,7 @@
 
 mod format_11;
 mod format_12;
+mod format_13;
 mod rows;
 mod transcript;
 mod types;

@@ -1,8 +1,25 @@
 //! Records how each entry changes a shard's rows, since a later entry deletes many of them again.
 
+use super::super::isolation::network::Network;
 use super::super::*;
 use super::assert_frozen;
 use super::rows::{NOON_US, lines_of};
+
+pub trait Rows {
+    fn lines(&self) -> Vec<String>;
+}
+
+impl Rows for Shard {
+    fn lines(&self) -> Vec<String> {
+        lines_of(self)
+    }
+}
+
+impl Rows for Network {
+    fn lines(&self) -> Vec<String> {
+        self.shards.iter().flat_map(lines_of).collect()
+    }
+}
 
 pub struct Transcript {
     text: String,
@@ -17,10 +34,10 @@ impl Transcript {
         assert_frozen(&format!("{name}-{format}.txt"), &transcript.text);
     }
 
-    pub fn record<T>(&mut self, title: &str, shard: &mut Shard, change: impl FnOnce(&mut Shard) -> T) -> T {
-        let before = lines_of(shard);
-        let result = change(shard);
-        let after = lines_of(shard);
+    pub fn record<R: Rows, T>(&mut self, title: &str, rows: &mut R, change: impl FnOnce(&mut R) -> T) -> T {
+        let before = rows.lines();
+        let result = change(rows);
+        let after = rows.lines();
         self.text += &format!("# {title}\n");
         for key in before.iter().map(|line| &line[..=line.find(' ').unwrap()]) {
             if !after.iter().any(|line| line.starts_with(key)) {

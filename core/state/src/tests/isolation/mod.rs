@@ -3,7 +3,7 @@
 mod commit;
 mod ledgers;
 mod limits;
-mod network;
+pub(super) mod network;
 mod parking;
 mod races;
 
@@ -21,11 +21,11 @@ fn object(id: Id, edit: ObjectEdit) -> Operation {
     Operation::Object { id, if_version: None, edit }
 }
 
-fn put(id: Id, data: &str) -> Operation {
+pub(super) fn put(id: Id, data: &str) -> Operation {
     object(id, ObjectEdit::Put { kind: "note".into(), data: data.to_owned().into(), keep_type: false })
 }
 
-fn exists(id: Id) -> Operation {
+pub(super) fn exists(id: Id) -> Operation {
     object(id, ObjectEdit::Check(Expected::Exists))
 }
 
@@ -37,14 +37,14 @@ fn link(id1: Id, id2: Id, edit: LinkEdit) -> Operation {
     Operation::Link { id1, kind: FOLLOWS, id2, edit }
 }
 
-fn follow(id1: Id, id2: Id) -> Operation {
+pub(super) fn follow(id1: Id, id2: Id) -> Operation {
     link(id1, id2, LinkEdit::Add { time: None, data: Bytes::new() })
 }
 
-fn follow_up_to(limit: u64, id1: Id, id2: Id) -> Operation {
+pub(super) fn follow_up_to(limit: u64, id1: Id, id2: Id) -> Operation {
     link(id1, id2, LinkEdit::AddLimited { time: None, data: Bytes::new(), if_absent: false, limit })
 }
 
-fn increment(id: Id) -> Operation {
+pub(super) fn increment(id: Id) -> Operation {
     Operation::Link { id1: id, kind: TALLY, id2: 0, edit: LinkEdit::Increment(1) }
 }

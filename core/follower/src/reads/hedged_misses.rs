@@ -130,7 +130,26 @@ impl Misses {
     }
 }
 
-/// A read is known by its client and its first reply. A refresh of the catalog has no reply, and is never hedged.
+/// A read is known by its client, its first reply and its attempt. A refresh of the catalog has no reply, and is never hedged.
 fn in_fetch(read: &ReadJob) -> WaitingAt {
-    WaitingAt::Fetch { client: read.client, reply_id: read.parts.first().map_or(ReplyId::MAX, |part| part.0) }
+    let (client, reply_id) = (read.client, read.parts.first().map_or(ReplyId::MAX, |part| part.0));
+    WaitingAt::Fetch { client, reply_id, attempt: read.attempt }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::query::Query;
+
+    use super::*;
+
+    #[test]
+    fn the_hedge_of_one_attempt_does_not_find_the_read_of_the_next() {
+        let [first, second] = [0, 1].map(|attempt| {
+            let mut read = ReadJob::new(1, Default::default(), 0, Key::object(7), 0);
+            read.parts.push((5, Query::Object));
+            read.attempt = attempt;
+            in_fetch(&read)
+        });
+        assert!(first != second);
+    }
 }

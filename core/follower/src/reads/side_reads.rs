@@ -81,7 +81,7 @@ pub(super) struct SentHedge {
 /// Where to find the hedged read among the misses.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum WaitingAt {
-    Fetch { client: ClientId, reply_id: ReplyId },
+    Fetch { client: ClientId, reply_id: ReplyId, attempt: u8 },
     Query { request: u64 },
 }
 

@@ -17,11 +17,11 @@ use crate::session::thread_state::ThreadState;
 use crate::shared::NodeView;
 
 /// After this many attempts, each waits for twice as many versions as the last. A busy shard has a new one every moment.
-const PROMPT_ATTEMPTS: u32 = 8;
+const PROMPT_ATTEMPTS: u8 = 8;
 /// Versions are microseconds, unless a clock has been wrong.
 const FIRST_BACKOFF: Version = 1000;
 const LONGEST_BACKOFF: Version = 128 * FIRST_BACKOFF;
-const MAX_ATTEMPTS: u32 = 64;
+const MAX_ATTEMPTS: u8 = 64;
 
 #[derive(Default)]
 pub struct Atomic {
@@ -29,7 +29,7 @@ pub struct Atomic {
     is_judged: bool,
     /// The encoded error with which the whole command fails.
     failure: Option<Vec<u8>>,
-    attempts: u32,
+    attempts: u8,
     /// Those of the present attempt.
     sightings: Vec<(Sighting, HistoryId)>,
     /// What the present attempt waits for.
@@ -91,7 +91,7 @@ impl Atomic {
     }
 
     pub fn add_demands(&self, job: &mut ReadJob, now: Now) {
-        job.atomic_from = Some(0);
+        (job.atomic_from, job.attempt) = (Some(0), self.attempts);
         job.demand.required.version = job.demand.required.version.max(self.awaited(job.shard));
         // A read that has long waited for a version asks for a barrier.
         if self.attempts > 0 {

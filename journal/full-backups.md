@@ -31,6 +31,25 @@ A note has the cut, the finished files with their hashes, and the table of one-s
 - **The views live for a minute,** as before. A longer life would keep purged data on the leaders' disks after a command has died.
 - **Shards from two cuts are never mixed.** A continuous backup's changes might make up for that, but its purges and late blocks assume one cut.
 
+## Where the time goes
+
+A profile of the first version, on 1 million objects and 5 million links, had a surprise: a third of the command's CPU went to the table of one-sided links. Each side changes three random cells of 12 MiB, and each thread has a table.
+With the updates made 256 at a time, so that their cache misses overlap, the command's CPU fell from 16.1 s to 8.7 s. Those were single runs without link-time optimisation, and the second also went back to the first compressor below.
+The other changes were not measured one by one.
+
+Compression is the largest part of the rest. These are MB of JSON a second on one busy core, and the size that is left. A byte of rows makes about 1.3 of JSON.
+
+| `flate2`'s backend | Level 1 | Level 2 |
+|---|---|---|
+| **`miniz_oxide`, as before** | **120, 33%** | 77, 29% |
+| `zlib-rs` | 121, 39% | 103, 29% |
+| `sirocco` | 181, 28% | 175, 28% |
+
+We expected `zlib-rs` to double the rate, and it only made the files larger. `sirocco` is faster, but young, and nothing decompresses a backup before its restore.
+
+So gzip alone holds a core to about 90 MB of rows a second, and the leaders need a core for each 70 to 140. The target of 250 needs the first option above, with no pass over single rows.
+A restore still sorts on one machine, since each link's inverse belongs to another shard, and sends its rows through the followers and the logs.
+
 ## A restore with only majorities
 
 It is [not built](../docs/known-issues.md). A node that the command cannot reach may be cut off and serving, and would show an empty graph beside a restored one. The command cannot know that no client has come since it looked.
@@ -39,4 +58,5 @@ So a new cluster's nodes would have to refuse clients until the catalog records 
 ## Refusals before the close
 
 A bulk load now reads its objects and lists as a client would, and asks every node, before it closes anything. The checks after the close remain, and have the last word.
+That [costs about 5 µs for each item](../docs/benchmarks.md#bulk-loads) that may exist.
 A check by the shards during the staging would spare the follower, but each step holds up its shard's log, which is then serving clients.

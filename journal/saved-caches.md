@@ -33,12 +33,13 @@ The entries are saved one by one, and not as the arena's segments. So the number
 
 Any part of a cache is a cache. So the file is a chain of checksummed blocks, with the entries that have been read first, and a deadline or a full folder simply ends it. No sync or rename is needed.
 
-In 300 seeds, the streams proved 1,858 saved shards, and 123 were dropped. [The benchmarks](../docs/benchmarks.md#on-noisy-hosts) have the figures under load.
+In 300 seeds, the streams proved 1,858 saved shards, and 123 were dropped. [The benchmarks](../docs/benchmarks.md#losing-and-restarting-followers) have the figures under load.
+By itself, saving turned a loss of 2.2 points of hits during a roll into none. It gained nothing in time there, since caches of 10 MB refill at once, and the roll waits for that. We have not timed a cache large enough to show more.
 
 ## Lent slots
 
 We had expected a restart of 0.1 s to go unseen. But in two of four, the controller's round fell into it, and the follower lent all of its slots. Its clients then read from cold substitutes for up to 16 s, beside a warm cache.
-So a follower's vitals now say that it has started warm, and it gets everything back in the next round.
+So a follower's vitals now say that it has started warm, and it gets everything back in the next round. That came after the published runs, of which it would shorten the one of 44 s.
 
 A cold follower whose restart goes unseen still gets all of its slots at once. Steps would not help it: its substitutes have had no time to warm, so they would only fill every entry twice.
 

@@ -4,6 +4,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- On real hosts with much steal time, followers [shed hits as `saturated`](where-the-time-goes.md#what-stands-in-the-way) while they used a fifth of their cores.
 - An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.
 - By reading, a bulk load is refused while [a replica that has left](bugs/departed-replica-keeps-leader-unready.md#what-is-left) is kept beside a superseded copy.
@@ -87,6 +88,7 @@ No script was changed.
 
 ## The controller
 
+- On real hosts, [few of the machines that lose a third of their CPU count as slow](where-the-time-goes.md#what-stands-in-the-way).
 - On real machines, followers [shed renders while shards were copied off starved leaders](where-the-time-goes.md#the-answer-to-the-first-question), in two trials of four. d8c3579b shed none, and nor did one trial with balancing paused.
 - `liana-sim --controller --seeds 331` once got an unexpected `TRIMMED`. The model then lacked the feed's marks, which 1029436b corrected, and that may be why. It was not reproduced: at 5aa9ec09 the seed fails for endless moves, and with the trial of ebaa326e it passes, with or without that correction.
 - A `liana dev` of 140 nodes once did not become ready in 150 s, at a load average of about 200. Leaders accepted 1,600 connections a second, whose diallers had already hung up. The relay's backlog may have been longer than the handshake's timeout.

@@ -63,7 +63,7 @@ listed two runs by the second, and after eleven seconds they had one late render
 We built only the last. It does not see a slow disk, which followers already avoid, nor a slow network.
 
 **Our first limit was wrong.** It was twice the median, plus 3 ms. We had expected 2.2 ms for the ordinary nodes and 12 for the starved ones. They had 2.1 to 4.0, and 9 to 11, against a
-limit of about 9. One follower took 20 s to be noticed. The limit is now 1.5 times the median, plus 3 ms. Nobody has yet compared it with the delays of real hosts.
+limit of about 9. One follower took 20 s to be noticed. The limit is now 1.5 times the median, plus 3 ms. On real hosts, [it missed most of the starved machines](where-the-time-goes.md#what-stands-in-the-way).
 
 ## Why it cannot swing
 

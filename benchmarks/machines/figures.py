@@ -206,7 +206,15 @@ def main() -> None:
     write(output / "trials.csv", [trial_row(machines, reported[it], it) for it in trials])
     write(output / "seconds.csv", [row for it in trials for row in second_rows(reported[it], it)])
     working = [it for it in machines if it.role not in ("idle", "observer")]
-    write(output / "machines.csv", [use_of_time(it, period) for period in (load, *trials) for it in working])
+    write(
+        output / "machines.csv",
+        [
+            use_of_time(it, period)
+            for period in (load, *trials)
+            for it in working
+            if it.is_recorded_at(period.start)
+        ],
+    )
 
 
 if __name__ == "__main__":

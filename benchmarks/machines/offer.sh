@@ -7,6 +7,7 @@
 # RESULTS/NAME-STEP-RATE.json. A trial takes WARM_UP + SECONDS + 5 seconds.
 #
 #   SHAPE         `proxy` for 512 independent clients behind each proxy, or `batch` for clients that batch many renders; `proxy` by default
+#   THREADS       each host's threads of clients, and its proxies; by default one for every two spare cores
 #   PROXY_FLAGS   more flags for `liana proxy`
 #   PROXY_PORT    the first proxy's port, 6400 by default
 #   STARVED       the nodes that lose most of their time while each trial is measured
@@ -17,7 +18,7 @@ shift 5
 # Clients connect before a trial, and its late answers must have arrived before the next.
 connecting=3 pause=2
 # Each proxy takes a core, and its clients another.
-pairs=$((spare_cores > 1 ? spare_cores / 2 : 1))
+pairs=${THREADS:-$((spare_cores > 1 ? spare_cores / 2 : 1))}
 shape=${SHAPE:-proxy} proxies=() proxy_pids=() running=()
 if [ "$role-$shape" = application-proxy ]; then
     for ((number = 0; number < pairs; number++)); do

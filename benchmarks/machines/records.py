@@ -54,6 +54,9 @@ class Machine:
             max(0, bisect_right(self.samples, unix_time + 0.5, key=lambda it: it["time"]) - 1)
         ]
 
+    def is_recorded_at(self, unix_time: float) -> bool:
+        return self.samples[-1]["time"] > unix_time
+
     def rates(self, start: float, seconds: float) -> Counter[str]:
         """How much each counter grew for each second. A second in which one began again counts as nothing."""
         grown: Counter[str] = Counter()

@@ -26,13 +26,14 @@ When it says so, the primary goes back in its log without probing, which saves a
 
 ## What it gains
 
-By `make measure-relayed-log`, a write put 1,086 bytes between regions, against 1,838 without the relay and 1,060 with one copy.
+[The benchmarks](../docs/benchmarks.md#what-a-second-copy-costs) have one run. A second copy used to add 778 bytes to a write, and now adds 26. So the log's part has halved, from about 1,556 to 804.
+The whole fell by only 41%, because the forwarded writes and the inverses' deliveries never crossed twice.
 
 ## What failed, and what is left
 
 - **We expected a failed relay to delay commits only once.** A story with relays whose iterations take up to 600 ms showed otherwise: they still count as caught up, so each new try costs the same again.
   The pause doubles, which leaves three such delays in the first 13 s, and later one a minute. A commit feels one only if no voter that is sent its entries directly would do.
 - **A quiet shard saves nothing**, since an outline and an order take about 70 bytes, and a further packet. Appends of up to 256 bytes go directly.
-- **The second copy costs as much CPU as before**, against a target of 15 µs. It applies and compacts every write. Only a standby that takes finished tables could change that, and none was built.
+- **The second copy costs as much CPU as before.** It applies and compacts every write. Only a standby that takes finished tables could change that, and none was built.
 
 In 650 seeds, with and without damage, 74,000 appends were relayed and 275 relays failed.

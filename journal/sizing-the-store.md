@@ -76,6 +76,30 @@ At 1 to 256 and with four threads, a readahead of 128 KiB took the peak from 264
 
 A real store had a smaller form of the fault: its readahead of 2 MiB could take 1 GiB, where the budget left 450 MiB. It is now divided among the threads, and takes 256 MiB at most, by arithmetic. The model's peak is as high as before, and no real grown store's has been measured.
 
+## Where a write's cost goes
+
+The CPU is from 20 s of `perf` at ce7d2d5f, during the run below. The bytes are those of the published runs, divided as the MANIFESTs above show.
+
+| Part | CPU | KB | Floor | What stands in the way |
+|---|---|---|---|---|
+| Raft, applying, the memtables and the sockets | 34% | | 11 to 20 µs | Five rows for a write, each copied three times. No function has over 6%. |
+| Reading the rows that it changes | 27% | | 2.5 µs | A link needs its list's head, and a get tries the filters of up to 24 tables at level 0. Fewer tables would mean more compaction. |
+| Compactions | 27% | 4.2 | 1.5 µs | They cost about 6 µs for each KB, and two thirds of the graph's bytes are whole heads. |
+| Flushes | 6% | 1.8 | | The same heads. About 0.4 KB is the model's own. |
+| The log and its syncs | 4% | 2.3 | 0.4 KB | It has the command, and then the whole heads, so that [damage loses no more](one-log.md). |
+
+The floors are estimates for a log of rows with a hash index. **No part is large enough to reach 70 µs by itself, and no setting that we tried reaches 6 KB on random payloads.** Both need a link to write less than its whole head, which is a new format and a new recovery.
+
+One waste stood out. Each direct read of a compaction took a new aligned buffer, whose pages the kernel had to map, clear and unmap. They now [share a few](../server/table-io/src/linux/table.rs).
+Those reads and their `madvise` fell from 5.8% of the leader's samples to 1.5%, though the two profiles were of different scales and builds. **Timed runs could not show it**: compaction took 5.1, 6.1 and 6.6 µs for a KB before, and 5.9, 5.8 and 5.9 after, alternately on a busy machine.
+
+## Ten minutes
+
+[The one long run](../docs/benchmarks.md#a-deep-store) failed about 34 seconds' worth of writes on every shard alike, and its logs were not kept. Compilers were using all of its cores, at a niceness of 15, and compactions run at 19.
+
+So we ran 40 busy loops of that niceness beside a small model, for 36 s on four cores. RocksDB logged 31 stops for a full level 0 and 106 for flushes. One second had no write at all, the slowest took 9 s, and the errors were the same.
+That shows that starvation is enough, and not that it was the only cause. To raise the compactions' priority as level 0 fills would help, but a process without privileges cannot lower its niceness again. The run has not been repeated on an idle machine.
+
 ## The rule
 
 Large buffers cost memory, free disk for their compactions, and time at each restart. A fixed share of `--memory` would give every server on a large machine a slow restart, for no gain while its store is small.

@@ -30,19 +30,37 @@ A story offers one shard 24,000 writes in 12 s, in the simulator, with slow read
 
 | Reads take; memory for prefetches | Without the window: saved, `UNKNOWN` | With it: saved, refused, `UNKNOWN` |
 |---|---|---|
-| 300 ms; 256 KiB | 24,000, 0 | 19,218, 4,782, 0 |
-| 150 ms; 32 KiB | 21,600, 2,400 | 17,515, 6,485, 0 |
-| 400 ms; 256 KiB | 11,072, 12,928 | 12,988, 11,012, 0 |
-| 250 ms; 32 KiB | 6,000, 18,000 | 10,086, 13,914, 0 |
+| 300 ms; 256 KiB | 24,000, 0 | 19,405, 4,595, 0 |
+| 150 ms; 32 KiB | 21,600, 2,400 | 17,135, 6,865, 0 |
+| 400 ms; 256 KiB | 11,072, 12,928 | 14,063, 9,937, 0 |
+| 250 ms; 32 KiB | 6,000, 18,000 | 9,757, 14,243, 0 |
 
 **The first row is the price.** A burst that would just have ended inside its deadlines is now partly refused, because a write may wait about 3 s in all, and not 4.5. No follower can know that the burst is about to end.
 A shard whose queue stays under 1.4 s never gets a window. And a disk that stops for seconds still leaves the writes that it had accepted `UNKNOWN`.
 
 ## What failed
 
-- **A window from 0.7 s on** refused 2,088 writes of a flood that failed none without it, in one run each. It now begins at 1.4 s, and only then aims for 0.7.
-- **Sending a write with the usual 1.4 s left** still gave 18 `UNKNOWN`s, since its inverse can wait in a second queue. Such writes now need 2.1 s.
+- **A window from 0.7 s on** refused 2,088 writes of a flood that failed none without it, in one run each. It now begins at 1.4 s.
+- **Sending a write with the usual 1.4 s left** still gave 18 `UNKNOWN`s, since its inverse can wait in a second queue. Such writes now need 2.4 s.
 - **Starting afresh on each new route** left 14,224 `UNKNOWN`s in the last row. A replica that is behind is no longer current, so followers change their source, and each change sent their whole queue. Only a new primary lifts the window now. Samples also overlap since then, which was not measured apart.
 - **Setting the window to the measured rate** kept six followers' waits at 4 to 6 s in a model. Their writes pass in convoys, so each in turn saw the shard's whole rate. A slow sample may now only lower the window.
 
 The followers' windows do not become equal. In that model they settled between 202 and 1,102 writes.
+
+## The wait to aim for
+
+A window starves if it aims for less than the wait that the leader's other shards cause. So we ran the flood on five busy cores, with `SCALE=256 FOLLOWERS=6 FLOOD_THREADS=16`, where the mean wait is 0.8 to 1.2 s.
+Each run made 300,000 to 440,000 writes. Runs with a second in which nothing was saved are left out: every variant had some, and we did not find whether the shared disk caused them.
+
+| | `OVERLOADED` in each run | `UNKNOWN` | The story's last row: saved |
+|---|---|---|---|
+| Before these changes | None | 0 in seven runs; 132, 720, 1,438 | 6,000 |
+| Made at 1.4 s; aims for 0.7, and shrinks above that | 83, 13, 237, 76 | None | 10,086 |
+| Made and shrunk at 1.4 s; aims for 1.0 | 31, 72, 46 | 46 in one run | 8,927 |
+| **The same, and a slow sample leaves half of the writes that were in flight** | 32, 36, 25 | None | 9,757 |
+| The same, but it aims for 1.4 s | 3, 0, 0 | None | 7,535 |
+
+The last row is better in this flood, and worse under a lasting overload. Its queue comes too near the 1.9 s after which a replica is no longer current. With aims of 1.2 and 1.3 s, two of twelve variants of the story had `UNKNOWN`s again.
+
+The shares' own gain is not well measured. In the one quiet pair of runs on 16 cores, the slowest write took 1.4 s at 36,000 a second with them, and 2.6 s at 27,000 without.
+A disk whose every write takes over 1.4 s looks like a queue, and leaves each follower 64 writes in flight to a shard.

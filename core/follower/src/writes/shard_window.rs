@@ -5,7 +5,7 @@
 //!
 //! About one write in a tick is a *sample*. A shard applies its writes in order, so a sample has passed the shard's queue as soon as it
 //! or any later write is answered. A write that waits for a lock or for another shard therefore does not look like a queue. If the
-//! sample does not pass in time, the window becomes what the shard did answer in that time. `journal/flooded-shards.md` has the trials.
+//! sample does not pass in time, the window shrinks towards what the shard did answer. `journal/flooded-shards.md` has the trials.
 
 use std::collections::VecDeque;
 
@@ -14,10 +14,11 @@ use liana_protocol::peer::Primary;
 
 use crate::timeouts::{TICK, TIME_TO_COMMIT};
 
-/// A shard gets a window once a write has waited this long, beyond its round trips. With a shorter queue, no write is in danger.
-const LONG_QUEUE_TIME: Millis = TIME_TO_COMMIT;
-/// The wait that the window then aims for. It is shorter, since writes now spend some of their time in the follower.
-const QUEUE_TIME: Millis = TIME_TO_COMMIT / 2;
+/// The wait in a shard's queue that a window aims for, beyond a write's round trips.
+const QUEUE_TIME: Millis = 1000;
+/// Only a sample that is this much later makes a window, or shrinks one. If a window shrank sooner than it is made, it would
+/// starve beside the followers and shards that share its leader's delays, and have none.
+const LEEWAY: Millis = TIME_TO_COMMIT - QUEUE_TIME;
 /// The window never shrinks below this. It is small because every follower has one.
 const MIN_WRITES: usize = 64;
 /// One quick sample multiplies the window by at most this.
@@ -67,6 +68,11 @@ impl ShardWindow {
         self.sent_in_tick < WRITES_BEYOND_WINDOW
     }
 
+    /// Whether writes have been waiting for room, and so not for a route.
+    pub fn holds_back_from(&self, primary: Primary) -> bool {
+        self.has_held_back && self.primary == Some(primary)
+    }
+
     /// Whether a write must be refused, because the shard is overloaded, and both the write and its inverse may wait in a queue.
     pub fn is_too_late(&self, deadline: Millis, now: Millis) -> bool {
         self.has_held_back && deadline < now + TIME_TO_COMMIT + QUEUE_TIME
@@ -104,11 +110,11 @@ impl ShardWindow {
         if self.size.is_some_and(|size| in_flight >= size) {
             self.needed_at = now;
         }
-        let leeway = if self.size.is_some() { 0 } else { LONG_QUEUE_TIME - QUEUE_TIME };
-        while let Some(sample) = pop_if(&mut self.samples, |it| now > it.sent_at + it.time_allowed + leeway) {
-            // This must not raise the window. One follower's writes may pass in a burst, which says nothing of its share.
-            let fitting =
-                sample.scaled(self.passed - sample.passed, now).min(self.size.unwrap_or(usize::MAX));
+        while let Some(sample) = pop_if(&mut self.samples, |it| now > it.sent_at + it.time_allowed + LEEWAY) {
+            // Nothing passes during a stall, which says little of the rate after it.
+            let fitting = sample.scaled(self.passed - sample.passed, now).max(sample.in_flight / 2);
+            // One follower's writes may pass in a burst, which is no reason to raise its window.
+            let fitting = fitting.min(self.size.unwrap_or(usize::MAX));
             (self.size, self.needed_at) = (Some(fitting.max(MIN_WRITES)), now);
         }
     }
@@ -180,7 +186,10 @@ mod tests {
             let mut flood = Flood::new(followers, round_trip);
             flood.run(15, per_ms);
             let (rate, longest) = flood.run(20, per_ms);
-            assert!(rate >= 980 * per_ms && longest < TIME_TO_COMMIT, "{followers}: {rate}, {longest} ms");
+            assert!(
+                rate >= 980 * per_ms && longest < TIME_TO_COMMIT + QUEUE_TIME,
+                "{followers}: {rate}, {longest} ms"
+            );
         }
     }
 

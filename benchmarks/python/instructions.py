@@ -5,6 +5,7 @@ Usage: instructions.py LIANA PORT
 PLAIN_ONLY=1 leaves out the atomic reads, which an earlier release lacks.
 """
 
+import itertools
 import os
 import re
 import socket
@@ -49,9 +50,9 @@ def render(id):
     return f"READ {f'OBJ {id} ' * 5} {f'RANGE {id} likes 0 10 ' * 2} {f'COUNT {id} likes ' * 3}"
 
 
-def spread_render(id):
+def spread_items(id):
     ids = [(id + 97 * step) % IDS for step in range(10)]
-    return ("READ " + "OBJ {} " * 5 + "RANGE {} likes 0 10 " * 2 + "COUNT {} likes " * 3).format(*ids)
+    return ("OBJ {} " * 5 + "RANGE {} likes 0 10 " * 2 + "COUNT {} likes " * 3).format(*ids)
 
 
 with tempfile.TemporaryDirectory() as name:
@@ -73,10 +74,10 @@ with tempfile.TemporaryDirectory() as name:
             if not os.environ.get("PLAIN_ONLY"):
                 # The ledgers of all shards then need something of each other.
                 send(["MULTI", *(f"OBJ.PUT {id} post {'x' * 200} ISOLATED" for id in range(IDS)), "EXEC"], IDS + 2)
-                for option in "", " ATOMIC":
-                    spread = [spread_render(id) + option for id in range(IDS)]
+                for name, option in itertools.product(["READ", "PLAN"], ["", " ATOMIC"]):
+                    spread = [f"{name} {spread_items(id)}{option}" for id in range(IDS)]
                     send(spread, 16)
-                    measure(f"a READ{option} of ten ids, in pipelines of 16", spread * 16, 16)
+                    measure(f"a {name}{option} of ten ids, in pipelines of 16", spread * 16, 16)
                     measure("the same, by itself", spread * 8, 1)
             measure("a miss of OBJ.GET, in pipelines of 32", [f"OBJ.GET {IDS + id}" for id in range(32_000)], 32)
         finally:

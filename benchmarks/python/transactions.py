@@ -188,11 +188,11 @@ def like(address: str, post: int, fans: range, likes_per_second: float) -> int:
 
 def read_post(
     address: str, post: int, fans: range, likes_per_second: float, option: str
-) -> list[tuple[float, bool]]:
-    """Returns each read's wait, and whether it had one side of a like without the other."""
+) -> list[tuple[float, bool, bool]]:
+    """Returns each read's wait, whether its reader was liking the post, and whether it had half of that."""
     began = time.monotonic()
 
-    def client(db: Connection) -> list[tuple[float, bool]]:
+    def client(db: Connection) -> list[tuple[float, bool, bool]]:
         results = []
         for due in paced(0.2):
             # One reader in ten is a fan whose like is being made just now.
@@ -210,7 +210,7 @@ def read_post(
             )
             has_failed = isinstance(reply, Refusal) or any(isinstance(item, Refusal) for item in reply)
             is_torn = not has_failed and is_liking and bool(reply[2][2]) != bool(reply[3][2])
-            results.append((math.inf if has_failed else time.monotonic() - due, is_torn))
+            results.append((math.inf if has_failed else time.monotonic() - due, is_liking, is_torn))
         return results
 
     with ThreadPoolExecutor(20) as pool:
@@ -229,13 +229,13 @@ def hot_post(followers: list[str]) -> None:
             liked = pool.starmap_async(like, regions, 1)
             reads = list(itertools.chain(*pool.starmap(read_post, [(*it, option) for it in regions], 1)))
             made = sum(liked.get())
-        waits, torn = sorted(wait for wait, _ in reads), sum(is_torn for _, is_torn in reads)
+        torn = sum(is_torn for _, _, is_torn in reads)
         assert not (option and torn), f"{torn} atomic reads had part of a like"
-        print(
-            f"{option or 'plain'} reads beside {made / LENGTH:.0f} likes a second: "
-            f"{100 * sum(wait <= 0.1 for wait in waits) / len(waits):.2f}% of {len(waits)} on time, "
-            f"{waits.count(math.inf)} refused, {torn} torn, p99 {1000 * waits[len(waits) * 99 // 100]:.0f} ms"
-        )
+        print(f"{option or 'plain'} reads beside {made / LENGTH:.0f} likes a second: {torn} were torn")
+        for name, of_fans in ("of other readers", False), ("of a fan who is liking it just then", True):
+            waits = sorted(wait for wait, is_liking, _ in reads if is_liking == of_fans)
+            on_time = 100 * sum(wait <= 0.1 for wait in waits) / len(waits)
+            print(f"    {name}: {on_time:.2f}% of {len(waits)} on time, all in {1000 * waits[-1]:.0f} ms")
 
 
 TRIALS = {

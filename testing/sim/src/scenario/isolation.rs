@@ -169,6 +169,11 @@ fn held_blocks(cluster: &Cluster) -> usize {
     stores.flat_map(|stores| stores.replicas()).map(|replica| replica.held_blocks()).sum()
 }
 
+fn unfinished_purges(cluster: &Cluster) -> usize {
+    let stores = cluster.world.nodes().into_iter().filter_map(|node| cluster.world.store(node));
+    stores.flat_map(|stores| stores.replicas()).map(|replica| replica.purges().unfinished.len()).sum()
+}
+
 fn read_feeds(cluster: &Cluster, history: &mut History) -> Checked {
     let everything =
         FeedQuery::Range { after: FeedId::START, through: FeedId::END, count: u64::MAX, max_bytes: u32::MAX };
@@ -215,15 +220,22 @@ fn judge(all_isolate_from: u64, scenario: &mut Scenario) -> Checked {
     ] {
         *scenario.totals.outcomes.entry(outcome).or_default() += count;
     }
-    let mut check_after = |time| {
-        scenario.cluster.run_for(time)?;
-        read_feeds(&scenario.cluster, &mut history).map(|()| liana_isolation::check(&history).err())
+    let mut check_after = |time, cluster: &mut Cluster| {
+        cluster.run_for(time)?;
+        read_feeds(cluster, &mut history).map(|()| liana_isolation::check(&history).err())
     };
     // Expiries and purges have usually finished at the first try.
-    if check_after(3 * SECOND)?.is_none() {
+    if check_after(3 * SECOND, &mut scenario.cluster)?.is_none() {
         return Ok(());
     }
-    let Some(violation) = check_after(SETTLED_WITHIN)? else { return Ok(()) };
+    let violation = loop {
+        let before = unfinished_purges(&scenario.cluster);
+        let Some(violation) = check_after(SETTLED_WITHIN, &mut scenario.cluster)? else { return Ok(()) };
+        // Some seeds let a leader purge only thirty links a second, and a long contest then leaves a backlog.
+        if !(1..before).contains(&unfinished_purges(&scenario.cluster)) {
+            break violation;
+        }
+    };
     let promise = match violation {
         Violation::NotSerializable(_) | Violation::OverLimit(_) => Promise::Isolation,
         Violation::Once(_) => Promise::Once,

@@ -98,9 +98,9 @@ impl Unit<'_> {
             match self.writes.iter().position(is_named).map(|place| (&self.writes[place], ack(place))) {
                 Some((&Write::CheckLink { exists, .. }, _)) => exists == (self.told != Told::Conflict),
                 Some((Write::Add { if_absent: true, .. }, Some(ack))) => ack.result == 0,
-                Some(_) => false,
                 // It can only help to fill a list.
-                None => self.told == Told::Conflict,
+                None | Some((Write::Unlink { .. }, _)) => self.told == Told::Conflict,
+                Some(_) => false,
             };
         let is_counted = |(place, write): (usize, &Write)| {
             matches!(write, &Write::Add { link, keep: Some(_), .. } if Key::Link(link).item() == delete.key.item())

@@ -132,3 +132,17 @@ The logs' cap, the levels, the limits on compaction's backlog, the slices of a f
   Logging and flushing only the change would bring a write to about 4 KB, by our estimate. But a get would then merge several levels, and [a damaged block would lose more](one-log.md).
   The `ONCE` rows are about 45 bytes of a flush, so a space of their own could save 0.2 KB at most.
 - The profile is flat. Besides LZ4, only `memmove` had over 3%, and the kernel had a third, much of it for waking threads in a virtual machine.
+
+## The targets for a large leader
+
+All were missed, or not measured, but for the log's part of the bytes between regions.
+
+| | Target | Result |
+|---|---|---|
+| [A write on the deep store](../docs/benchmarks.md#a-deep-store) | 70 µs and 6 KB | A third less of each than before, and 1.5 and 1.4 times the targets |
+| Ten minutes with no stall | 200,000 writes a second | A fifth of that rate in floods of 15 s, with stalls. [The only long run](#ten-minutes) stalled at less. |
+| [A write at the second copy](../docs/benchmarks.md#what-a-second-copy-costs) | 15 µs | Unchanged, since no standby was built |
+| [Bytes between regions](relayed-log.md#what-it-gains), with two copies | Half | Half of the log's, and 0.59 of all |
+| A follower's 16 threads against 16 processes, for each core | 0.95 | 0.75 and 0.79, in two runs at 4a7e8687 |
+| [`make bench-disk`](../docs/benchmarks.md#a-graph-four-times-the-memory) | 1.25 times | Not timed for these changes. Its store is too small for the buffers to grow. |
+| [Machines](../docs/scale.md#a-projection-threadleaf) | 550 | By arithmetic, met only if the clients batch their reads. The largest real cluster cost far more for a render. |

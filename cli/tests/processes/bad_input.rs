@@ -52,7 +52,7 @@ fn a_wrong_command_or_flag_is_refused() {
         ("dev --dir d --regions a,b --survive region", "three regions"),
         ("dev --dir d --survive node --leaders 2", "needs 3"),
         ("dev --dir d --survive anything", "--survive"),
-        ("dev --dir d --copies 3", "--copies"),
+        ("dev --dir d --copies 4", "--copies"),
         ("dev --dir d --followers 0", "--followers"),
         ("dev --dir d --shards 1", "shards"),
         ("dev --dir d --threads 0", "--threads"),

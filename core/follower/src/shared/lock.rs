@@ -83,13 +83,7 @@ impl<T> BigReaderLocks<T> {
 
 impl<T> Slot<T> {
     fn lock(&self) -> Guard<'_, T> {
-        for _ in 0..(({
-            static X: std::sync::LazyLock<u64> =
-                std::sync::LazyLock::new(|| std::env::var("X_SPINS").map_or(1, |it| it.parse().unwrap()));
-            *X
-        }) as usize
-            * SPINS)
-        {
+        for _ in 0..SPINS {
             if let Ok(guard) = self.0.try_lock() {
                 return guard;
             }

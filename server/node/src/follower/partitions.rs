@@ -157,14 +157,6 @@ impl<'a> PartitionRunner<'a> {
         self.update(shared_partition, &mut partition);
         let jobs = shared_partition.jobs.take_all(&mut self.jobs);
         let now = clock::now();
-        if ({
-            static X: std::sync::LazyLock<u64> =
-                std::sync::LazyLock::new(|| std::env::var("X_PF").map_or(0, |it| it.parse().unwrap()));
-            *X
-        }) > 0
-        {
-            jobs.as_slice().iter().take(128).for_each(PartitionJob::prefetch);
-        }
         let counts = JobCounts::of(jobs.as_slice());
         jobs.for_each(|job| partition.submit(job, now));
         if is_tick {

@@ -84,49 +84,6 @@ impl<'a> Scheduler<'a> {
             }
             woke_at.get_or_insert_with(Instant::now);
             (timeout, beat) = self.run_own_iteration(number, &events, poll.registry(), sleeps);
-            if number == 0
-                && ({
-                    static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                        std::env::var("X_SLEEP").map_or(0, |it| it.parse().unwrap())
-                    });
-                    *X
-                }) > 0
-                && let Some(at) = woke_at.take()
-            {
-                std::thread::sleep(
-                    Duration::from_micros(
-                        ({
-                            static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                                std::env::var("X_SLEEP").map_or(0, |it| it.parse().unwrap())
-                            });
-                            *X
-                        }),
-                    )
-                    .saturating_sub(at.elapsed()),
-                );
-            }
-            if number > 0
-                && !timeout.is_zero()
-                && ({
-                    static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                        std::env::var("X_ALL").map_or(0, |it| it.parse().unwrap())
-                    });
-                    *X
-                }) > 0
-                && let Some(at) = woke_at.take()
-            {
-                std::thread::sleep(
-                    Duration::from_micros(
-                        ({
-                            static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                                std::env::var("X_ALL").map_or(0, |it| it.parse().unwrap())
-                            });
-                            *X
-                        }),
-                    )
-                    .saturating_sub(at.elapsed()),
-                );
-            }
             if let Some(woke_at) = woke_at.take_if(|_| !timeout.is_zero()) {
                 self.node.interrupt_moderation.sleep_after_iteration(woke_at);
             }

@@ -141,6 +141,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.
 - [The cost of a render far below the peak](low-rates.md): batching a load once it has proved to be an open loop, and why we removed that.
 - [Scaling a follower across cores](follower-partitions.md): cache partitions whose readers never wait, and a missed target.
+- [What stops a large node from using its cores](threads-of-a-large-node.md): threads against processes, the network threads, and five trials that showed no gain.
 - [Scaling a leader across cores](leader-workers.md): workers that share only the storage engine, and what happens when it stalls.
 
 ### Large clusters

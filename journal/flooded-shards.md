@@ -54,7 +54,7 @@ Each run made 300,000 to 440,000 writes. Runs with a second in which nothing was
 
 | | `OVERLOADED` in each run | `UNKNOWN` | The story's last row: saved |
 |---|---|---|---|
-| Before these changes | None | 0 in seven runs; 132, 720, 1,438 | 6,000 |
+| Before these changes | None | 0 in eight runs; 132, 720, 1,438 | 6,000 |
 | Made at 1.4 s; aims for 0.7, and shrinks above that | 83, 13, 237, 76 | None | 10,086 |
 | Made and shrunk at 1.4 s; aims for 1.0 | 31, 72, 46 | 46 in one run | 8,927 |
 | **The same, and a slow sample leaves half of the writes that were in flight** | 32, 36, 25 | None | 9,757 |

@@ -56,6 +56,10 @@ fn carry_out(plan: &Plan, run: &mut Run, random: &mut SmallRng) {
     assert!(rounds <= MAX_ROUNDS && items <= MAX_ITEMS, "{rounds} rounds read {items} items");
     let mut reply = Vec::new();
     run.write_reply(plan, &mut reply, Protocol::Resp3);
+    // That element is the host's to write.
+    if plan.options.shows_watermarks {
+        Reply::new(&mut reply, Protocol::Resp3).array(0);
+    }
     assert_eq!(after_reply(&reply, &mut 0), Some(&[][..]), "a malformed reply: {}", reply.escape_ascii());
 }
 

@@ -28,6 +28,7 @@ A note has the cut, the finished files with their hashes, and the table of one-s
 
 - **A single backup resumes only with `--resume`.** Otherwise a command that exits with 0 would lack writes from before it began. A continuous backup has those among its changes.
 - **In an archive, the successor has a folder of its own,** and has the store copy the files. The first process may only be paused, and would delete a shared folder when it failed.
+- **It deletes every unfinished folder of its backup at the end.** At first it deleted only those that its note named, which missed a successor that had been killed before its own first note.
 - **The views live for a minute,** as before. A longer life would keep purged data on the leaders' disks after a command has died.
 - **Shards from two cuts are never mixed.** A continuous backup's changes might make up for that, but its purges and late blocks assume one cut.
 

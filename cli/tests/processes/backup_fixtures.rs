@@ -67,6 +67,18 @@ fn the_continuous_backup_of_every_frozen_format_restores_each_of_its_moments() {
     }
 }
 
+/// This is the start of a place that [random writes](crate::backup_moments) once left. At the moment, a purge of 9006 is under way, and an
+/// isolated block that puts the object back with 35 links has been decided. The purge ends before the block's commit reaches its shard.
+#[test]
+fn a_restore_has_all_of_an_isolated_block_that_a_purge_ends_just_ahead_of() {
+    let env = TestEnv::new();
+    tar(&env, "-xzf", &archive("purge-ends-before-block", Format::EXACT), &[]);
+    for (time, data, fans) in [(1_799_567_732_900_000, None, 0), (1_799_567_732_980_973, Some("idol"), 35)] {
+        let (_server, mut db) = restored_at(&env, "place", Some(time));
+        assert_eq!((db.data(9006).as_deref(), count(&mut db, 9006, "fans")), (data, fans));
+    }
+}
+
 #[test]
 fn the_single_backup_of_every_frozen_format_restores_whole() {
     for format in frozen_formats().filter(|&format| format >= Format::FLEET) {

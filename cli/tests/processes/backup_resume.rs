@@ -51,7 +51,9 @@ pub fn kill_before_last_shard(mut backup: Process, db: &mut Client, folder: impl
         folder().filter(|it| finished_files(it).len() == shards - 1)
     });
     let newest = |part: &str| {
-        let files = entries(&folder).into_iter().filter(|it| !it.to_string_lossy().contains(".partial"));
+        let files = entries(&folder)
+            .into_iter()
+            .filter(|it| ![".partial", "#"].iter().any(|mark| it.to_string_lossy().contains(mark)));
         let files = files.filter(|it| it.file_name().unwrap().to_string_lossy().starts_with(part));
         files.filter_map(|it| it.metadata().ok()?.modified().ok()).max()
     };
@@ -125,11 +127,19 @@ fn a_continuous_backup_finishes_the_full_backup_of_a_killed_process_and_has_the_
     let backup = env.spawn(&format!("backup place --continuous --connect {} {SLOWLY}", env.address()));
     let only_full = || entries(&env.path("place/full")).pop();
     kill_before_last_shard(backup, &mut db, only_full);
-    let before = finished_files(&only_full().unwrap());
+    let first = only_full().unwrap();
+    let before = finished_files(&first);
+    // A kill can leave a file half written, and a successor that was killed in turn leaves a folder without a note.
+    fs::write(first.join("shard-0.jsonl.gz#1"), "half").unwrap();
+    let second = first.with_file_name(format!(
+        "{}-00000000",
+        first.file_name().unwrap().to_str().unwrap().split_once('-').unwrap().0
+    ));
+    fs::create_dir(&second).and_then(|()| fs::write(second.join("shard-0.jsonl.gz"), "copied")).unwrap();
     db.write_all(["OBJ.PUT 2 user new".into(), format!("OBJ.PURGE {}", large[0])]);
 
     let mut backup = start_backup(&env, "");
-    eventually("the unfinished one is deleted", || entries(&env.path("place/full")).len() == 1);
+    eventually("the unfinished ones are deleted", || entries(&env.path("place/full")).len() == 1);
     assert!(backup.stop(Signal::TERM).success(), "{}", backup.output());
     assert!(kept(&before, &only_full().unwrap()) >= before.len() / 2, "{}", backup.output());
     env.run("backup place --verify");

@@ -274,19 +274,22 @@ impl<'s> NewFull<'s> {
         Ok(())
     }
 
+    /// Deletes the interrupted backups that this complete one has [succeeded](NewFull::succeeding), as far as the store allows. One whose
+    /// writer has gone on to its manifest stays, since that writer may report success.
+    pub async fn discard_predecessors(&self) {
+        let folders = full_folders(self.store).await.unwrap_or_default();
+        for folder in folders.iter().filter(|it| time_in_name(it) == time_in_name(&self.folder)) {
+            if self.store.exists(&format!("{folder}{MANIFEST}")).await.is_ok_and(|exists| !exists) {
+                _ = delete_full(self.store, folder)
+                    .await
+                    .and_then(|()| self.store.delete_unfinished_in(folder));
+            }
+        }
+    }
+
     /// Deletes what a failed backup has written, as far as the store allows. [Retention](super::retention) does the rest.
     pub async fn discard(&self) {
         _ = delete_full(self.store, &self.folder).await;
-    }
-}
-
-/// Deletes the backups that a complete one has finished, as far as the store allows. One whose writer has gone on to its manifest
-/// stays, since that writer may report success.
-pub async fn discard_unfinished(store: &Store, folders: &[String]) {
-    for folder in folders {
-        if store.exists(&format!("{folder}{MANIFEST}")).await.is_ok_and(|exists| !exists) {
-            _ = delete_full(store, folder).await;
-        }
     }
 }
 

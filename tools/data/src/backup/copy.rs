@@ -68,7 +68,7 @@ pub struct Copier<'c> {
 impl Copier<'_> {
     /// Blocks until every shard has its file. It keeps those of `earlier` that the place still has.
     pub fn copy_all(&self, mut earlier: Copied) -> Result<Copied> {
-        let (files, source) = (std::mem::take(&mut earlier.files), earlier.predecessors.last().cloned());
+        let (files, source) = (std::mem::take(&mut earlier.files), earlier.folder.take());
         let (runtime, copied) = (Handle::current(), Mutex::new(earlier));
         let copy = async |shard, failure: &Failure| {
             let (file, links) = match files.get(&shard) {
@@ -163,7 +163,7 @@ impl Copier<'_> {
                 upload.send().await?;
             }
         }
-        redo.finish(|id1, kind, id2| purged.is_inverse_doomed(id1, kind, id2))?
+        redo.finish(|_, id1, kind, id2| purged.is_inverse_doomed(id1, kind, id2))?
             .into_iter()
             .try_for_each(|(kind, row)| save(&mut output, &kind, row))?;
         let hash = match output {

@@ -162,7 +162,7 @@ impl FullBackup<'_> {
                 let notes = archive::unfinished_notes(store).await?.into_iter();
                 let all = notes.filter_map(|(folder, note)| {
                     let (plan, mut copied) = decode(&note)?;
-                    copied.predecessors.push(folder);
+                    copied.folder = Some(folder);
                     Some((plan, copied))
                 });
                 all.max_by_key(|(plan, copied)| (plan.began, copied.files.len()))
@@ -235,8 +235,8 @@ impl FullBackup<'_> {
 
     /// No attempt finds the files of another plan, and in an archive none writes a name that another has used.
     async fn attempt(&self, destination: Destination<'_>, plan: &Plan, copied: Copied) -> Result<Manifest> {
-        let predecessors = copied.predecessors.clone();
-        let target = match (destination, predecessors.last()) {
+        let predecessor = copied.folder.clone();
+        let target = match (destination, &predecessor) {
             (Destination::Folder(folder), _) => {
                 if copied.files.is_empty() {
                     folder.clear()?;
@@ -249,9 +249,10 @@ impl FullBackup<'_> {
             }
         };
         let result = self.carry_out(plan, copied, &target).await;
-        if let (Destination::Archive(store), Target::Archive(full)) = (destination, &target) {
+        if let Target::Archive(full) = &target {
             match result {
-                Ok(_) => archive::discard_unfinished(store, &predecessors).await,
+                Ok(_) if predecessor.is_some() => full.discard_predecessors().await,
+                Ok(_) => {}
                 Err(_) => full.discard().await,
             }
         }

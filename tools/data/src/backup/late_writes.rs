@@ -109,10 +109,11 @@ impl<'c> Redo<'c> {
 
     /// Returns the rows that the late writes leave, each with its type.
     ///
-    /// An isolated block may set a link's inverse first, and a purge may have found that. `is_purged` says so of a saved side.
-    pub fn finish(mut self, is_purged: impl Fn(Id, &str, Id) -> bool) -> Result<Vec<(String, Row)>> {
+    /// An isolated block may set a link's inverse first, and a purge may have found that. `is_purged` says so of a saved side,
+    /// given the place of its write among the late ones.
+    pub fn finish(mut self, is_purged: impl Fn(usize, Id, &str, Id) -> bool) -> Result<Vec<(String, Row)>> {
         let mut is_next_isolated = false;
-        for write in self.writes {
+        for (place, write) in self.writes.iter().enumerate() {
             let is_isolated = std::mem::replace(&mut is_next_isolated, write.operation == "isolated");
             let object = self.objects.get_mut(&write.id);
             match (write.operation.as_str(), object) {
@@ -125,7 +126,7 @@ impl<'c> Redo<'c> {
                 ("update", Some(Some((_, Row::Object { data, .. })))) => data.clone_from(&write.link.data),
                 ("del", Some(object)) => *object = None,
                 ("link" | "linknx" | "incr" | "decr" | "unlink" | "retype", _) => {
-                    self.redo_link(write, |(id1, id2, kind)| is_isolated && is_purged(id1, kind, id2))?
+                    self.redo_link(write, |(id1, id2, kind)| is_isolated && is_purged(place, id1, kind, id2))?
                 }
                 _ => {}
             }

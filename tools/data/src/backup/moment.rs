@@ -13,6 +13,7 @@ use liana_model::block::BlockWrite;
 use liana_model::command::{LinkEdit, ObjectEdit};
 use liana_model::feed::FeedChange;
 use liana_model::feed_row::Mark;
+use liana_model::origin::Origin;
 use liana_model::{Key, Map, Millis, TypeId};
 
 use super::ages::{Ages, Deadline};
@@ -72,7 +73,8 @@ impl<'h> Moment<'h> {
     /// Visits the slice's rows, each with its type. A TTL is what was left at the moment. Returns what it has had to guess.
     pub fn rows(&self, slice: &Slice, mut visit: impl FnMut(&str, Row) -> Result<()>) -> Result<Vec<Guess>> {
         let mut guesses = Vec::new();
-        let (written, late) = self.replay(slice)?;
+        let mut origins = Vec::new();
+        let (written, late) = self.replay(slice, &mut origins)?;
         let mut redo = Redo::new(&late, &self.link_types)?;
         let ages = self.ages[usize::from(slice.shard)];
         let mut offer = |kind: &str, row: Row, deadline: Option<Deadline>, writes: LinkWrites| match row {
@@ -135,16 +137,21 @@ impl<'h> Moment<'h> {
                 offer(&kind, row, deadline, writes)?;
             }
         }
-        let is_purged = |id1, kind: &str, id2| {
+        let is_purged = |place: usize, id1, kind: &str, id2| {
             let kind = self.history.catalog.find(kind.as_bytes());
-            kind.is_some_and(|kind| self.purges.dooms_isolated(slice.shard, (id1, kind, id2)))
+            kind.is_some_and(|kind| self.purges.dooms_isolated(slice.shard, (id1, kind, id2), origins[place]))
         };
         redo.finish(is_purged)?.into_iter().try_for_each(|(kind, row)| visit(&kind, row))?;
         Ok(guesses)
     }
 
-    /// Returns the items that had been written by the moment, and the writes that had only been decided.
-    fn replay(&self, slice: &Slice) -> Result<(Map<Item, Written>, Vec<LateWrite>)> {
+    /// Returns the items that had been written by the moment, and the writes that had only been decided. `origins` gets that of
+    /// each such write.
+    fn replay(
+        &self,
+        slice: &Slice,
+        origins: &mut Vec<Origin>,
+    ) -> Result<(Map<Item, Written>, Vec<LateWrite>)> {
         let (mut written, mut late) = (Map::<Item, Written>::default(), Vec::new());
         let ages = self.ages[usize::from(slice.shard)];
         // As in a cut, an update or a retype is made again only if it has found its item in the cluster.
@@ -157,7 +164,7 @@ impl<'h> Moment<'h> {
                 What::Change { ref change, ttl, version, .. } if is_made => {
                     let writes = LinkWrites {
                         last: Some((event.made, version)),
-                        is_isolated: event.is_isolated,
+                        isolated: is_isolated.then_some(event.origin),
                         ..LinkWrites::default()
                     };
                     let deadline = ttl.map(|ttl| ages.deadline_after(&event, ttl));
@@ -188,6 +195,7 @@ impl<'h> Moment<'h> {
             late.extend(
                 write.is_some().then(LateWrite::isolated).filter(|_| is_isolated).into_iter().chain(write),
             );
+            origins.resize(late.len(), event.origin);
             Ok(())
         })?;
         Ok((written, late))

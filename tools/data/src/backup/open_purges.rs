@@ -11,6 +11,7 @@ use liana_client::{Id, Version};
 use liana_model::TypeId;
 use liana_model::catalog::LinkType;
 use liana_model::feed_row::Mark;
+use liana_model::origin::Origin;
 use liana_model::purge::PurgeTarget;
 
 use super::boundary::Boundary;
@@ -34,6 +35,9 @@ struct OpenPurge {
     kind: Option<TypeId>,
     /// The type and the id2 of each link that the purge's shard had set since.
     spared: HashSet<(TypeId, Id)>,
+    /// The isolated blocks that had been decided by the moment, and reached this shard later. The purge may have ended by then, and
+    /// their links then have no mark.
+    spared_blocks: Vec<Origin>,
     /// Whether the shard marks the inverses that arrive. Format 11 does not, and only that needs the other fields.
     has_versions: bool,
     began: Time,
@@ -57,8 +61,8 @@ pub struct Doom {
 pub struct LinkWrites {
     /// The time and the version of the last write by the moment, if the changes have it.
     pub last: Option<(Time, Option<Version>)>,
-    /// That write was of an isolated block.
-    pub is_isolated: bool,
+    /// The origin of that write, if it was of an isolated block.
+    pub isolated: Option<Origin>,
     pub later_adds: u64,
     pub has_later_delete: bool,
     /// Its next change is a delete that had been decided by the moment, as a purge's is.
@@ -108,6 +112,9 @@ impl OpenPurges {
                     Some(id) => _ = open.remove(&(id, version)),
                     None => {}
                 },
+                What::Mark(Mark::Isolated) if is_later && boundary.has_decided(&event) => {
+                    open.values_mut().for_each(|purge| purge.spared_blocks.push(event.origin));
+                }
                 What::Spared(list, id2) => {
                     for (_, purge) in open.range_mut((list.id, 0)..=(list.id, Version::MAX)) {
                         if is_later && !(event.is_isolated && boundary.has_decided(&event)) {
@@ -135,7 +142,9 @@ impl OpenPurges {
         let mut all = Doom::default();
         for (id, kind, other) in sides {
             for purge in self.by_id.get(&id).into_iter().flatten() {
-                if purge.kind.is_none_or(|it| it == kind) && !purge.spared.contains(&(kind, other)) {
+                let is_spared = purge.spared.contains(&(kind, other))
+                    || writes.isolated.is_some_and(|block| purge.spared_blocks.contains(&block));
+                if purge.kind.is_none_or(|it| it == kind) && !is_spared {
                     let doom = self.doom_by(purge, shard, (kind, other), writes);
                     if doom.is_doomed && doom.doubt.is_none() {
                         return doom;
@@ -149,15 +158,16 @@ impl OpenPurges {
     }
 
     /// Whether a purge will delete a link that an isolated block had decided to set.
-    pub fn dooms_isolated(&self, shard: Shard, link: (Id, LinkType, Id)) -> bool {
-        self.doom(shard, link, LinkWrites::default()).is_doomed
+    pub fn dooms_isolated(&self, shard: Shard, link: (Id, LinkType, Id), block: Origin) -> bool {
+        self.doom(shard, link, LinkWrites { isolated: Some(block), ..LinkWrites::default() }).is_doomed
     }
 
     /// The purge deletes the link, unless the inverse of the link's last write had yet to reach the purge's shard.
     fn doom_by(&self, purge: &OpenPurge, from: Shard, side: (TypeId, Id), writes: LinkWrites) -> Doom {
         let certain = |is_doomed| Doom { is_doomed, doubt: None };
         // The full backup has waited for the inverses of its own links.
-        let Some((time, version)) = writes.last.filter(|_| purge.shard != from && !writes.is_isolated) else {
+        let Some((time, version)) = writes.last.filter(|_| purge.shard != from && writes.isolated.is_none())
+        else {
             return certain(true);
         };
         if let Some(version) = version.filter(|_| purge.has_versions) {

@@ -295,6 +295,18 @@ impl Store {
         Ok(())
     }
 
+    /// The same for one folder, whatever the age of its files.
+    pub fn delete_unfinished_in(&self, folder: &str) -> Result<()> {
+        let Some(folder) = self.folder.as_ref().map(|root| root.join(folder)) else { return Ok(()) };
+        for file in fs::read_dir(&folder).into_iter().flatten().flatten() {
+            if file.file_name().to_string_lossy().contains('#') {
+                fs::remove_file(file.path())?;
+            }
+        }
+        _ = fs::remove_dir(folder);
+        Ok(())
+    }
+
     /// Creates an empty file, and fails if the store would let a second writer replace it.
     pub async fn claim(&self, name: &str) -> Result<()> {
         let is_ignored = self.create(name, Vec::new()).await? && self.create(name, Vec::new()).await?;

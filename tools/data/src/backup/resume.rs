@@ -19,7 +19,7 @@ use super::unsaved_links::UnsavedLinks;
 use crate::cluster::{ReadView, Shard};
 
 /// Raise it with any change to what a note holds, or to what a shard's file holds.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// All that a full backup has chosen before it copies any row.
 #[derive(Serialize, Deserialize)]
@@ -44,8 +44,9 @@ pub struct Copied {
     /// The shards whose links `unsaved` has. A file that has been lost is copied again, but its links must not count twice.
     counted: BTreeSet<Shard>,
     pub unsaved: UnsavedLinks,
-    /// In an archive, the folders of the interrupted backups that this one finishes. The last has the files.
-    pub predecessors: Vec<String>,
+    /// In an archive, the folder in which the note was found, and which has the files.
+    #[serde(skip)]
+    pub folder: Option<String>,
 }
 
 impl Copied {

@@ -35,6 +35,23 @@ and gives the real rule every two states that caches could hold, with ledgers th
 
 The simulator and `liana verify` have [an audience](../tools/isolation/src/audience/mod.rs), which knows only the contract. It has deletes, inverses, expiry, new objects, plans and all the options, but no purges, since their deletes have no known order.
 
+[One bug](bugs/late-hedge-answers-next-attempt.md) came from those seeds. Since its fix, 400 more have passed. The unit test refuses 3.1 million torn pairs in its 100 races.
+
+## The cost
+
+[The benchmarks](../docs/benchmarks.md#atomic-reads) have the figures. These are thousands of instructions for ten pipelined hits on ten ids, from one run.
+
+| | Plain | `ATOMIC` |
+|---|---|---|
+| `READ` | 22.6 | 39.7 |
+| `PLAN` | 40.4 | 46.4 |
+
+So the rule costs about 6,000. The other 11,000 of an atomic `READ` come from running it as a plan, which we chose because a plan already holds its reply and can begin again. **That is what stands in the way of 1.15.**
+The next step would be to judge a `READ` of hits in its own path, and make it a plan only if that fails. By these counts that would give about 1.27, so the rule must become cheaper too. We have tried neither.
+
+A new ledger has forgotten everything, so its first reads wait for every lock that is older than another shard's last block. Beside a hot post that took up to 460 ms, in the first second only. Every new stream pays that once.
+A leader that kept its own ledger could send it whole.
+
 ## What it does not do
 
 - **It has no old versions**, so a read that meets a block half applied waits for the rest. That is up to one commit, which may cross regions.

@@ -140,8 +140,9 @@ impl Audience {
             {
                 self.findings.refused += 1
             }
-            // A follower may not have heard yet that the upgrade is finalised.
-            (None, Reply::Error(text)) if text.contains("ATOMIC") => {}
+            // A follower may be of an earlier release, or may not have heard yet that the upgrade is finalised.
+            (None, Reply::Error(text))
+                if text.contains("ATOMIC") || text.starts_with("ERR unknown command") => {}
             (None, _) => {
                 self.findings.violations.push(format!("`{}` gave {reply:?}", cue.commands[0].join(" ")))
             }

@@ -25,6 +25,38 @@ A folded follower gets several links' packets at one tick, and may wake once for
 The trial had one region, with a write for 100 reads. That gives the followers the right changes, but its leader replicates nothing, and a write blocks its client for 5 ms instead of 250.
 So the benchmark runs all five regions, sends each its writes, and counts one. Homes are spread evenly, so that region does a fifth of the cluster's work for writes.
 
+## The first alternating table
+
+This is 8005e445, which has a fresh profile and none of the later work on the leader, against d8c3579b. Runs had `WARM_UP=3 LENGTH=7`, on 32 idle cores. An earlier attempt took 41 minutes, most of it in loading, so `LOADED` now keeps each loaded cluster.
+
+| µs for a render | d8c3579b | 8005e445 | With plans |
+|---|---|---|---|
+| Through proxies: the servers | 145, 132, 140 | 56, 48, 48 | 54, 47, 49 |
+| The proxies | 161, 160, 162 | 115, 97, 101 | 92, 80, 83 |
+| Directly: the servers | 282, 252, 259 | 202, 179, 184 | 110, 102, 103 |
+| `make bench`, in renders/s/core | 52,298, 59,806, 56,654 | 56,247, 59,318, 59,819 | |
+
+A lone blocking client had seemed a tenth slower than at d8c3579b. With the fresh profile, its hits came 1.01, 0.97 and 1.10 times as fast, so there was nothing left to trace. We did not time the stale profile beside it.
+
+## What stands in the way
+
+The shares are from `perf`, with two followers at 5,000 renders a second, on a busy machine and without link-time optimization. The µs are the medians above. Sending includes loopback's delivery, and waking the receiver.
+
+| For a render | µs | Floor | Own code | Sending | Receiving | Rest of the kernel |
+|---|---|---|---|---|---|---|
+| Followers, directly, with 17 packets | 162 | 90 to 115¹ | 39% | 46% | 6% | 9% |
+| Followers, behind proxies, with plans | 35 | 15 to 20² | 57% | 23% | 7% | 13% |
+| The leader, behind proxies | 14 | 5 to 8² | 64% | 9% | 1% | 25%, of which 8 is syncing |
+| The proxy, with plans | 83 | 21 to 27³ | 61% | 25% | 4% | 10% |
+
+¹ Eight exchanges, at the 11 to 14 µs of a bare one on a saturated core. ² From [the floors of its parts](beats.md#what-remains). ³ One exchange with the client, and 0.9 with followers.
+
+- **An unchanged program without a proxy** is within twice its floor, which is the kernel's. Only fewer requests help.
+- **Plans without a proxy** hit 78% of the time instead of 92%, because each follower caches what its plans happen to read. The leader then costs twice as much. [A hop between followers](plans.md#second-sight-or-a-hop-between-followers) would only break even at this size.
+- **Behind proxies the followers are 15% busy**, since both builds get the rate that half fills d8c3579b's. Each wake-up therefore begins with cold caches, and no function of ours has over 3%.
+- **The proxy** is three times its floor. Its largest items are copying, at 7%, and first touches of memory that went cold while a read waited. [Prefetching won back a little, and waking less often cost too much latency](proxy-gathering.md#a-second-attempt-at-the-proxys-own-cost).
+- **`make bench`** has hardly any packets or wake-ups to save, so the work for fleets does not reach it. No change since d8c3579b made the path of a batched hit cheaper.
+
 ## Wrong guesses
 
 - **We expected to keep eight followers half busy through proxies.** They cost 22 to 26 µs a render there, which calls for 150,000 renders a second. The proxies and clients cost 115 to 140 µs, and would have needed 20 cores beside the other regions.

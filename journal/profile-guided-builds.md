@@ -59,6 +59,13 @@ The guard by metadata was right, and silent. Commit 62345c24 gave `liana-protoco
 
 [The lint](../pgo/check.py) compares the names in the program with those in the profile, and fails on d8c3579b's program. We have not timed the new profile by itself.
 
+## Training the fleet's shape
+
+The training now has independent clients, plans, a proxy on both kinds of socket, and followers of one, two and four threads. Two things went wrong in recording it.
+
+- **On a busy machine it trained the wrong code.** Nearly every render was shed, so the counts described an overload. Look at the shares on time that `make profile` prints. One of its 18 runs still overloads the build with counters.
+- **A `target` folder that was copied from another checkout failed to link** after the profile changed. Its libraries name that checkout's profile, so Cargo did not rebuild them.
+
 ## The load generator
 
 Its own profile is flat too: parsing replies takes 6%, copying 6%, comparing payloads 5%, and nothing else over 5%. With three threads a region it was at most 62% busy at 500,000 renders a second, so it was left alone.

@@ -38,6 +38,29 @@ the pushes that answer misses. With a backlog, and one packet for a render, foll
 
 The proxy's floor is one `recv` and one `send` for each of a render's three requests, and those for its links. They took 56% of d8c3579b's time, so it costs about 1.8 times that floor. Its own code is flat, with no function over 5%.
 
+## A real network
+
+[On real machines](where-the-time-goes.md), a round trip of 2 ms and 3 ms of slack made every reply miss a tick of 5 ms. Since b457d7a1, each follower's slack is less by the least time that a probe of it has taken.
+A lease's round trip was already measured, but a link for reads has only one, and that includes its dial. The change leaves loopback as it was. **It has not been timed against the old rule on a real network.**
+
+## A second attempt at the proxy's own cost
+
+17cf9f12 has three changes, each behind a switch. These are the proxy's µs for a render with plans. The *quiet* runs alternated on 32 cores, and give the load generator's µs in brackets, which show the machine's drift.
+In the *paired* runs, a proxy of each kind shared one load on a busy machine.
+
+| Change | Quiet | p99, ms | Paired | Verdict |
+|---|---|---|---|---|
+| None | 86 (69), 84 (68), 85 (69) | 24, 23, 23 | 97, 94, 95 | |
+| Prefetching the state of all reads that a packet answers | | | 91, 90, 91 | **Kept**, in f4cbd993 |
+| Buffers that begin larger, and are freed when empty | | | 93, 94, 95 | Removed |
+| Both | 83 (70), 78 (64), 77 (65) | 25, 23, 24 | 89, 93, 92 | |
+| Naps: looking at the sockets only twice in a tick | 83 (68), 76 (66), 75 (65) | 36, 31, 32 | | Removed |
+| All three | 70 (64), 69 (64), 79 (69) | 32, 30, 35 | | |
+| A tick of 7 ms | 89 (73), in the one run without steal | 27 | | Not changed |
+
+The target was 64 µs, with p99 under 30 ms. Naps come nearest, but miss both, and would make writes wait too. Their runs had up to 5% of steal. The longer tick cut the packets from 1.76 to 1.53, and the servers' cost by no more than the noise.
+For clients that send their own rounds, the paired runs showed no gain from prefetching: 113, 104 and 105 without it, and 112, 111 and 109 with it.
+
 ## Wrong guesses
 
 - **We expected a Unix socket to halve the proxy's cost.** Sending fell from 46% of its time to 23%, but receiving rose from 10% to 19%. A Unix socket wakes a peer that watches for room whenever it is read.

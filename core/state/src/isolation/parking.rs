@@ -47,6 +47,8 @@ impl Applier<'_> {
     }
 
     /// Takes the writes that must wait out of a plain block's part. Each is parked alone, so that it holds up no other item.
+    ///
+    /// But a block on one shard takes one step, even if a delegate has sent it. So a part that may be all of its block is parked whole.
     pub fn park_locked_writes(
         &mut self,
         part: &mut BlockPart,
@@ -57,14 +59,21 @@ impl Applier<'_> {
             return parked;
         }
         fail::fail_point!("isolation-part-ignores-locks", |_| Vec::new());
-        for (index, write) in std::mem::take(&mut part.writes) {
-            if self.meets_lock(&self.no_locks().and_write(&write)) {
-                let part = BlockPart { writes: vec![(index, write)], ..*part };
-                let cut = self.cut_number().saturating_sub(is_late.into());
-                parked.push((index, self.park(Work::Part { part, origin: self.origin(), cut })));
-            } else {
-                part.writes.push((index, write));
+        let writes = std::mem::take(&mut part.writes);
+        let may_be_whole = (0..).zip(&writes).all(|(place, &(index, _))| place == index);
+        for group in writes.chunks(if may_be_whole { writes.len().max(1) } else { 1 }) {
+            if !group.iter().any(|(_, write)| self.meets_lock(&self.no_locks().and_write(write))) {
+                part.writes.extend_from_slice(group);
+                continue;
             }
+            let cut = self.cut_number().saturating_sub(is_late.into());
+            let part = BlockPart { writes: group.to_vec(), ..*part };
+            let first = self.park(Work::Part { part, origin: self.origin(), cut });
+            // The further writes get the tickets that follow, which nothing else may have.
+            (1..group.len()).for_each(|_| _ = self.next_version());
+            parked.extend(
+                group.iter().zip(first..).map(|(it, ticket)| (it.0, CommandResult::Deferred(ticket))),
+            );
         }
         parked
     }
@@ -136,7 +145,9 @@ impl Applier<'_> {
                 }?;
                 self.set_origin(None);
                 self.save_late_writes(late);
-                only_result(pending)
+                let resumed = |(ticket, (_, result))| Resumed { ticket, result, is_relayed };
+                self.isolation.sequels.resumed.extend((ticket..).zip(pending.writes).map(resumed));
+                return Ok(());
             }
         };
         self.isolation.sequels.resumed.push(Resumed { ticket, result, is_relayed });
@@ -154,14 +165,14 @@ impl Applier<'_> {
     }
 
     fn park_or_refuse(&mut self, work: Work) -> CommandResult {
-        if self.isolation.has_room() { self.park(work) } else { refusal() }
+        if self.isolation.has_room() { CommandResult::Deferred(self.park(work)) } else { refusal() }
     }
 
-    fn park(&mut self, work: Work) -> CommandResult {
+    fn park(&mut self, work: Work) -> Ticket {
         let ticket = self.next_version();
         let parked = Parked { work, since: self.lock_clock() };
         self.isolation.add_parked(ticket, parked, self.no_locks());
-        CommandResult::Deferred(ticket)
+        ticket
     }
 }
 

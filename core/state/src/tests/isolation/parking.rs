@@ -71,6 +71,20 @@ fn a_plain_blocks_part_waits_for_ever_and_holds_up_neither_its_other_writes_nor_
 }
 
 #[test]
+fn a_block_on_one_shard_waits_whole_although_another_shard_has_sent_it() {
+    let (mut net, [a, ..]) = with_lock();
+    let other = net.ids_on(0).find(|&id| id != a).unwrap();
+    let operation = Operation::Block(block_of([put(other, "plain"), put(a, "plain")]));
+    let pipelining = Pipelining { run: Run { id: 7, is_first: true }, handling: Handling::Delegated };
+    net.send_to(2, Command::Pipelined(Write { operation, once: None, expires: Millis::MAX }, pipelining));
+    assert!(net.deliver(2, 0));
+    let later = net.send(put(other, "later"));
+    assert_eq!((net.data(a), net.data(other), net.waits(&later)), (None, None, true));
+    net.assert_nothing_is_held();
+    assert_eq!([a, other].map(|id| net.data(id).unwrap()), ["plain", "later"]);
+}
+
+#[test]
 #[ignore = "a known issue"]
 fn the_plain_parts_that_wait_for_a_lock_stay_within_the_shards_limit() {
     let (mut net, [a, ..]) = with_lock();

@@ -64,3 +64,21 @@ The last row is better in this flood, and worse under a lasting overload. Its qu
 
 The shares' own gain is not well measured. In the one quiet pair of runs on 16 cores, the slowest write took 1.4 s at 36,000 a second with them, and 2.6 s at 27,000 without.
 A disk whose every write takes over 1.4 s looks like a queue, and leaves each follower 64 writes in flight to a shard.
+
+## The other floods, against d8c3579b
+
+**These runs do not show that the floods are no worse.** They shared five cores of a machine whose load average was 150, and only d8c3579b had link-time optimization. They need repeating on an idle machine.
+
+`make measure-neighbours` ran once for both builds at the same time, with 5 s for each of its first 17 neighbours. No read was refused, and nine neighbours left both builds 100% on time.
+
+| On time beside | d8c3579b | dfe2c5e0 |
+|---|---|---|
+| A crawler at the highest priority | 100% | 99.36% |
+| A crawler that keeps reconnecting | 100% | 97.01% |
+| Ranges of 62 MiB on 10 connections | 94.29% | 94.80% |
+| Pages at offset 100,000 | 97.57% | 96.83% |
+| Merges into 1 MiB | 99.89% | 99.63% |
+| Small writes on 20 connections | 99.81% | 100% |
+| Reads of the change feed, on one connection and on 50 | 100%, 100% | 99.65%, 99.49% |
+
+`make measure-overload` ran once for each, in turn, with 12,000 users and 140,000 renders a second. **834ecf04 kept 10,700 a second on time, and d8c3579b 49,200.** Neither recovered afterwards, even at 49,000 a second, so the machine's other work may have decided it. A second pair did not finish.

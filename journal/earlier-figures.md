@@ -602,3 +602,92 @@ There is little slack: with followers of 228 MiB, **one was killed** for lack of
 The ratio is **1.74** by medians, **1.53** in the first pair, and **0.26** for the worst run against the best.
 
 `ROWS=follower-stall make bench-stalls` then gave **98.6%**, 99.999% and **78.2%** on time, at 300,000 renders/s. The host took 189 core-seconds during its search and its three runs, but we did not record when.
+
+## Before the runs of dfe2c5e0
+
+### The fleet, in runs that did not alternate
+
+| µs for a render, through proxies, at 8 followers | The servers, in each run | Followers | Leader | Proxies | Clients | p50 and p99, ms | Packets | Followers busy |
+|---|---|---|---|---|---|---|---|---|
+| d8c3579b | 130, 128, 129 | 108 | 21 | 160 | 106 | 4.6, 14 | 11.4 | 97% of four cores |
+| 3459e405, with a tick of 6 ms | 53 | 38 | 14 | 105 | 104 | 19, 30 | 1.7 | 17% |
+| The same, with plans | 52 | 37 | 14 | 87 | 69 | 17, 26 | 1.8 | 16% |
+
+These are 36,000 renders/s. The last two rows are single runs of 5 s on another machine, which did not alternate with the first.
+
+| µs for a render, directly, at 8 followers | The servers, in each run | Followers | Leader | Clients | p50 and p99, ms | Packets | Followers busy |
+|---|---|---|---|---|---|---|---|
+| d8c3579b, our clients | 248, 245, 249 | 217 | 30 | 204 | 0.7, 3.5 | 17.9 | 54% |
+| d8c3579b, stock cluster clients | 252, 251, 237 | 220 | 31 | 203 | 0.7, 3.7 | 16.9 | 55% |
+| 3459e405, our clients | 187, 197, 177, 175 | 160 | 22 | 148 | 3.1, 5.7 | 17.1 | 40% |
+| 968114e7, our clients, with plans | 110, 105, 103 | 77 | 28 | 66 | 2.9, 6.2 | 3.2 | |
+
+These are 20,000 renders/s, in runs of 5 to 10 s. Unchanged programs cost **0.73** times what they did, against a target of 0.7, and plans **0.42** times, against 0.3. Plans hit 82% of the time, and other reads 92%.
+These rows are from different machines, and did not alternate. But with its [beats](beats.md) switched off, between those runs, 3459e405 cost 244 µs, as d8c3579b does.
+
+| d8c3579b's servers, in each run | 4 followers | Packets; busy | 28 followers | Packets; busy |
+|---|---|---|---|---|
+| Through its proxy, at 36,000 renders/s on four cores | 124, 123, 123 | 12.1; 92% | 134, 134, 134 | 11.2; 100% |
+| Our clients, at 10,000 and 35,000 | 244, 245, 245 | 16.7; 51% | 304, 304, 301 | 19.9; 70% |
+
+Later builds have not been measured at those sizes. Single figures are medians. Every run was 100.000% on time, and steal was under 3%.
+Equal runs differ by up to a tenth, and machines of this kind by more: on another, d8c3579b's followers cost 155 µs for our clients at twice the rate. [The journal](beats.md) says what each change gained, and what remains.
+
+### The feed benchmark at 2acc6a22
+
+| Three runs of each | Renders/s/core | Renders/s | A render's p99, ms | Resident MiB, median | Steal |
+|---|---|---|---|---|---|
+| 2acc6a22 | 41,506, 45,060, 46,888 | 415,000, 525,000, 523,000 | 34, 47, 49 | 2,574 | 248, 161, 116 |
+| d155d02d | 26,118, 26,735, 28,269 | 325,000, 328,000, 367,000 | 36, 33, 37 | 2,984 | 326, 260, 183 |
+| Version 1 | 46,487, 44,154, 43,310 | 655,000, 600,000, 642,000 | 29, 38, 32 | 4,023 | 0, 162, 15 |
+
+By medians, a core serves **1.69 times** as many renders as at d155d02d, and the target is 2.2. The worst run against the best gives 1.47.
+
+The first two rows alternated, with `PEAK_FLAGS="--budget 66 --warm-up 14 --seconds 5"` and 2acc6a22's load generator. It omits the words `LOAD n` that our clients add to each `READ`, since d155d02d lacks them.
+Version 1 used the full search and its own generator, on another machine with less steal. Against it, the medians give 1.02.
+
+The host matters: it took 4% to 10% of the cores in the first two rows. [On a quiet host](#the-feed-benchmark-at-123f6232), 123f6232 gave 53,108 for each core, which was 1.15 times version 1.
+[On a starved one](#at-59ea7688-on-a-starved-host), 59ea7688 gave as little as **8,391**.
+
+### Other traffic at 29eaef6f
+
+`make compare-release` offers 20,000 renders/s to three regions on 8 cores. Other trials used the other cores meanwhile. The target is that nothing got slower, and every run was 100% on time.
+
+| The servers' µs for a render, in alternating runs | d155d02d | 29eaef6f | Ratio of medians |
+|---|---|---|---|
+| `feed` | 190, 195, 197 | 162, 161, 163 | 0.83 |
+| `weak-skew` | 200, 202, 207 | 166, 168, 171 | 0.83 |
+| `mostly-empty` | 184, 187, 192 | 161, 157, 162 | 0.86 |
+| `moving-hot-set` | 199, 195, 199 | 169, 168, 166 | 0.85 |
+| `just-written` | 192, 194, 194 | 161, 167, 160 | 0.83 |
+| `big-limits` | 193, 195, 191 | 157, 157, 157 | 0.81 |
+| `deep-paging` | 193, 188, 184 | 167, 166, 161 | 0.88 |
+| `mid-deletes` | 194, 191, 180 | 152, 156, 159 | 0.82 |
+| `fat-payloads` | 180, 182, 188 | 162, 161, 164 | 0.89 |
+| `crawler` | 198, 192, 201 | 165, 167, 167 | 0.84 |
+| `tls` | 197, 198, 195 | 166, 173, 167 | 0.85 |
+| `two-copies` | 219, 230, 226 | 182, 182, 179 | 0.80 |
+| `255-shards` | 199, 184, 193 | 167, 160, 162 | 0.84 |
+| `stock-client` | 175, 185, 173 | 130, 140, 149 | 0.80 |
+
+HTTP, the Python and TypeScript clients, and larger graphs were not compared in this way.
+
+### The deep store at 129f7619
+
+The earlier build is 028a7722. The later, 129f7619, adds [growing buffers](sizing-the-store.md) and [the feed's segments](feed-segments.md). **It misses every target but that for stalls at the fixed rate.**
+
+| With `TURNOVER=0.6 FLOOD=15` | Target | Earlier | Now |
+|---|---|---|---|
+| µs for a write | 70 | 140, 162, 164 | **106, 103, 115** |
+| Of which compaction | | 56, 65, 66 | 34, 33, 36 |
+| KB to disk for a write | 6 | 12.1, 12.3, 12.3 | **8.3, 8.3, 8.5** |
+| Of which compaction | | 7.8, 7.8, 7.8 | 4.2, 4.1, 4.3 |
+| Write stalls | none | 0, 2, 9 | 0, 0, 0 |
+| The most on disk, against the run's end | | 1.02, 1.00, 1.00 | 1.11, 1.11, 1.09 |
+| The leader's peak MiB, with a setting of 192 | | 187, 180, 188 | 282, 337, 285 |
+| µs for a cold miss, at 30,000 a second | | 49, 50, 50 | 49, 50, 53 |
+| Writes a second in a flood of 15 s | 200,000 | 25,600, 25,000, 25,000 | **41,600, 42,300, 39,900** |
+| Stalls in that flood | none | 707, 679, 685 | 38, 35, 59 |
+| Its writes that failed, of about 380,000 and 620,000 | | 0, 0, 0 | **4,199, 6,742, 1,976** |
+
+- The flood keeps 24,576 writes in flight, whatever the leader can take. At 129f7619 they gathered at the busiest shard, where some timed out. No acknowledged write was lost.

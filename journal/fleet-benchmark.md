@@ -38,6 +38,9 @@ This is 8005e445, which has a fresh profile and none of the later work on the le
 
 A lone blocking client had seemed a tenth slower than at d8c3579b. With the fresh profile, its hits came 1.01, 0.97 and 1.10 times as fast, so there was nothing left to trace. We did not time the stale profile beside it.
 
+[The final series](../docs/benchmarks.md#a-fleet-of-independent-clients) was meant to replace this one, but its host starved three runs of six. Its one calm pair agrees with these medians.
+The proxy's prefetching does not show in it, at 85 and 83 µs against 92, 80 and 83.
+
 ## What stands in the way
 
 The shares are from `perf`, with two followers at 5,000 renders a second, on a busy machine and without link-time optimization. The µs are the medians above. Sending includes loopback's delivery, and waking the receiver.
@@ -55,7 +58,7 @@ The shares are from `perf`, with two followers at 5,000 renders a second, on a b
 - **Plans without a proxy** hit 78% of the time instead of 92%, because each follower caches what its plans happen to read. The leader then costs twice as much. [A hop between followers](plans.md#second-sight-or-a-hop-between-followers) would only break even at this size.
 - **Behind proxies the followers are 15% busy**, since both builds get the rate that half fills d8c3579b's. Each wake-up therefore begins with cold caches, and no function of ours has over 3%.
 - **The proxy** is three times its floor. Its largest items are copying, at 7%, and first touches of memory that went cold while a read waited. [Prefetching won back a little, and waking less often cost too much latency](proxy-gathering.md#a-second-attempt-at-the-proxys-own-cost).
-- **`make bench`** has hardly any packets or wake-ups to save, so the work for fleets does not reach it. No change since d8c3579b made the path of a batched hit cheaper.
+- **`make bench`** has hardly any packets or wake-ups to save, so the work for fleets does not reach it. We did not profile it again.
 
 ## Wrong guesses
 

@@ -144,5 +144,5 @@ All were missed, or not measured, but for the log's part of the bytes between re
 | [A write at the second copy](../docs/benchmarks.md#what-a-second-copy-costs) | 15 µs | Unchanged, since no standby was built |
 | [Bytes between regions](relayed-log.md#what-it-gains), with two copies | Half | Half of the log's, and 0.59 of all |
 | A follower's 16 threads against 16 processes, for each core | 0.95 | 0.75 and 0.79, in two runs at 4a7e8687 |
-| [`make bench-disk`](../docs/benchmarks.md#a-graph-four-times-the-memory) | 1.25 times | Not timed for these changes. Its store is too small for the buffers to grow. |
+| [`make bench-disk`](../docs/benchmarks.md#a-graph-four-times-the-memory) | 1.25 times | 1.06 times, in the one calm pair of runs. Its store is too small for the buffers to grow. |
 | [Machines](../docs/scale.md#a-projection-threadleaf) | 550 | By arithmetic, met only if the clients batch their reads. The largest real cluster cost far more for a render. |

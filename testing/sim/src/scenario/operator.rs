@@ -61,13 +61,14 @@ impl Operator {
         }
     }
 
-    /// Whether the config has every edit, and no shard is moving or has yet to move.
+    /// Whether the config has every edit, no shard is moving or has yet to move, and no leader has yet to be removed.
     pub fn is_done(&self, config: &Topology) -> bool {
         let has_made_edits = config.edited(&self.edits).is_ok_and(|next| next.is_none());
         has_made_edits
             && self.stages.is_empty()
             && self.random_edits == 0
             && config.moving().count() == 0
+            && config.changes().leaving.is_empty()
             && config.next_step(&BTreeMap::new(), 1).is_none()
     }
 

@@ -76,6 +76,7 @@ impl Model {
                 self.purge_overdue(shard, [id])
             }
             Operation::Link { id1, id2, .. } => self.purge_overdue(shard, [id1, id2]),
+            Operation::Replace(ref replacement) => self.purge_overdue(shard, [replacement.id1]),
             _ => {}
         }
     }

@@ -55,7 +55,9 @@ The machine was busy, and took turns between the two servers. `make measure-writ
 `transaction` is a new method, and `block` is as it was. Had `block` become isolated, every application would have waited a commit longer after an upgrade of its library, and would have failed against a cluster that was not finalised.
 Such a cluster refuses a transaction with an error that names the step. No client falls back on a plain block.
 
-## An alarm that is still open
+## Two false alarms
 
-`liana-sim --isolation --seeds 2701100637`, at 553bb8b0, finds no serial order: a `KEEP 1` deletes a link that the search would keep. By hand, the replies and the reads of that list agree with each other.
-The list's first link came from an unanswered block, so any purge may delete it early, and we suspect that guess. We have not found the wrong step.
+| Seed | Cause | Now |
+|---|---|---|
+| 2701100637 | An unanswered add with `KEEP 1` was taken to have trimmed its own link, by a delete that a purge made 4 s later. A later `KEEP` needed that link. | All that a write changes in its own item must have one version, even without a reply. |
+| 2701104577 | A retype found nothing, and the block's next write found the retype's target. The search let purges delete both links first, and tried no fewer. | A retype that has found nothing does not count as a write of its target. |

@@ -127,6 +127,53 @@ fn a_purge_deletes_a_link_that_found_its_object_and_none_that_came_later() {
     });
 }
 
+/// The retype needs the like to be gone, and the add needs the friend to be still there.
+#[test]
+fn a_retype_that_finds_nothing_leaves_its_target_to_the_next_write() {
+    let friend = Link(0, Kind::Friend, 1);
+    let add_if_absent =
+        Write::Add { link: friend, time: 0, data: "late".into(), if_absent: true, limit: None, keep: None };
+    let writes = [Write::Retype { link: LIKE, to: Kind::Friend }, add_if_absent];
+    let transactions = vec![
+        block(1, 2, &[add(LIKE, None), add(friend, None)], acked(&[(1, 1), (1, 2)])),
+        block(3, 4, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
+        block(5, 6, &writes, acked(&[(0, 3), (0, 2)])),
+    ];
+    let changes =
+        [sides(LIKE, 1, true), sides(friend, 2, true), sides(LIKE, 3, false), sides(friend, 4, false)];
+    assert_no_order_after(history(transactions, changes.concat()), |history| {
+        history.transactions.remove(1);
+    });
+}
+
+/// The unanswered add could seem to have trimmed its own link, which the last add needs to be still there.
+#[test]
+fn a_keep_in_doubt_deletes_only_at_its_own_version() {
+    let [old, kept, trimmed] = [3, 2, 1].map(|id2| Link(0, Kind::Tag, id2));
+    let add_one = |link: Link| {
+        let data = format!("{link:?}");
+        [Write::Add { link, time: 0, data, if_absent: false, limit: None, keep: Some(1) }]
+    };
+    let transactions = vec![
+        block(1, 2, &add_one(old), acked(&[(1, 1)])),
+        block(3, 4, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
+        block(5, 6, &add_one(kept), Outcome::Unknown),
+        block(7, 8, &add_one(trimmed), acked(&[(1, 4)])),
+        block(9, 10, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
+    ];
+    let changes = [
+        sides(old, 1, true),
+        sides(old, 2, false),
+        sides(kept, 3, true),
+        sides(trimmed, 4, true),
+        sides(trimmed, 4, false),
+        sides(kept, 5, false),
+    ];
+    assert_no_order_after(history(transactions, changes.concat()), |history| {
+        _ = history.transactions.remove(2)
+    });
+}
+
 #[test]
 fn a_limit_admits_no_more_and_refuses_no_fewer() {
     let joins = |kind| {

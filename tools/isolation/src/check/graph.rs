@@ -158,14 +158,13 @@ impl<'a> Draft<'a, '_> {
         }
         let mut graph = Graph { made: self.graph.made.clone(), doomed: self.doomed };
         let mut made = Vec::new();
+        // A write gives one version to all that it changes in its own item, whether or not a reply has named that version.
+        let mut versions = Vec::from_iter((0..writes.len()).map(|place| Some(acks?[place].version)));
         for (place, key, value) in &self.changes {
-            let version = acks
-                .filter(|_| writes[*place].key().map(Key::item) == Some(key.item()))
-                .map(|acks| acks[*place].version);
+            let is_own = writes[*place].key().map(Key::item) == Some(key.item());
+            let mut has_version = |version| !is_own || *versions[*place].get_or_insert(version) == version;
             match self.feed.next(&graph, *key) {
-                Some(next) if next.value == *value && version.is_none_or(|it| it == next.version) => {
-                    made.push(next)
-                }
+                Some(next) if next.value == *value && has_version(next.version) => made.push(next),
                 next => {
                     return Err(format!("write {place} would give {key:?} {value:?}, but next is {next:?}"));
                 }

@@ -85,8 +85,11 @@ impl Unit<'_> {
         let Key::Link(link) = delete.key else { return None };
         let ack =
             |place: usize| if let Told::Acknowledged(acks) = self.told { Some(acks[place]) } else { None };
-        let is_named = |write: &Write| {
-            let target = if let &Write::Retype { link: Link(id1, _, id2), to } = write {
+        let is_named = |(place, write): (usize, &Write)| {
+            // A retype that has found nothing leaves its target to the later writes.
+            let target = if let &Write::Retype { link: Link(id1, _, id2), to } = write
+                && ack(place).is_none_or(|ack| ack.result != 0)
+            {
                 Some(Link(id1, to, id2))
             } else {
                 None
@@ -94,14 +97,14 @@ impl Unit<'_> {
             link.sides().any(|side| write.key() == Some(Key::Link(side)) || target == Some(side))
         };
         // The later writes see what the first has done.
-        let is_found =
-            match self.writes.iter().position(is_named).map(|place| (&self.writes[place], ack(place))) {
-                Some((&Write::CheckLink { exists, .. }, _)) => exists == (self.told != Told::Conflict),
-                Some((Write::Add { if_absent: true, .. }, Some(ack))) => ack.result == 0,
-                // It can only help to fill a list.
-                None | Some((Write::Unlink { .. }, _)) => self.told == Told::Conflict,
-                Some(_) => false,
-            };
+        let first = self.writes.iter().enumerate().position(is_named);
+        let is_found = match first.map(|place| (&self.writes[place], ack(place))) {
+            Some((&Write::CheckLink { exists, .. }, _)) => exists == (self.told != Told::Conflict),
+            Some((Write::Add { if_absent: true, .. }, Some(ack))) => ack.result == 0,
+            // It can only help to fill a list.
+            None | Some((Write::Unlink { .. }, _)) => self.told == Told::Conflict,
+            Some(_) => false,
+        };
         let is_counted = |(place, write): (usize, &Write)| {
             matches!(write, &Write::Add { link, keep: Some(_), .. } if Key::Link(link).item() == delete.key.item())
                 && ack(place)

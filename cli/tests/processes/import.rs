@@ -231,6 +231,11 @@ fn a_nearly_full_disk_closes_the_views_of_an_export_whose_reader_has_stopped() {
     volume.mount("size=640m");
     let _server = env.spawn(&format!("serve --data volume/data --port {}", env.port)).await_ready();
     put_300_large_objects(&env);
+    // Until the server has flushed them, its logs leave no room for the filler.
+    eventually("the logs have been flushed", || {
+        let disk = rustix::fs::statvfs(&volume.0).unwrap();
+        disk.f_bavail * disk.f_frsize > 520 << 20
+    });
     // This alone leaves less than a quarter, whatever the server frees.
     fs::write(volume.0.join("filler"), vec![0; 485 << 20]).unwrap();
     let mut db = Client::connect(&env.address());

@@ -157,14 +157,17 @@ fn a_keep_in_doubt_deletes_only_at_its_own_version() {
     let transactions = vec![
         block(1, 2, &add_one(old), acked(&[(1, 1)])),
         block(3, 4, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
-        block(5, 6, &add_one(kept), Outcome::Unknown),
-        block(7, 8, &add_one(trimmed), acked(&[(1, 4)])),
-        block(9, 10, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
+        block(5, 6, &[add_one(kept), [put(1, "post")]].concat(), Outcome::Unknown),
+        block(7, 8, &[Write::CheckObject { id: 1, exists: true }], acked(&[(1, 0)])),
+        block(9, 10, &[Write::Unlink { link: old }], acked(&[(0, 3)])),
+        block(11, 12, &add_one(trimmed), acked(&[(1, 4)])),
+        block(13, 14, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
     ];
     let changes = [
         sides(old, 1, true),
         sides(old, 2, false),
         sides(kept, 3, true),
+        vec![object(1, 3, Some("post"))],
         sides(trimmed, 4, true),
         sides(trimmed, 4, false),
         sides(kept, 5, false),

@@ -47,6 +47,34 @@ The load average was 50 to 160.
 | 20,000 new seeds | Seven failed, all by refusals. Five are [the paused sole voter](bugs/paused-sole-voter-restarts-at-move.md), and one is [an abandoned fill](bugs/abandoned-fill-is-awaited-for-ever.md). |
 | 3,000 new seeds with damage | All passed. |
 
+## Format 13
+
+The load average was 100 to 340, and the disk was shared. [The record against the promises](../testing/promises/PROMISES.md) has its own runs.
+
+| Check | Commit | Result |
+|---|---|---|
+| `make upgrade-trial`, with 200 s of load | bedfef27, and then 2b70a83a | **The first run failed,** because `liana verify` took the old release's refusal of `PLAN` for a torn read. With that corrected, it passed. |
+| d8c3579b's Python, TypeScript, Go and cluster clients, its cookbook and its tutorial | bedfef27 | All passed. Its Rust client and Java examples were not run. |
+| `make demo` in a new clone | 0cd64842 | Every render was on time and right. |
+| `make defects`, with two scripts on each set of cores | 553bb8b0 | **287 of 294 held.** See below. |
+| Planted defects | bedfef27 | All 302 were caught. |
+| `make fuzz` | 975d2182 | 10 million inputs for each of the five targets did no harm. |
+| Disk trials | bedfef27 | 244 passed, of the 1,320 that `make disk-trials` has. |
+| `make model-check` | bf1f9e9c | `counterexamples`, `explore`, `sample` and `transactions` passed. **`moves` and `announcements` did not finish** in the time that we had. |
+| 7,000 new seeds, of the 20,000 that we meant to run | 553bb8b0 to 0cd64842 | Five failed. One is [the paused sole voter](bugs/paused-sole-voter-restarts-at-move.md). The others were faults of the simulator or its checks, and pass now that those are corrected. |
+| 5,000 new seeds with damage | The same | One failed, and passes with the corrected model. |
+
+Of the seven scripts, two timed out in their set-up, and five showed refusals or delays, at a load of about 330. No script was changed.
+
+- `proxy_cut_follower_fails_pipeline.py` failed again at that load, and so it did with d8c3579b.
+- The two scripts of blocks beside a backup had 62 and 71 failed blocks in the same minute, nearly all `UNKNOWN`. `bootstrap_from_saved_file_wedges_cluster.py` had a write refused just after its recovery.
+- Each of the seven held in a later run, six of them with priority over the other work. So we blame the machine, but did not trace any.
+
+`make test` failed in its first three runs. The causes were races in two tests' set-ups, a test that still expected three copies to be refused, and a fuzzer that left out the element of `WATERMARKS`.
+Two more tests failed only at a load of 330, and were not changed: `a_pipeline_of_large_writes_to_a_far_shard_…`, which does so with d8c3579b too, and `it_outlives_a_restart_of_liana_during_the_scan_for_a_truncate`.
+
+**`make test` needs about 15 GB of disk,** of which 10 GB are the logs that its leaders allocate in advance. It once ran out.
+
 ## Dead code
 
 A search by name misses a function that shares its name with another. So we marked all 5,578 public functions and constants as deprecated, and collected the compiler's warnings.

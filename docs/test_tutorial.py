@@ -1,6 +1,6 @@
 """Types the tutorial's `sh` blocks into one shell, and waits for the lines of the `text` block after each.
 
-In those lines, `...` stands for anything. Only the ports are changed, to start at PORT.
+In those lines, `...` stands for anything. The ports are changed, to start at PORT.
 """
 
 import contextlib
@@ -68,6 +68,9 @@ def steps():
         ":8500": f":{PAGE_PORT}",
     }.items():
         text = text.replace(old, new)
+    # `make test` has built the program. Building it with other features would replace it under the other tests.
+    if "MAKELEVEL" in os.environ:
+        text = text.replace("make build\n", "make --assume-old=build build\n")
     return STEP.findall(text)
 
 

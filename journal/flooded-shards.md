@@ -67,7 +67,7 @@ A disk whose every write takes over 1.4 s looks like a queue, and leaves each fo
 
 ## The other floods, against d8c3579b
 
-**These runs do not show that the floods are no worse.** They shared five cores of a machine whose load average was 150, and only d8c3579b had link-time optimization. They need repeating on an idle machine.
+**These runs do not show that the floods are no worse.** They shared five cores of a machine whose load average was 150, and only d8c3579b had link-time optimization. Only `make measure-overload` has been repeated on an idle machine.
 
 `make measure-neighbours` ran once for both builds at the same time, with 5 s for each of its first 17 neighbours. No read was refused, and nine neighbours left both builds 100% on time.
 
@@ -82,3 +82,14 @@ A disk whose every write takes over 1.4 s looks like a queue, and leaves each fo
 | Reads of the change feed, on one connection and on 50 | 100%, 100% | 99.65%, 99.49% |
 
 `make measure-overload` ran once for each, in turn, with 12,000 users and 140,000 renders a second. **834ecf04 kept 10,700 a second on time, and d8c3579b 49,200.** Neither recovered afterwards, even at 49,000 a second, so the machine's other work may have decided it. A second pair did not finish.
+
+On an idle machine, that gap was gone. The builds alternated, with `USERS=12000`, two server cores and floods of 10 s.
+
+| Renders a second | d8c3579b | 292b99a3 |
+|---|---|---|
+| The highest rate, by a short search | 164,051, 136,504, 194,363 | 169,033, 151,090, 156,795 |
+| On time, of 140,000 | 132,945, 129,027, 131,926 | 139,898, 139,972, 140,142 |
+| On time, of 360,000 | 83,207, 57,754, 65,317 | 92,530, 97,850, 102,927 |
+| Seconds to recover from that | 2, 4, 5 | **6**, 1, 2 |
+
+Under the larger flood, both miss the target of 80% of the highest rate: 292b99a3 keeps 55% to 66%, and d8c3579b 34% to 51%.

@@ -70,7 +70,7 @@ Of the seven scripts, two timed out in their set-up, and five showed refusals or
 - The two scripts of blocks beside a backup had 62 and 71 failed blocks in the same minute, nearly all `UNKNOWN`. `bootstrap_from_saved_file_wedges_cluster.py` had a write refused just after its recovery.
 - Each of the seven held in a later run, six of them with priority over the other work. So we blame the machine, but did not trace any.
 
-`make test` failed in its first three runs. The causes were races in two tests' set-ups, a test that still expected three copies to be refused, and a fuzzer that left out the element of `WATERMARKS`.
+`make test` failed in each of its four runs, the last of which took 12.4 minutes with a warm `target`. The causes, all corrected, were races in two tests' set-ups, the tutorial's `make build`, which replaced the program under another test, a test that still expected three copies to be refused, and a fuzzer that left out the element of `WATERMARKS`.
 Two more tests failed only at a load of 330, and were not changed: `a_pipeline_of_large_writes_to_a_far_shard_…`, which does so with d8c3579b too, and `it_outlives_a_restart_of_liana_during_the_scan_for_a_truncate`.
 
 **`make test` needs about 15 GB of disk,** of which 10 GB are the logs that its leaders allocate in advance. It once ran out.

@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=d8c3579b
+commit=1d5d46e6
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 source=$target/previous-$commit
 

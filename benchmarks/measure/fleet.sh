@@ -138,7 +138,7 @@ if [ -z "$peak" ]; then
 fi
 
 # `liana dev` itself is of the new release, because it must add nodes after the upgrade.
-DEV_FLAGS+=" --format 12"
+DEV_FLAGS+=" --format 13"
 start_and_load
 for region in "${regions[@]}"; do fault kill "$region"; done
 for region in "${regions[@]}"; do fault start "$region" --program "$old"; done

@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
 # The bytes between regions, and each copy's CPU, for one write in the feed benchmark's mix. Three regions have one copy each,
-# then two in format 12, which sends the log to both, and then two in format 13, which relays it.
+# and then two, of which the first relays the log to the second.
 #
-#   RUNS     rounds of all three                   3
+#   RUNS     rounds of both                        3
 #   WRITES   a second, which three shards share    3000
 . "$(dirname "$0")/../lib/measure.sh"
 
 regions=(virginia oregon frankfurt)
 leader_kib=$((256 << 10))
 for _ in $(seq "${RUNS:-3}"); do
-    for flags in "--copies 1" "--copies 2 --format 12" "--copies 2 --format 13"; do
+    for flags in "--copies 1" "--copies 2"; do
         DEV_FLAGS="--regions $(IFS=, && echo "${regions[*]}") --followers 1 --shards 3 --threads 1 $flags" start_cluster >/dev/null
         # Each region's first leader gets the first copy of every shard.
         [ "$flags" = "--copies 1" ] || for region in "${regions[@]}"; do

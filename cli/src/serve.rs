@@ -102,7 +102,7 @@ pub struct Args {
     /// permanently lost. If this disk has been rolled back, acknowledged writes will be lost
     #[arg(long)]
     trust_disk: bool,
-    /// Migrate a data folder of formats 8 to 11, which cannot be undone. Stop every node of the old release first. A
+    /// Migrate a data folder of formats 8 to 12, which cannot be undone. Stop every node of the old release first. A
     /// standalone server does not need this flag
     #[arg(long, env = "LIANA_MIGRATE")]
     migrate: bool,

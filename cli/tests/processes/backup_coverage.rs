@@ -256,7 +256,7 @@ fn no_other_user_can_read_a_backup_in_a_folder_that_existed() {
 /// The release of format 10 reads only manifests of format 1.
 #[test]
 fn no_backup_has_the_manifest_of_format_10s_release() {
-    for (flags, format) in [("--format 12", 2), ("", 2)] {
+    for (flags, format) in [("--format 13", 2), ("", 2)] {
         let env = TestEnv::new();
         let _dev = DevCluster::start(&env, &["a"], 0, &format!("--followers 1 --survive nothing {flags}"));
         env.run(&format!("backup copy --connect {}", env.address()));
@@ -305,12 +305,12 @@ fn a_backup_is_not_ready_before_it_has_read_back_what_it_builds_on() {
 #[test]
 fn the_finalising_ends_a_backup_of_the_previous_release_and_not_a_present_one() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 12");
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --shards 2 --format 13");
     let (mut db, backup) = (dev.client("a"), start_backup(&env, ""));
-    db.write("SHARD.SETTLE 0 FORMAT 12");
+    db.write("SHARD.SETTLE 0 FORMAT 13");
     env.run(&format!("upgrade finalize --connect {}", env.address()));
     for shard in 0..=2 {
-        let refusal = db.try_call::<redis::Value>(&format!("SHARD.SETTLE {shard} FORMAT 12")).unwrap_err();
+        let refusal = db.try_call::<redis::Value>(&format!("SHARD.SETTLE {shard} FORMAT 13")).unwrap_err();
         assert_eq!(refusal.code(), Some("ERR"));
     }
     db.write_with_retries("OBJ.PUT 1 post later");

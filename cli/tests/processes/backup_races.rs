@@ -174,7 +174,7 @@ fn check_adds_that_race_a_clear(race: Race<4>, format: u8) {
 
 #[test]
 fn a_link_whose_inverse_was_on_its_way_outlives_a_clear() {
-    check_adds_that_race_a_clear(CLEAR_AND_ADD, 12);
+    check_adds_that_race_a_clear(CLEAR_AND_ADD, 14);
 }
 
 #[test]
@@ -217,7 +217,7 @@ fn check_add_that_races_a_whole_clear(race: Race<2>, format: u8) {
 
 #[test]
 fn a_link_that_raced_a_whole_clear_outlives_it_whatever_is_written_later() {
-    check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_DELETE, 12);
+    check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_DELETE, 14);
     check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_ADD, 11);
 }
 
@@ -298,7 +298,7 @@ fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
 
 #[test]
 fn a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl() {
-    for (format, place) in [(11, "place --inexact"), (12, "place")] {
+    for (format, place) in [(11, "place --inexact"), (14, "place")] {
         let (env, moment, [live]) = STOP_OF_BOTH.in_format(format);
         let (_server, mut restored) = restored_at(&env, place, Some(moment));
         assert!(time_left(&mut restored, 1) > live - 7000);
@@ -344,7 +344,7 @@ fn stop_of_both(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
 #[test]
 fn a_retype_that_was_on_its_way_moves_the_link_that_the_moment_has() {
     let env = TestEnv::new();
-    let (dev, [mut a, mut b]) = two_regions(&env, 12);
+    let (dev, [mut a, mut b]) = two_regions(&env, 14);
     let (note, [user, group]) = (ids_in(&mut a, "b")[0], *ids_in(&mut a, "a").first_chunk().unwrap());
     let _backup = start_backup(&env, "");
     a.write(&format!("LINK.ADD {user} joined {group} DATA early"));
@@ -366,7 +366,7 @@ fn a_retype_that_was_on_its_way_moves_the_link_that_the_moment_has() {
 #[test]
 fn a_retype_and_an_update_that_were_on_their_way_and_found_nothing_change_nothing() {
     let env = TestEnv::new();
-    let (dev, [mut a, _]) = two_regions(&env, 12);
+    let (dev, [mut a, _]) = two_regions(&env, 14);
     let (note, [user, group]) = (ids_in(&mut a, "b")[0], *ids_in(&mut a, "a").first_chunk().unwrap());
     let _backup = start_backup(&env, "");
     a.write_all([format!("OBJ.PUT {user} user early"), format!("LINK.ADD {user} joined {group}")]);
@@ -387,7 +387,7 @@ fn a_retype_and_an_update_that_were_on_their_way_and_found_nothing_change_nothin
 #[test]
 fn an_undo_brings_back_a_link_that_an_earlier_block_has_capped_because_of_the_mistake() {
     let env = TestEnv::new();
-    let (dev, [mut a, _]) = two_regions(&env, 12);
+    let (dev, [mut a, _]) = two_regions(&env, 14);
     let (note, user) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a")[0]);
     dev.client("b").call::<()>("LINK.DEFINE seen");
     let _backup = start_backup(&env, "");
@@ -411,7 +411,7 @@ fn an_undo_brings_back_a_link_that_an_earlier_block_has_capped_because_of_the_mi
 #[test]
 fn an_undo_reverses_what_an_earlier_block_has_done_after_the_window_only_if_the_mistake_caused_it() {
     let env = TestEnv::new();
-    let (dev, [mut a, mut b]) = two_regions(&env, 12);
+    let (dev, [mut a, mut b]) = two_regions(&env, 14);
     let (note, local) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a"));
     let (user, bystander) = (local[0], local[1]);
     for kind in ["seen", "unread", "read"] {
@@ -487,7 +487,7 @@ fn a_block_that_was_decided_while_the_clocks_were_ahead_is_restored_whole() {
 #[test]
 fn a_link_that_a_slow_clock_dates_before_a_clear_outlives_it() {
     let env = TestEnv::with_fault_injection();
-    let (dev, [mut a, mut b]) = two_regions(&env, 12);
+    let (dev, [mut a, mut b]) = two_regions(&env, 14);
     skew_clock(&dev.data_folder("b-leader-1"), -0.4);
     let group = ids_in(&mut a, "a")[0];
     let [old, new] = ordering(&ids_in(&mut a, "b"), group);
@@ -509,7 +509,7 @@ fn a_link_that_a_slow_clock_dates_before_a_clear_outlives_it() {
 #[test]
 fn a_cleared_link_does_not_stay_for_an_add_that_a_fast_clock_dates_later() {
     let env = TestEnv::with_fault_injection();
-    let (dev, [mut a, mut b]) = two_regions(&env, 12);
+    let (dev, [mut a, mut b]) = two_regions(&env, 14);
     let group = ids_in(&mut a, "a")[0];
     let [user] = ordering(&ids_in(&mut a, "b"), group);
     let _backup = start_backup(&env, "");
@@ -549,7 +549,7 @@ fn jump_of_all_clocks(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
 
 #[test]
 fn a_clock_that_jumps_ahead_shortens_no_restored_ttl() {
-    for format in [11, 12] {
+    for format in [11, 14] {
         let (env, moment, [passed]) = JUMP.in_format(format);
         let (began, (_server, mut restored)) = (now(), restored_at(&env, "place", Some(moment)));
         for id in [1, 2] {

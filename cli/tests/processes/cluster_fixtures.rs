@@ -170,7 +170,7 @@ fn a_cluster_of_every_frozen_format_that_was_killed_under_load_opens_whole() {
             assert_old_releases_are_refused(&fixture.env);
             let saved =
                 || fs::read_to_string(fixture.data("c-leader-1").join("shape.toml")).unwrap_or_default();
-            eventually("the config names the new format", || saved().contains("format = 12"));
+            eventually("the config names the new format", || saved().contains("format = 13"));
         }
 
         let mut db = fixture.client("a");
@@ -221,7 +221,7 @@ fn assert_old_releases_are_refused(env: &TestEnv) {
     let spec = toml::from_str(&fs::read_to_string(env.path("dev/cluster.toml")).unwrap()).unwrap();
     let config = Topology::new(spec).unwrap();
     let leader = config.node(config.find_node("a-leader-1").unwrap());
-    for (formats, name) in [("10-11", "b-leader-1"), ("8-10", "c-leader-1")] {
+    for (formats, name) in [("11-12", "b-leader-1"), ("8-10", "c-leader-1")] {
         let mut old_node = TcpStream::connect(leader.peer_listen.as_ref().unwrap()).unwrap();
         let (id, fingerprint) = (&config.spec().id, config.fingerprint());
         writeln!(old_node, "LIANA/{formats} {id} {name} a-leader-1 {fingerprint:016x}").unwrap();

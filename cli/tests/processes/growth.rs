@@ -312,7 +312,7 @@ fn a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_str
     let flags = format!("{SMALL} --keys cluster.keys");
     let mut server = env.serve(&format!("{flags} --peer-port {peer}"));
     let mut stranger = TcpStream::connect(("127.0.0.1", peer)).unwrap();
-    stranger.write_all(b"LIANA/12-13 forged local-follower-1 local-leader-1 0\n").unwrap();
+    stranger.write_all(b"LIANA/13-14 forged local-follower-1 local-leader-1 0\n").unwrap();
     read_until_closed(stranger);
 
     let _follower =

@@ -79,7 +79,7 @@ impl<'a> Cluster<'a> {
 #[test]
 fn a_shard_that_is_recovered_while_the_catalog_is_down_judges_no_link_until_the_repair() {
     let env = TestEnv::new();
-    let mut cluster = Cluster::start(&env, 13);
+    let mut cluster = Cluster::start(&env, 14);
     cluster.dev.fault(&format!("kill {}", cluster.of_catalog));
     cluster.wipe(&cluster.other);
     eventually("the loss is seen", || !cluster.succeeds("recover --all --empty --ignore-unreachable"));
@@ -97,7 +97,7 @@ fn a_shard_that_is_recovered_while_the_catalog_is_down_judges_no_link_until_the_
 #[test]
 fn a_repair_does_not_cover_a_lost_type_that_is_defined_after_it() {
     let env = TestEnv::new();
-    let mut cluster = Cluster::start(&env, 13);
+    let mut cluster = Cluster::start(&env, 14);
     cluster.lose_disk(&cluster.of_catalog);
     assert!(cluster.succeeds("check --repair"));
     let client = &mut cluster.client;
@@ -114,7 +114,7 @@ fn a_repair_does_not_cover_a_lost_type_that_is_defined_after_it() {
 fn an_upgrade_neither_settles_a_recovery_nor_calls_for_a_second_repair() {
     for is_repaired in [false, true] {
         let env = TestEnv::new();
-        let mut cluster = Cluster::start(&env, 12);
+        let mut cluster = Cluster::start(&env, 13);
         cluster.lose_disk(&cluster.other);
         if is_repaired {
             cluster.assert_refuses_until_repair();

@@ -260,8 +260,7 @@ fn a_follower_takes_the_recovered_config_although_a_leader_was_silent_in_the_rec
     FORMATS.into_iter().for_each(|format| remove_follower_that_has_lost_config(format, true));
 }
 
-/// In the first a recovery skips epochs, and in the second configs have a lineage.
-const FORMATS: [u32; 2] = [12, 13];
+const FORMATS: [u32; 2] = [13, 14];
 
 /// Every machine goes back to before `change`, except `a-follower-2`, which stays down.
 fn lose_config(env: &TestEnv, format: u32, change: impl FnOnce(&mut Cluster)) -> Cluster<'_> {
@@ -307,9 +306,9 @@ fn the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_
     }
 }
 
-/// The machines go back to format 12, and the lost config, which is also in `lost.toml`, is in format 13.
+/// The machines go back to format 13, and the lost config, which is also in `lost.toml`, is in format 14.
 fn lose_finalising(env: &TestEnv) -> Cluster<'_> {
-    lose_config(env, 12, |cluster| {
+    lose_config(env, 13, |cluster| {
         eventually("the upgrade is finalised", || cluster.attempt("upgrade finalize").is_ok());
         change_config(cluster, 10..20);
         cluster.save_config_as("lost.toml");
@@ -340,7 +339,7 @@ fn the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_final
     let mut cluster = lose_finalising(&env);
     recover_without_third_leader(&mut cluster, "lost.toml");
     eventually("the leader has spread its config", || {
-        cluster.attempt("reconfigure file").is_ok_and(|it| it.contains("format = 13"))
+        cluster.attempt("reconfigure file").is_ok_and(|it| it.contains("format = 14"))
     });
     let is_changed = (0..10).any(|_| {
         std::thread::sleep(Duration::from_secs(1));
@@ -427,7 +426,7 @@ fn restore_second_follower(cluster: &mut Cluster) {
 #[test]
 fn a_command_does_not_commit_a_followers_lost_config_that_has_skipped_epochs() {
     let env = TestEnv::new();
-    let mut cluster = lose_recovered_config(&env, 12);
+    let mut cluster = lose_recovered_config(&env, 13);
     restore_second_follower(&mut cluster);
     cluster.attempt(RECOVER_RESTORED).unwrap();
     ["a-follower-1", "a-follower-2"].into_iter().for_each(|name| cluster.kill(name));

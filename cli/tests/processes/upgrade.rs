@@ -19,14 +19,14 @@ fn folder_format(dev: &DevCluster, node: &str) -> i64 {
 #[test]
 fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, "--followers 1 --format 12");
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, "--followers 1 --format 13");
     let formats = || dev.cluster.nodes.iter().map(|node| folder_format(&dev, &node.name)).collect::<Vec<_>>();
     let finalize = format!("upgrade finalize --connect {}", env.address());
     let status = format!("upgrade status --connect {}", env.address());
     let mut db = dev.client("a");
     db.call::<()>("LINK.DEFINE likes");
     db.write("LINK.ADD 1 likes 2");
-    assert!(env.run(&status).contains("Every node knows format 13"));
+    assert!(env.run(&status).contains("Every node knows format 14"));
 
     let assert_refuses_peer = |formats: &str, name: &str, own_formats: &str| {
         let mut old_node = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
@@ -37,36 +37,36 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
             dev.log("a-leader-1").contains(&format!("run a newer release on {name}"))
         });
     };
-    assert_refuses_peer("10-11", "c-follower-1", "12-13");
+    assert_refuses_peer("11-12", "c-follower-1", "13-14");
 
     dev.fault("kill c-follower-1");
     assert!(env.run_failing(&finalize).contains("node c-follower-1: no answer"));
     dev.fault("start c-follower-1");
     dev.await_ready("c-follower-1");
     env.run(&format!("{finalize} --dry-run"));
-    assert_eq!(formats(), [12; 6]);
+    assert_eq!(formats(), [13; 6]);
 
-    assert!(env.run(&finalize).contains("All 6 nodes and 13 shards use format 13"));
-    eventually("every folder records the format", || formats() == [13; 6]);
-    assert!(env.run(&finalize).contains("Format 13 is finalised"));
+    assert!(env.run(&finalize).contains("All 6 nodes and 13 shards use format 14"));
+    eventually("every folder records the format", || formats() == [14; 6]);
+    assert!(env.run(&finalize).contains("Format 14 is finalised"));
 
     // A node that has lost its disk starts from the first cluster file, which still names the old format.
     dev.fault("kill b-leader-1");
     fs::remove_dir_all(dev.data_folder("b-leader-1")).unwrap();
     dev.fault("start b-leader-1");
     dev.await_ready("b-leader-1");
-    assert_eq!(formats(), [13; 6]);
+    assert_eq!(formats(), [14; 6]);
 
-    assert_refuses_peer("11-12", "b-follower-1", "13-13");
+    assert_refuses_peer("12-13", "b-follower-1", "14-14");
 }
 
 #[test]
 fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_is_newer() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 12");
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 13");
     env.run(&format!("upgrade finalize --connect {}", env.address()));
     let saved = || fs::read_to_string(dev.data_folder("a-leader-1").join("shape.toml")).unwrap_or_default();
-    eventually("the leader has saved the config", || saved().contains("format = 13"));
+    eventually("the leader has saved the config", || saved().contains("format = 14"));
     dev.fault("kill a-leader-1");
 
     let file = env.path(DevCluster::DIR).join("cluster.toml");

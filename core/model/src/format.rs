@@ -12,7 +12,7 @@
 //! A node records a format in its data folder before it stores anything of that format, so an older program can refuse
 //! the folder without opening it. `CONTRIBUTING.md` says how to add a format.
 //!
-//! No node serves in formats 8 to 11. A cluster of those is stopped, and [migrated](Format::migrated) as it starts again.
+//! No node serves in formats 8 to 12. A cluster of those is stopped, and [migrated](Format::migrated) as it starts again.
 
 use std::fmt;
 
@@ -38,13 +38,15 @@ impl Format {
     pub const STRICT: Format = Format(12);
     /// Configs, histories and the feed's ids name what they descend from, so that none passes for another.
     pub const EXACT: Format = Format(13);
+    /// A write takes bounded work and memory to apply, and a cap deletes the links that await a purge before any other.
+    pub const BOUNDED: Format = Format(14);
 
     /// The clock that ids follow after a recovery or a restore. A node of format 10 would not look above the slow one.
     pub fn id_clock(self) -> IdClock {
         if self >= Format::FLEET { IdClock::FAST } else { IdClock::SLOW }
     }
 
-    /// Whether this is one of formats 8 to 11, whose folders and log entries are still read, but in which no node serves.
+    /// Whether this is one of formats 8 to 12, whose folders and log entries are still read, but in which no node serves.
     pub fn is_retired(self) -> bool {
         (Format::FIRST..Formats::KNOWN.oldest).contains(&self)
     }
@@ -82,10 +84,10 @@ pub struct Formats {
 
 impl Formats {
     /// The formats in which this program serves.
-    pub const KNOWN: Formats = Formats { oldest: Format::STRICT, newest: Format::EXACT };
+    pub const KNOWN: Formats = Formats { oldest: Format::EXACT, newest: Format::BOUNDED };
 
     /// The formats that the program knew before the newest was added. Upgrades are tested from these.
-    pub const PREVIOUS: Formats = Formats { oldest: Format::FLEET, newest: Format::STRICT };
+    pub const PREVIOUS: Formats = Formats { oldest: Format::STRICT, newest: Format::EXACT };
 
     /// Whether the format lies in the range.
     pub const fn contains(self, format: Format) -> bool {
@@ -145,6 +147,7 @@ impl fmt::Display for Formats {
 mod tests {
     use super::*;
     use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive, Topology};
+    use crate::history::ShardPosition;
 
     fn range(text: &str) -> Formats {
         Formats::parse(text).unwrap()
@@ -156,7 +159,9 @@ mod tests {
         let config = Topology::new(spec).unwrap();
         let moved = NodeSpec { http: "elsewhere:1".into(), ..config.node(0).clone() };
         let edited = config.edited(&[Edit::Add(moved)]).unwrap().unwrap();
-        assert_eq!((edited.format(), edited.changes().former_addresses.len()), (Format::STRICT, 1));
+        assert_eq!((edited.format(), edited.changes().former_addresses.len()), (Format::EXACT, 1));
+        let committed = edited.committed_at(ShardPosition { version: 1, ..ShardPosition::default() });
+        assert!(committed.unwrap().catalog_position().is_some());
     }
 
     #[test]

@@ -1,7 +1,6 @@
 use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
 use liana_model::command::{Command, Operation, Outcome, Write};
-use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::list::List;
 use liana_model::once::Once;
@@ -37,11 +36,11 @@ fn count_friends(cluster: &mut Cluster, id: Id) -> u64 {
 
 /// The clusters in which the primary's deliveries cross the network, where a test can lose them.
 fn without_couriers() -> impl Iterator<Item = Cluster> {
-    let sole_voters = |format| ClusterSpec { format, ..ClusterSpec::uniform(3, 1, 2, Survive::Nothing) };
+    let sole_voters = ClusterSpec::uniform(3, 1, 2, Survive::Nothing);
     let mut three_voters = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 3, 2, Survive::Node) };
     // The followers must come right after the first leader.
     three_voters.nodes[1..].rotate_left(2);
-    [sole_voters(Format::STRICT), sole_voters(Format::EXACT), three_voters].into_iter().map(Cluster::start)
+    [sole_voters, three_voters].into_iter().map(Cluster::start)
 }
 
 fn outbox_length(cluster: &Cluster) -> u64 {

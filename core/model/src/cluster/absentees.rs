@@ -82,8 +82,7 @@ impl Absentees {
     }
 
     pub(super) fn is_consistent_with(&self, spec: &ClusterSpec) -> bool {
-        (spec.format >= Format::EXACT || *self == Absentees::default())
-            && self.muted.iter().all(|&node| usize::from(node) < spec.nodes.len())
+        self.muted.iter().all(|&node| usize::from(node) < spec.nodes.len())
             && self.forgotten.is_subset(&self.muted)
             && [0, usize::from(spec.shards) + 1].contains(&self.floors.len())
             && self.floors.iter().all(|floor| floor.is_possible())
@@ -112,12 +111,9 @@ impl Topology {
         self.absentees().muted.difference(&self.absentees().forgotten).copied()
     }
 
-    /// The nodes that may have seen a write which the config does not show. Format 12 can tell only by a seat's slots.
+    /// The nodes that may have seen a write which the config does not show.
     pub fn possible_witnesses(&self) -> impl Iterator<Item = NodeId> {
-        let is_skipped = |node| match self.format() >= Format::EXACT {
-            true => self.is_forgotten(node),
-            false => self.is_vacant(node),
-        };
-        (0..self.nodes().len() as NodeId).filter(move |&node| !self.is_removed(node) && !is_skipped(node))
+        (0..self.nodes().len() as NodeId)
+            .filter(move |&node| !self.is_removed(node) && !self.is_forgotten(node))
     }
 }

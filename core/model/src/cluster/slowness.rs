@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::spec::{ClusterSpec, Role};
 use super::upkeep::Upkeep;
-use crate::format::Format;
 use crate::slot::Slot;
 use crate::{Millis, NodeId, ShardId};
 
@@ -87,8 +86,7 @@ impl Upkeep {
 impl ClusterSpec {
     pub(super) fn fits_slowness(&self, Upkeep { slow, lent, .. }: &Upkeep) -> bool {
         let role = |node: NodeId| self.nodes.get(usize::from(node)).map(|it| it.role);
-        (self.format >= Format::EXACT || (slow.is_empty() && lent.is_empty()))
-            && slow.iter().all(|it| role(it.node).is_some())
+        slow.iter().all(|it| role(it.node).is_some())
             && lent.iter().all(|&(node, parts)| role(node) == Some(Role::Follower) && parts <= LENT_PARTS)
     }
 }

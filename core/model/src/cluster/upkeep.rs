@@ -14,7 +14,6 @@ use super::slowness::Slowness;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
-use crate::format::Format;
 use crate::{Millis, NodeId, RegionId, ShardId};
 
 const DEFAULT_REPAIR_AFTER_SECONDS: u32 = 300;
@@ -194,11 +193,6 @@ impl ClusterSpec {
         let upkeep = self.changes.as_ref().map_or(&none, |changes| &changes.upkeep);
         let Policy { repair_after_seconds, balance_after_seconds, forget_after_seconds, .. } =
             self.controller;
-        require!(
-            forget_after_seconds.is_none() || self.format >= Format::EXACT,
-            "forget-after needs format {}; finalise the upgrade first",
-            Format::EXACT
-        );
         let delays = [repair_after_seconds, balance_after_seconds, forget_after_seconds];
         require!(
             delays.into_iter().flatten().all(|seconds| seconds >= MIN_DELAY_SECONDS),

@@ -7,7 +7,6 @@ use super::changes::{ConfigChanges, Placement};
 use super::failure_domains::FailureDomains;
 use super::owners::SlotRun;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
-use crate::format::Format;
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
@@ -60,11 +59,6 @@ impl ClusterSpec {
                 "cell_size must be from {needed}, so that a cell can hold a shard's copies, to {USUAL_MAX_NODES}"
             );
         }
-        require!(
-            (self.copies <= 2 && self.region_copies.is_empty()) || self.format >= Format::EXACT,
-            "three copies, or a number of copies for one region, need format {}; finalise the upgrade first",
-            Format::EXACT
-        );
         for region in self.region_copies.keys() {
             require!(self.regions.contains(region), "copies are given for '{region}', which is not a region");
         }
@@ -190,8 +184,7 @@ impl ClusterSpec {
                 .all(|(region, runs)| self.are_owners(runs, region, changes))
             && changes.former_addresses.iter().all(|&(id, _)| usize::from(id) < self.nodes.len())
             && changes.absentees.is_consistent_with(self)
-            && (self.format >= Format::EXACT || changes.repair == Default::default())
-            && changes.committed_at.is_none_or(|it| self.format >= Format::EXACT && it.is_possible())
+            && changes.committed_at.is_none_or(|it| it.is_possible())
             && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
             && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
             && changes.unplanned_key_shards.iter().all(are_key_shards)

@@ -1,4 +1,4 @@
-//! The handshake. Each end opens a connection with the line `LIANA/12-13 cluster from to fingerprint`.
+//! The handshake. Each end opens a connection with the line `LIANA/13-14 cluster from to fingerprint`.
 //!
 //! The line catches the mistakes of operators: a wrong address, another cluster's node, or a differing cluster file.
 //! Its numbers are the [formats](liana_model::format) that the sender may speak: from the one that its cluster uses to
@@ -147,8 +147,8 @@ mod tests {
     fn a_node_that_offers_a_retired_format_is_admitted_only_once_the_config_names_a_later_one() {
         let agreed = |format| {
             let spec = ClusterSpec { format, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
-            agree(&Topology::new(spec).unwrap(), Formats::parse("11-12").unwrap())
+            agree(&Topology::new(spec).unwrap(), Formats::parse("12-13").unwrap())
         };
-        assert_eq!([Format::FLEET, Format::STRICT].map(agreed), [None, Some(Format::STRICT)]);
+        assert_eq!([Format::STRICT, Format::EXACT].map(agreed), [None, Some(Format::EXACT)]);
     }
 }

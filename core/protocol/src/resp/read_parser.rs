@@ -55,27 +55,3 @@ impl<'a, 'w> ReadParser<'a, 'w> {
         Arguments { words, catalog, topology, token_keys, unchecked_types: unchecked_types.as_deref_mut() }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use liana_model::cluster::{ClusterSpec, Survive};
-    use liana_model::format::Format;
-
-    use super::*;
-
-    #[test]
-    fn the_previous_format_refuses_the_items_that_its_leaders_could_not_decode() {
-        let (mut catalog, keys) = (Catalog::default(), TokenKeys::default());
-        catalog.define("a", None, None).unwrap();
-        for format in [Format::STRICT, Format::EXACT] {
-            let topology =
-                Topology::new(ClusterSpec { format, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) })
-                    .unwrap();
-            for item in ["REVRANGE 1 a 0 5", "REVPAGE 1 a 5 5 5", "SINCE 1 a 5 5"] {
-                let words = Vec::from_iter(item.split(' ').map(str::as_bytes));
-                let parsed = ReadParser::new(&catalog, &topology, &keys).item(&words);
-                assert_eq!(parsed.is_ok(), format == Format::EXACT, "{item}");
-            }
-        }
-    }
-}

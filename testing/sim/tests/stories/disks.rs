@@ -196,9 +196,7 @@ fn refused_writes_towards_an_unreachable_shard_take_bounded_room_and_deletes_go_
     in_each_format(refuse_writes_towards_an_unreachable_shard)
 }
 
-/// Only format 12 pads its outbox for a refused write.
 fn refuse_writes_towards_an_unreachable_shard(format: Format) -> Checked {
-    let pads = format < Format::EXACT;
     let (mut cluster, id) = start_cluster(in_format(format, Setup::standard(2, Survive::Nothing)))?;
     cluster.clients.allow_failures();
     let is_ordered_here = |&other: &u64| Topology::ordering_id_first(id, other).0 == id;
@@ -221,13 +219,9 @@ fn refuse_writes_towards_an_unreachable_shard(format: Format) -> Checked {
     assert_eq!(rows(&cluster), 0);
     for version in 1..=55 {
         let reply = cluster.write(HOME.follower, refused_block(version, LinkEdit::Delete))?;
-        assert_eq!(
-            reply.code(),
-            Some(if version <= 51 || !pads { "CONFLICT" } else { "UNAVAILABLE" }),
-            "{version}: {reply:?}"
-        );
+        assert_eq!(reply.code(), Some("CONFLICT"), "{version}: {reply:?}");
     }
-    assert_eq!(rows(&cluster), if pads { 51 * 999 } else { 0 });
+    assert_eq!(rows(&cluster), 0);
     save(&mut cluster, HOME.follower, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
 
     cluster.world.reconnect_all();

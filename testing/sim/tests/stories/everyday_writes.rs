@@ -85,7 +85,7 @@ fn count_up(cluster: &mut Cluster, id: Id, delta: i64) -> Checked<Reply> {
 #[test]
 fn a_counter_that_a_clear_a_purge_or_an_expiry_has_yet_to_delete_starts_again() -> Checked {
     let purge = |id, kind| Operation::Purge(PurgeTarget { id, kind });
-    for (format, counts) in [(Format::STRICT, [1101, 1103]), (Format::EXACT, [1, 3])] {
+    for (format, counts) in FORMATS.map(|format| (format, [1, 3])) {
         for reset in 0..3 {
             let (mut cluster, id) = start_with_counters(format)?;
             save(

@@ -3,7 +3,6 @@
 use liana_model::Id;
 use liana_model::cluster::Survive;
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_protocol::peer::{Message, StreamEvent};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
@@ -110,7 +109,7 @@ fn a_burst_of_objects_that_slow_disks_must_read_is_hidden_in_time() -> Checked {
 
 #[test]
 fn the_finalising_drops_no_cache_while_objects_are_deleted_in_time() -> Checked {
-    let (mut cluster, id) = start_cluster(in_format(Format::STRICT, three_regions()))?;
+    let (mut cluster, id) = start_cluster(in_format(FORMATS[0], three_regions()))?;
     for (ttl, id) in (1000..20_000).step_by(700).zip(cluster.ids_on(SHARD)) {
         save(&mut cluster, HOME.follower, story(id, ttl))?;
     }
@@ -119,7 +118,7 @@ fn the_finalising_drops_no_cache_while_objects_are_deleted_in_time() -> Checked 
     cluster.run_for(30 * SECOND)?;
     let closes = |message: &Message| matches!(message, Message::Stream { event: StreamEvent::Closed, .. });
     assert!(!cluster.world.take_captured().iter().any(|(_, _, message)| closes(message)));
-    assert_eq!(cluster.world.config_at(FAR.leader).map(|config| config.format()), Some(Format::EXACT));
+    assert_eq!(cluster.world.config_at(FAR.leader).map(|config| config.format()), Some(NEW_FORMAT));
     assert_eq!(cluster.model.expiring_objects(), 0);
     assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "nil");
     Ok(())

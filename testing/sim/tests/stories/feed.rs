@@ -4,7 +4,6 @@
 use liana_model::cluster::ClusterSpec;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedId;
-use liana_model::format::Formats;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{Expectations, FeedRead, Options, PIN, Read, Reply, TAG};
@@ -186,15 +185,6 @@ fn a_disk_that_fills_up_shortens_the_feed_but_never_to_less_than_its_least_size(
     cluster.world.set_feed_allowance(FAR.leader, 0);
     assert!(matches!(feed_sizes_during(&mut cluster, id, 40)?, (7.., ..=26)));
     assert!(matches!(feed_sizes_during(&mut cluster, id, 20)?, (7.., ..=9)));
-    cluster.audit()
-}
-
-#[test]
-fn a_feed_does_not_grow_while_the_cluster_can_be_rolled_back() -> Checked {
-    let mut setup = three_regions();
-    setup.spec.format = Formats::PREVIOUS.newest;
-    let (mut cluster, id) = start_with_growing_feeds(setup)?;
-    assert!(matches!(feed_sizes_during(&mut cluster, id, 30)?, (_, 7..=8)));
     cluster.audit()
 }
 

@@ -1,7 +1,6 @@
 //! The commit of an isolated block: its waits, its contention, and its failures.
 
 use liana_model::cluster::Survive;
-use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::Reply;
@@ -181,25 +180,6 @@ fn a_lock_whose_commit_a_recovery_has_lost_is_released_with_no_further_operator(
     assert_nothing_is_held(&mut cluster)?;
     assert_eq!([data(&mut cluster, a)?, data(&mut cluster, b)?], ["nil", "block"]);
     assert_eq!(call(&mut cluster, &format!("OBJ.PUT {a} note later"))?.code(), None);
-    Ok(())
-}
-
-#[test]
-fn before_the_upgrade_is_finalised_each_way_to_isolate_a_block_says_so() -> Checked {
-    let (mut cluster, [a, b, _]) = start(in_format(Format::STRICT, three_regions()))?;
-    for text in [
-        format!("OBJ.PUT {a} note x ISOLATED; OBJ.PUT {b} note x"),
-        format!("OBJ.PUT {a} note x IFVERSION 0; OBJ.PUT {b} note x IFVERSION 0"),
-        format!("LINK.ADD {a} follows {b} LIMIT 5"),
-        format!("OBJ.CHECK {a} ABSENT"),
-    ] {
-        let reply = call(&mut cluster, &text)?;
-        assert!(
-            matches!(&reply, Reply::Error(message) if message.contains("liana upgrade finalize")),
-            "{reply:?}"
-        );
-    }
-    assert_eq!(call(&mut cluster, &format!("OBJ.PUT {a} note x ISOLATED"))?.code(), None);
     Ok(())
 }
 

@@ -141,7 +141,7 @@ fn the_token_of_a_lost_write_is_refused_after_hundreds_of_restarts() -> Checked 
 
 #[test]
 fn a_stamp_shows_that_a_position_is_lost_although_a_new_change_has_its_id() -> Checked {
-    let (mut cluster, id) = start_cluster(in_format(Format::STRICT, single_server()))?;
+    let (mut cluster, id) = start_cluster(single_server())?;
     let read = |cluster: &mut Cluster, position: &str| {
         send(cluster, &format!("XREAD STAMPED COUNT 1 STREAMS changes:{SHARD} {position}"))
     };
@@ -151,7 +151,7 @@ fn a_stamp_shows_that_a_position_is_lost_although_a_new_change_has_its_id() -> C
     let old_disks = back_up(&cluster, &[HOME.leader]);
     cluster.world.set_clock(HOME.leader, FAST as i64);
     let (version, _) = write(&mut cluster, id, "lost", "")?;
-    let lost = text(&read(&mut cluster, &kept)?.parts()[0].parts()[1].parts()[0].parts()[0]);
+    let lost = text(&send(&mut cluster, &format!("XINFO POSITION changes:{SHARD} {version}"))?);
     cluster.world.kill(HOME.follower);
     cluster.world.set_clock(HOME.leader, 0);
     restore_old_disks(&mut cluster, old_disks)?;
@@ -232,28 +232,6 @@ fn a_made_up_position_gets_the_changes_after_it_although_the_server_has_restarte
     let skipped = versions[1].midpoint(versions[2]);
     assert_eq!(version_after(&mut cluster, "STAMPED", format!("{skipped}-0-7"))?, None);
     assert_eq!(version_after(&mut cluster, "COUNT 1", FeedId::end_of(skipped))?, None);
-    Ok(())
-}
-
-#[test]
-fn ids_cross_the_finalising_and_are_judged_by_their_versions_while_the_feed_has_old_ones() -> Checked {
-    let mut setup = in_format(Format::STRICT, single_server());
-    setup.leader.store.feed.age = 60_000;
-    let (mut cluster, id) = start_cluster(setup)?;
-    let mut versions = write_around_a_restart(&mut cluster, id)?;
-    crate::upgrades::finalise(&mut cluster, HOME.follower);
-    cluster.run_for(SECOND)?;
-    versions.extend(write_around_a_restart(&mut cluster, id)?);
-    for (place, pair) in versions.windows(2).enumerate() {
-        let position = id_at(&mut cluster, pair[0])?;
-        assert_eq!(position.stamp().is_some(), place >= 4);
-        assert_eq!(version_after(&mut cluster, "COUNT 1", position)?, Some(pair[1]));
-    }
-    assert_eq!(version_after(&mut cluster, "COUNT 1", versions[6].midpoint(versions[7]))?, None);
-
-    cluster.run_for(70 * SECOND)?;
-    let versions = write_around_a_restart(&mut cluster, id)?;
-    assert_eq!(version_after(&mut cluster, "COUNT 1", versions[2].midpoint(versions[3]))?, Some(versions[3]));
     Ok(())
 }
 

@@ -104,14 +104,3 @@ fn a_round_may_ask_a_leader_for_more_of_one_list_than_a_read_may() -> Checked {
     assert!(cluster.reply(command_id)?.parts().iter().all(|step| step.parts()[2].parts().len() == 1000));
     Ok(())
 }
-
-#[test]
-fn a_leader_that_may_be_of_the_previous_release_is_not_asked_for_that_much() -> Checked {
-    let (mut cluster, id) = with_long_list(in_format(FORMATS[0], three_regions()))?;
-    let command = format!("PLAN QUIET RANGE {id} tag 300 1000 LINK {id} tag @1 LINK {id} tag @1");
-    let client = cluster.connect(HOME.follower);
-    let words = Vec::from_iter(command.split(' ').map(str::as_bytes));
-    let command_id = cluster.clients.admin_command(client, &words, &mut cluster.world);
-    assert_eq!(cluster.reply(command_id)?.parts()[2].code(), Some("ERR"));
-    Ok(())
-}

@@ -51,8 +51,8 @@ fn crossings(cluster: &mut Cluster, follower: NodeId, id: Id) -> Checked<usize> 
 }
 
 #[test]
-fn an_entry_crosses_to_each_region_once_from_format_13_on() -> Checked {
-    for (copies, format, expected) in [(2, FORMATS[0], 4), (2, NEW_FORMAT, 2), (3, NEW_FORMAT, 2)] {
+fn an_entry_crosses_to_each_region_once() -> Checked {
+    for (copies, format, expected) in [(2, FORMATS[0], 2), (2, NEW_FORMAT, 2), (3, NEW_FORMAT, 2)] {
         let (mut cluster, id) = with_copies(copies, format)?;
         assert_eq!(crossings(&mut cluster, copies as NodeId, id)?, expected, "{copies} in {format}");
         cluster.audit()?;

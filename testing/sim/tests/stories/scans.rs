@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{LIKES, Reply, TAG};
 use liana_sim::{Checked, Cluster, MS, Random, SECOND};
@@ -194,12 +193,5 @@ fn a_shards_further_pages_need_no_other_region() -> Checked {
     let began = cluster.world.now();
     assert_eq!(scan.step(&mut cluster, FAR.follower)?, None);
     assert!(scan.found.len() == 2 && cluster.world.now() - began < 20 * MS);
-    Ok(())
-}
-
-#[test]
-fn a_scan_is_refused_until_its_format_is_finalised() -> Checked {
-    let (mut cluster, _) = start_cluster(in_format(Format::STRICT, three_regions()))?;
-    assert_eq!(ask(&mut cluster, HOME.follower, "OBJ.SCAN post 0")?.code(), Some("ERR"));
     Ok(())
 }

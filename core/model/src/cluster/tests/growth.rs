@@ -190,10 +190,6 @@ fn each_region_can_have_its_own_number_of_copies() {
             .contains("region r1 has 2 leader(s), but needs 3")
     );
     assert!(refusal(&first, &[Edit::RegionCopies(1, 4)]).contains("from 1 to 3"));
-    let former = ClusterSpec { format: crate::format::Format::STRICT, ..first.spec().clone() };
-    for edit in [Edit::RegionCopies(1, 2), Edit::Copies(3)] {
-        assert!(refusal(&Topology::new(former.clone()).unwrap(), &[edit]).contains("format 13"));
-    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The rows, the cluster configs and the keys that no format before 12 has.
 
 use liana_model::block::{Block, BlockWrite};
-use liana_model::cluster::{Edit, NodeSpec, Role};
+use liana_model::cluster::{Aftermath, Edit, NodeSpec, Role};
 use liana_model::command::{AdminCommand, ObjectEdit};
 use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::purge::PurgeTarget;
@@ -12,8 +12,6 @@ use super::format_11::load_rows;
 use super::rows::NOON_US;
 use super::transcript::Transcript;
 use super::{assert_frozen, text_of};
-
-const CATALOG: ShardId = 2;
 
 fn put(id: Id, ttl: Millis) -> Operation {
     let edit = ObjectEdit::PutWithTtl { kind: "story".into(), data: "{}".into(), keep_type: false, ttl };
@@ -118,7 +116,12 @@ fn former_addresses_returned_leaders_and_the_aftermath_of_a_recovery_are_frozen(
         NodeSpec::new("r0-follower-1".into(), Role::Follower, "r0", "moved:1".into(), "moved:2".into());
     let edits = [Edit::Add(moved), Edit::Away(1, 1000), Edit::Hold, Edit::Back(1)];
     let edited = edits.into_iter().fold(first, |config, edit| config.edited(&[edit]).unwrap().unwrap());
-    let recovered = edited.after_loss(&[1, CATALOG], true).unwrap();
+    let mut spec = edited.spec().clone();
+    let changes = spec.changes.as_mut().unwrap();
+    changes.epoch += 1;
+    changes.aftermath =
+        Aftermath { unrepaired: [1].into(), unrepaired_in: changes.epoch, has_lost_configs: true };
+    let recovered = Topology::new(spec).unwrap();
     let raised = recovered.above_lost_configs().unwrap();
     let repaired = raised.after_repair(&recovered, &Default::default()).unwrap();
 

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use liana_model::cluster::Topology;
 use redis::Value;
+use rustix::process::Signal;
 
 use crate::backup::{count, restored_copy};
 use crate::backup_continuous::{await_covered, now, restored_at, rfc3339, start_backup};
-use crate::harness::{Client, DevCluster, TIMEOUT, TestEnv, editing_proxy, eventually};
+use crate::harness::{Client, DevCluster, Process, TIMEOUT, TestEnv, editing_proxy, eventually};
 
 /// Three regions with a shard each, which commits without the others. The shard that orders a block's link opens it, and the
 /// lowest of the others decides it.
@@ -52,18 +53,29 @@ impl Scene<'_> {
     /// Returns a post, a user and a receipt. The post's shard has the inverse of the user's like, and the receipt's has decided the
     /// block, but the shard that orders the like still waits for the commit.
     fn like_whose_inverse_is_ahead(&self) -> ([u64; 3], TcpStream) {
+        self.like_after(&[])
+    }
+
+    /// The same, in a block that begins with these writes.
+    fn like_after(&self, writes: &[String]) -> ([u64; 3], TcpStream) {
         let (receipt, post) = (self.ids[0][0], self.ids[1][0]);
         let user = self.ordering(2, post);
         let mut b = self.dev.client("b");
         b.write(&format!("OBJ.PUT {post} post hello"));
         self.dev.fault("cut a-leader-1 c");
         let block = format!(
-            "MULTI\r\nLINK.ADD {user} likes {post}\r\nOBJ.CHECK {post} EXISTS\r\nOBJ.PUT {receipt} receipt liked\r\nEXEC"
+            "LINK.ADD {user} likes {post}\r\nOBJ.CHECK {post} EXISTS\r\nOBJ.PUT {receipt} receipt liked\r\nEXEC"
         );
-        let socket = self.send("c", &[block]);
+        let socket = self.send("c", &[&["MULTI".into()], writes, &[block]].concat());
         eventually("the inverse is set", || count(&mut b, post, "liked_by") == 1);
         assert_eq!(count(&mut self.dev.client("c"), user, "likes"), 0);
         ([post, user, receipt], socket)
+    }
+
+    /// Writes that fill several pages of the shard's feed.
+    fn large_writes(&self, shard: usize) -> Vec<String> {
+        let put = |id| format!("OBJ.PUT {id} draft {}", "x".repeat(30_000));
+        self.ids[shard].iter().rev().take(12).map(put).collect()
     }
 
     /// The pause keeps the purge's deletes out of the backup.
@@ -83,10 +95,20 @@ fn assert_like_is_purged(restored: &mut Client, [post, user, receipt]: [u64; 3])
 
 #[test]
 fn a_moment_lacks_a_link_whose_inverse_a_purge_had_found_before_the_link_was_set() {
+    check_purge_between_sides(false);
+}
+
+#[test]
+fn so_it_does_if_a_page_of_the_feed_ends_within_the_block() {
+    check_purge_between_sides(true);
+}
+
+fn check_purge_between_sides(is_large: bool) {
     let env = TestEnv::new();
     let scene = Scene::new(&env, 2);
     let _backup = start_backup(&env, "");
-    let (ids @ [post, user, receipt], _block) = scene.like_whose_inverse_is_ahead();
+    let writes = if is_large { scene.large_writes(2) } else { Vec::new() };
+    let (ids @ [post, user, receipt], _block) = scene.like_after(&writes);
     let before_purge = now();
     let _purge = scene.begin_unfinished_purge(post);
     let moment = now();
@@ -104,6 +126,25 @@ fn a_moment_lacks_a_link_whose_inverse_a_purge_had_found_before_the_link_was_set
 fn so_does_a_full_backup() {
     let env = TestEnv::new();
     let scene = Scene::new(&env, 2);
+    let (mut backup, ids) = back_up_between_sides(&env, &scene, "copy");
+    assert!(backup.wait().success(), "{}", backup.output());
+    drop(scene);
+    assert_like_is_purged(&mut restored_copy(&env, "copy").1, ids);
+}
+
+#[test]
+fn so_does_a_moment_whose_full_backup_has_the_purge_and_lacks_the_link() {
+    let env = TestEnv::new();
+    let scene = Scene::new(&env, 2);
+    let (backup, ids @ [post, ..]) = back_up_between_sides(&env, &scene, "place --continuous");
+    assert!(backup.await_ready().stop(Signal::TERM).success());
+    assert_eq!(count(&mut scene.dev.client("b"), post, "liked_by"), 1, "the purge has ended too soon");
+    drop(scene);
+    assert_like_is_purged(&mut restored_at(&env, "place", None).1, ids);
+}
+
+/// Starts a backup whose cut has a like's inverse and the purge of its post, and lacks the side that orders it.
+fn back_up_between_sides(env: &TestEnv, scene: &Scene, place: &str) -> (Process, [u64; 3]) {
     let ((tell_number, number), (tell_staged, staged)) = (channel(), channel::<()>());
     let hold_first_cut = move |commands: String| {
         let number = commands.lines().skip_while(|&line| line != "SHARD.OPENCUT").nth(4);
@@ -114,7 +155,7 @@ fn so_does_a_full_backup() {
         commands
     };
     let proxy = editing_proxy(env.address(), hold_first_cut, |replies| replies);
-    let mut backup = env.spawn(&format!("backup --connect {proxy} copy"));
+    let backup = env.spawn(&format!("backup --connect {proxy} {place}"));
     let number = number.recv_timeout(TIMEOUT).unwrap();
     let (ids @ [post, ..], _block) = scene.like_whose_inverse_is_ahead();
     let _purge = scene.begin_unfinished_purge(post);
@@ -125,10 +166,7 @@ fn so_does_a_full_backup() {
     c.write(&format!("OBJ.PUT {} post later", scene.ids[2].last().unwrap()));
     scene.dev.fault("heal");
     drop(tell_staged);
-    assert!(backup.wait().success(), "{}", backup.output());
-    drop(scene);
-
-    assert_like_is_purged(&mut restored_copy(&env, "copy").1, ids);
+    (backup, ids)
 }
 
 /// The regions are far apart, so that the moment falls between the decision and the inverse.
@@ -147,6 +185,32 @@ fn a_moment_has_a_link_that_a_block_had_decided_to_add_to_a_list_which_was_being
     let _block = scene.send("c", &[block]);
     eventually("the block is decided", || a.data(receipt).is_some());
     let moment = now();
+    await_covered(&env, "place", moment);
+    drop(scene);
+
+    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+    assert_eq!(restored.data(receipt).unwrap(), "liked");
+    assert_eq!([user, old_fan].map(|id| count(&mut restored, id, "likes")), [1, 0]);
+}
+
+#[test]
+fn so_it_has_if_only_the_inverse_was_late_and_a_page_of_the_feed_ends_within_the_block() {
+    let env = TestEnv::new();
+    let scene = Scene::new(&env, 600);
+    let (post, receipt) = (scene.ids[1][0], scene.ids[0][0]);
+    let [old_fan, user] = [0, 2].map(|shard| scene.ordering(shard, post));
+    let [mut b, mut c] = ["b", "c"].map(|region| scene.dev.client(region));
+    b.write_all([format!("OBJ.PUT {post} post hello"), format!("LINK.ADD {old_fan} likes {post}")]);
+    let _backup = start_backup(&env, "");
+    let _purge = scene.begin_unfinished_purge(post);
+    // The commit reaches the post's shard only by way of the user's.
+    scene.dev.fault("cut a-leader-1 b");
+    let last = format!("LINK.ADD {user} likes {post}\r\nOBJ.PUT {receipt} receipt liked ISOLATED\r\nEXEC");
+    let block = [vec!["MULTI".into()], scene.large_writes(2), scene.large_writes(1), vec![last]].concat();
+    let _block = scene.send("c", &block);
+    eventually("the link is set", || count(&mut c, user, "likes") == 1);
+    let moment = now();
+    scene.dev.fault("heal");
     await_covered(&env, "place", moment);
     drop(scene);
 

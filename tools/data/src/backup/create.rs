@@ -191,6 +191,10 @@ impl FullBackup<'_> {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => Time::now(),
             settled => settled?.time,
         };
+        if self.segments.is_some() {
+            // No block from before the segments may be late for the cut. They would lack a purge that has found its inverse.
+            cluster.on_every_shard(async |shard| tail::settle(cluster, shard).await).await?;
+        }
         let mut earlier_views = Vec::new();
         if !are_links_checked {
             earlier_views = cluster.on_every_shard(async |shard| cluster.open_read_view(shard).await).await?;

@@ -19,7 +19,7 @@ use super::ages::Pace;
 use super::archive::{self, Full};
 use super::coverage::Reach;
 use super::folder::{BackupFolder, Base, Manifest};
-use super::records::{self, Event};
+use super::records::{Decoder, Event};
 use super::spill::Spill;
 use super::time::Time;
 use crate::cluster::Shard;
@@ -149,16 +149,23 @@ impl History {
     }
 
     /// The shard's events, in order. The first may be from before the full backup's view.
-    pub fn events(&self, shard: Shard, mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
+    pub fn events(&self, shard: Shard, visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
+        self.decode(shard, visit).map(drop)
+    }
+
+    /// The same, and returns the decoder for the runs that follow.
+    pub fn decode(&self, shard: Shard, mut visit: impl FnMut(Event) -> Result<()>) -> Result<Decoder> {
+        let mut decoder = Decoder::new(shard);
         self.runs.read(shard.into(), |(rounds, run): (_, Bytes)| {
-            records::decode(shard, &run, |event| {
+            decoder.read(&run, |event| {
                 let origin = Origin { index: self.index_of_origin(shard, &event), ..event.origin };
                 let pace = self.pace(shard);
                 let (pace, pauses) =
                     (pace.of_change(event.made, rounds), pace.pauses_before(event.made, rounds));
                 visit(Event { pace, pauses, origin, ..event })
             })
-        })
+        })?;
+        Ok(decoder)
     }
 
     /// The shard's rows in the full backup, each with its type.

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use super::archive::{self, CONCURRENT_READS, Full};
 use super::ends::{End, Ends};
 use super::place::{Store, is_outage};
-use super::records;
+use super::records::Decoder;
 use super::segment::{Body, Chain, Header};
 use super::time::Time;
 
@@ -247,6 +247,6 @@ impl Inventory {
 }
 
 fn decodes(chain: &Chain, number: u64, body: &Body) -> Result<()> {
-    let decoded = body.changes.iter().try_for_each(|(shard, run)| records::decode(*shard, run, |_| Ok(())));
+    let decoded = body.changes.iter().try_for_each(|(shard, run)| Decoder::new(*shard).read(run, |_| Ok(())));
     decoded.map_err(|error| error.context(format!("{} cannot be decoded", chain.name(number))))
 }

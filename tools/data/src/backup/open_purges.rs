@@ -33,6 +33,9 @@ pub struct OpenPurges {
 struct OpenPurge {
     shard: Shard,
     kind: Option<TypeId>,
+    /// The full backup's view has the purge, and has left out the links that it found. So this is only for the link of an isolated
+    /// block whose inverse is in that view, and whose ordering side came after the view of its own shard.
+    is_in_base: bool,
     /// The type and the id2 of each link that the purge's shard had set since.
     spared: HashSet<(TypeId, Id)>,
     /// The isolated blocks that had been decided by the moment, and reached this shard later. The purge may have ended by then, and
@@ -81,7 +84,6 @@ impl OpenPurges {
         Ok(all)
     }
 
-    /// The full backup has finished the purges that began before it.
     fn of_shard(history: &History, shard: Shard, boundary: &Boundary) -> Result<OpenPurges> {
         let (mut open, mut ids, mut purges) = (BTreeMap::new(), HashMap::new(), OpenPurges::default());
         let complete_until = history.complete_until();
@@ -90,16 +92,17 @@ impl OpenPurges {
             // The history may lack what other shards did before a later event than this.
             let has_causes = event.made <= complete_until;
             match event.what {
-                _ if history.is_in_base(shard, &event) || (is_later && open.is_empty()) => {}
+                _ if is_later && open.is_empty() => {}
                 What::Mark(Mark::Inverse(from, version)) if is_later => {
                     purges.on_their_way.entry((from, shard)).or_insert(version);
                 }
                 What::Mark(Mark::PurgeBegun(version, PurgeTarget { id, kind })) if !is_later => {
                     let (has_versions, began) = (event.age.is_some(), event.made);
+                    let is_in_base = history.is_in_base(shard, &event);
                     ids.insert(version, id);
                     open.insert(
                         (id, version),
-                        OpenPurge { shard, kind, has_versions, began, ..OpenPurge::default() },
+                        OpenPurge { shard, kind, is_in_base, has_versions, began, ..OpenPurge::default() },
                     );
                 }
                 What::Mark(Mark::PurgeEnded(version)) => match ids.remove(&version) {
@@ -142,7 +145,8 @@ impl OpenPurges {
         let mut all = Doom::default();
         for (id, kind, other) in sides {
             for purge in self.by_id.get(&id).into_iter().flatten() {
-                let is_spared = purge.spared.contains(&(kind, other))
+                let is_spared = (purge.is_in_base && writes.isolated.is_none())
+                    || purge.spared.contains(&(kind, other))
                     || writes.isolated.is_some_and(|block| purge.spared_blocks.contains(&block));
                 if purge.kind.is_none_or(|it| it == kind) && !is_spared {
                     let doom = self.doom_by(purge, shard, (kind, other), writes);

@@ -142,59 +142,146 @@ fn is_saved(change: &FeedChange, catalog: &Catalog) -> bool {
         || (catalog.name(key.kind).is_some() && (catalog.inverse_name(key.kind).is_none() || is_ordering()))
 }
 
-/// Visits the events of one run.
-pub fn decode(shard: Shard, mut run: &[u8], mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
-    let mut own = Origin { shard, ..Origin::default() };
-    let (mut cause, mut ttl, mut age) = (Cause::default(), None, None);
-    let (mut version, mut last_version) = (None, 0u64);
-    let mut last_isolated = None;
-    while !run.is_empty() {
-        let record;
-        (record, run) = postcard::take_from_bytes(run)?;
-        let what = match record {
-            Record::Row(index, time_us) => {
-                own.index = own.index.wrapping_add_signed(index);
-                own.time_us = own.time_us.wrapping_add_signed(time_us);
-                cause = Cause::default();
-                continue;
-            }
-            Record::Mark(Mark::Cause(next)) => {
-                cause = next;
-                continue;
-            }
-            Record::Mark(Mark::Ttl(millis)) => {
-                ttl = Some(millis);
-                continue;
-            }
-            Record::Mark(Mark::Age(millis)) => {
-                age = Some(millis);
-                continue;
-            }
-            Record::Version(step) => {
-                last_version = last_version.wrapping_add(step);
-                version = Some(last_version);
-                continue;
-            }
-            Record::Mark(Mark::Isolated) => {
-                last_isolated = cause.origin;
-                What::Mark(Mark::Isolated)
-            }
-            Record::Mark(mark) => What::Mark(mark),
-            Record::Spared(list, id2) => What::Spared(list, id2),
-            Record::Change(change) => {
-                What::Change { change, ttl: ttl.take(), version: version.take(), is_redone: cause.is_redone }
-            }
-        };
-        visit(Event {
-            index: own.index,
-            made: Time(own.time_us),
-            age,
-            pace: 0,
-            pauses: 0,
-            origin: cause.origin.unwrap_or(own),
-            is_isolated: cause.origin.is_some() && cause.origin == last_isolated,
-            what,
-        })?;
+/// Turns the consecutive runs of one shard into events. A run ends with any row, and so may end within a log entry. What a row
+/// says of the later ones is therefore kept here, and all else ends with its row.
+pub struct Decoder {
+    shard: Shard,
+    /// The origin of the last [`Mark::Isolated`].
+    last_isolated: Option<Origin>,
+}
+
+impl Decoder {
+    pub fn new(shard: Shard) -> Decoder {
+        Decoder { shard, last_isolated: None }
     }
-    Ok(())
+
+    /// Visits the events of the next run.
+    pub fn read(&mut self, mut run: &[u8], mut visit: impl FnMut(Event) -> Result<()>) -> Result<()> {
+        let mut own = Origin { shard: self.shard, ..Origin::default() };
+        let (mut cause, mut ttl, mut age) = (Cause::default(), None, None);
+        let (mut version, mut last_version) = (None, 0u64);
+        while !run.is_empty() {
+            let record;
+            (record, run) = postcard::take_from_bytes(run)?;
+            let what = match record {
+                Record::Row(index, time_us) => {
+                    own.index = own.index.wrapping_add_signed(index);
+                    own.time_us = own.time_us.wrapping_add_signed(time_us);
+                    (cause, ttl, age) = (Cause::default(), None, None);
+                    continue;
+                }
+                Record::Mark(Mark::Cause(next)) => {
+                    cause = next;
+                    continue;
+                }
+                Record::Mark(Mark::Ttl(millis)) => {
+                    ttl = Some(millis);
+                    continue;
+                }
+                Record::Mark(Mark::Age(millis)) => {
+                    age = Some(millis);
+                    continue;
+                }
+                Record::Version(step) => {
+                    last_version = last_version.wrapping_add(step);
+                    version = Some(last_version);
+                    continue;
+                }
+                Record::Mark(Mark::Isolated) => {
+                    self.last_isolated = cause.origin;
+                    What::Mark(Mark::Isolated)
+                }
+                Record::Mark(mark) => What::Mark(mark),
+                Record::Spared(list, id2) => What::Spared(list, id2),
+                Record::Change(change) => What::Change {
+                    change,
+                    ttl: ttl.take(),
+                    version: version.take(),
+                    is_redone: cause.is_redone,
+                },
+            };
+            visit(Event {
+                index: own.index,
+                made: Time(own.time_us),
+                age,
+                pace: 0,
+                pauses: 0,
+                origin: cause.origin.unwrap_or(own),
+                is_isolated: cause.origin.is_some() && cause.origin == self.last_isolated,
+                what,
+            })?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::feed::{FeedEntry, FeedId};
+    use liana_model::feed_row::Trailer;
+    use liana_model::format::Format;
+
+    use super::*;
+
+    /// A mark or a change, as a shard adds them to its row.
+    type Piece = Result<FeedChange, Mark>;
+
+    fn row(index: u64, pieces: &[Piece]) -> (Version, Bytes) {
+        let (id, mut entries) = (FeedId { version: 1000 * index, sequence: 0 }, Vec::new());
+        let mut trailer = Trailer { index, time_us: id.version, marks: vec![(0, Mark::Age(index))] };
+        for piece in pieces.iter().cloned() {
+            match piece {
+                Ok(change) => entries.push(FeedEntry { id, change }),
+                Err(mark) => trailer.marks.push((entries.len() as u32, mark)),
+            }
+        }
+        let row = feed_row::encode(id.version, &mut entries, &mut trailer, Format::EXACT);
+        (id.version, postcard::to_stdvec(&row).unwrap().into())
+    }
+
+    #[test]
+    fn the_events_are_the_same_wherever_the_runs_end() -> Result<()> {
+        let mut catalog = Catalog::default();
+        catalog.define("likes", Some("fans"), None).unwrap();
+        let (user, post) = Topology::ordering_id_first(1, 2);
+        let list = Key::list(user, catalog.find(b"likes").unwrap().id);
+        let link = || Ok(FeedChange::Link { list, id2: post, time: 5, data: Bytes::new() });
+        let put = || Ok(FeedChange::Put { id: 7, kind: "draft".into(), data: Bytes::new() });
+        let of_block = |block, is_redone| {
+            let origin = Some(Origin { shard: 1, index: 9, time_us: 9, block });
+            Err(Mark::Cause(Cause { origin, is_redone }))
+        };
+        let delete =
+            BlockWrite::Object { id: 7, if_version: None, edit: liana_model::command::ObjectEdit::Delete };
+        let rows = [
+            row(1, &[link(), of_block(1, false), Err(Mark::Isolated)]),
+            row(1, &[of_block(1, false), Err(Mark::Ttl(60)), put()]),
+            row(
+                1,
+                &[of_block(1, false), Err(Mark::Spared), link(), of_block(1, true), Err(Mark::Redo(delete))],
+            ),
+            row(1, &[of_block(1, true), Ok(FeedChange::Delete { id: 7, kind: "draft".into() })]),
+            row(1, &[of_block(2, false), link(), of_block(3, false), Err(Mark::Isolated), put()]),
+            row(1, &[of_block(3, false), link()]),
+            row(2, &[put(), link()]),
+        ];
+        // Each bit says whether a run ends with that row.
+        let events = |ends: usize| {
+            let (mut decoder, mut events, mut first) = (Decoder::new(0), Vec::new(), 0);
+            for last in (0..rows.len()).filter(|&row| ends >> row & 1 == 1 || row + 1 == rows.len()) {
+                let (run, _) = encode(&rows[std::mem::replace(&mut first, last + 1)..=last], &catalog)?;
+                decoder.read(&run, |event| {
+                    events.push((event.is_isolated, postcard::to_stdvec(&event)?));
+                    Ok(())
+                })?;
+            }
+            anyhow::Ok(events)
+        };
+        let whole = events(0)?;
+        assert_eq!((whole.len(), whole.iter().filter(|(is_isolated, _)| *is_isolated).count()), (13, 9));
+        for ends in 1..1 << (rows.len() - 1) {
+            assert_eq!(events(ends)?, whole, "{ends:b}");
+        }
+        Ok(())
+    }
 }

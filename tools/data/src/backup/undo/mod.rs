@@ -11,6 +11,7 @@
 //! once more, and deletes again each link that it has brought back to such a list.
 
 mod expiring_links;
+mod feeds;
 mod plan;
 mod window;
 
@@ -19,7 +20,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use liana_admin::ConnectArgs;
@@ -28,6 +28,7 @@ use liana_model::catalog::Catalog;
 use liana_model::feed_row::Mark;
 use redis::{Cmd, Value, cmd};
 
+use self::feeds::{Feeds, WRITTEN_SINCE_UNKNOWN};
 use self::plan::{Plan, Verdict};
 use self::window::Window;
 use super::archive::{Full, damaged};
@@ -35,11 +36,11 @@ use super::coverage::{Coverage, Reach};
 use super::guesses::InexactArgs;
 use super::history::History;
 use super::place::Place;
-use super::records::{self, Event, Item, What, describe};
+use super::records::{Event, Item, What, describe};
 use super::source::temporary_folder;
 use super::tail::{Bookmark, Tail};
 use super::time::Time;
-use crate::cluster::{Cluster, Shard};
+use crate::cluster::Cluster;
 use crate::files::Lines;
 use crate::progress::Progress;
 use crate::row::Row;
@@ -47,9 +48,7 @@ use crate::row::Row;
 /// So many items are watched together. A watch lasts half a minute, and a group is halved if that has not been enough.
 const GROUP: usize = 16_384;
 const IN_FLIGHT: usize = 4096;
-const ROUNDS_PER_FAILOVER: u32 = 3;
 const PURGE_POLL: Duration = Duration::from_millis(500);
-const WRITTEN_SINCE_UNKNOWN: &str = "it cannot be told what has been written since";
 
 /// The arguments of `liana undo`.
 #[derive(clap::Args)]
@@ -80,7 +79,7 @@ pub struct Args {
 
 struct Undo<'c> {
     cluster: &'c Cluster,
-    tail: Tail,
+    feeds: Feeds,
     catalog: Catalog,
     plan: Plan,
 }
@@ -93,12 +92,12 @@ pub fn run(Args { place, from, to, kind, keep_erased, dry_run, inexact, connect 
         let (cluster, temporary) = (&Cluster::new(client).await?, temporary_folder(None)?);
         eprintln!("Reading the backup in {place}");
         let read = read_history(cluster, &place, (from, to), temporary.path()).await;
-        let (history, tail, window) = read.context("nothing was changed")?;
+        let (history, feeds, window) = read.context("nothing was changed")?;
         let plan = Plan::new(&history, window, kind.as_deref(), erased)?;
         inexact
             .check(&plan.guesses(&history.catalog), from, "Choose another --from or --type")
             .context("nothing was changed")?;
-        let mut undo = Undo { cluster, tail, catalog: history.catalog.clone(), plan };
+        let mut undo = Undo { cluster, feeds, catalog: history.catalog.clone(), plan };
         drop((history, temporary));
         if !dry_run {
             undo.write_all().await.context("the undo has stopped; run it again")?;
@@ -123,7 +122,7 @@ async fn read_history(
     place: &Place,
     (from, to): (Time, Time),
     folder: &Path,
-) -> Result<(History, Tail, Window)> {
+) -> Result<(History, Feeds, Window)> {
     let download = async |full: &Full, reach: &Reach| {
         let (of, end) = (&full.manifest.cluster, *reach.times.end());
         ensure!(*of == cluster.id, "the backup is of cluster {of}, and this is {}", cluster.id);
@@ -136,32 +135,29 @@ async fn read_history(
         }
         Ok((history, Tail::new(bookmark)))
     };
-    let (mut history, mut tail) = Coverage::read(&place.open()?).await?.read_covering(from, download).await?;
-    catch_up(cluster, &mut tail, |shard, run| history.add(vec![(shard, run)], None)).await?;
+    let (mut history, tail) = Coverage::read(&place.open()?).await?.read_covering(from, download).await?;
+    let mut feeds = Feeds::after(&history, tail)?;
+    feeds.catch_up(cluster, |shard, run| history.add(vec![(shard, run)], None), |_, _| {}).await?;
     let window = Window::find(&history, from, to)?;
 
     // A purge that went on would delete links that the plan knows nothing of.
     let mut purges = HashSet::new();
-    let note = |purges: &mut HashSet<_>, shard, event: Event| {
-        match event.what {
-            What::Mark(Mark::PurgeBegun(version, _)) if window.contains(&event) => {
-                _ = purges.insert((shard, version))
-            }
-            What::Mark(Mark::PurgeEnded(version)) => _ = purges.remove(&(shard, version)),
-            _ => {}
+    let note = |purges: &mut HashSet<_>, shard, event: Event| match event.what {
+        What::Mark(Mark::PurgeBegun(version, _)) if window.contains(&event) => {
+            _ = purges.insert((shard, version))
         }
-        Ok(())
+        What::Mark(Mark::PurgeEnded(version)) => _ = purges.remove(&(shard, version)),
+        _ => {}
     };
-    cluster
-        .shards
-        .clone()
-        .try_for_each(|shard| history.events(shard, |event| note(&mut purges, shard, event)))?;
+    for shard in cluster.shards.clone() {
+        history.events(shard, |event| {
+            note(&mut purges, shard, event);
+            Ok(())
+        })?;
+    }
     for attempt in 0.. {
-        let take = |shard, run: Bytes| {
-            records::decode(shard, &run, |event| note(&mut purges, shard, event))?;
-            history.add(vec![(shard, run)], None)
-        };
-        catch_up(cluster, &mut tail, take).await?;
+        let keep = |shard, run| history.add(vec![(shard, run)], None);
+        feeds.catch_up(cluster, keep, |shard, event| note(&mut purges, shard, event)).await?;
         if purges.is_empty() {
             break;
         } else if attempt % 20 == 0 {
@@ -169,28 +165,8 @@ async fn read_history(
         }
         tokio::time::sleep(PURGE_POLL).await;
     }
-    history.add(Vec::new(), Some(&tail.catalog))?;
-    Ok((history, tail, window))
-}
-
-/// Reads all that has been committed so far.
-async fn catch_up(
-    cluster: &Cluster,
-    tail: &mut Tail,
-    mut take: impl FnMut(Shard, Bytes) -> Result<()>,
-) -> Result<()> {
-    let mut failures = 0;
-    loop {
-        let mut round = tail.begin_round(cluster).await.context(WRITTEN_SINCE_UNKNOWN)?;
-        while round.has_more() {
-            let batch = tail.next_batch(cluster, &mut round).await.context(WRITTEN_SINCE_UNKNOWN)?;
-            batch.runs.into_iter().try_for_each(|(shard, run)| take(shard, run))?;
-        }
-        match round.finish() {
-            Err(_) if failures < ROUNDS_PER_FAILOVER => failures += 1,
-            result => return result.map(drop).context(WRITTEN_SINCE_UNKNOWN),
-        }
-    }
+    history.add(Vec::new(), Some(feeds.catalog()))?;
+    Ok((history, feeds, window))
 }
 
 impl Undo<'_> {
@@ -199,15 +175,7 @@ impl Undo<'_> {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let note = |shard, run: Bytes| {
-            records::decode(shard, &run, |event| {
-                if self.cluster.shards.contains(&shard) {
-                    self.plan.note(shard, &event);
-                }
-                Ok(())
-            })
-        };
-        catch_up(self.cluster, &mut self.tail, note).await
+        self.feeds.catch_up(self.cluster, |_, _| Ok(()), |shard, event| self.plan.note(shard, &event)).await
     }
 
     async fn write_all(&mut self) -> Result<()> {

@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
 use liana_model::list::{Capacity, List};
-use liana_model::{NodeId, ShardId};
+use liana_model::{NodeId, ShardId, Version};
 use smallvec::SmallVec;
 
-/// A fill is shed if its list changes more often than this during the read.
+/// Beyond either limit a fill drops its list's changes, and is shed unless its read has seen them.
 const MAX_CONCURRENT_CHANGES: usize = 8192;
+const MAX_CONCURRENT_BYTES: usize = 8 << 20;
 
 /// The followers that wait for one read of the store, and the changes that the read may not have seen.
 pub struct PendingFill {
@@ -22,6 +23,10 @@ pub struct PendingFill {
     pub is_for_cache: bool,
     /// The item's changes since the read was queued, oldest first.
     concurrent_changes: Vec<Change>,
+    concurrent_bytes: usize,
+    /// The version of the last change that was dropped for lack of room, or 0. The changes of one write share a version
+    /// and follow that version, so the kept ones do not show that others are missing.
+    dropped_through: Version,
 }
 
 impl PendingFill {
@@ -33,6 +38,8 @@ impl PendingFill {
             waiters: SmallVec::new(),
             is_for_cache: false,
             concurrent_changes: Vec::new(),
+            concurrent_bytes: 0,
+            dropped_through: 0,
         }
     }
 
@@ -46,17 +53,29 @@ impl PendingFill {
         // An object's change carries its whole state, so only the last change matters.
         if change.key.is_object() {
             self.concurrent_changes.clear();
+            self.concurrent_bytes = 0;
         }
-        // Past the limit, this leaves a gap before the newest change, so `bring_up_to_date` will fail.
-        self.concurrent_changes.truncate(MAX_CONCURRENT_CHANGES);
         self.concurrent_changes.push(change.clone());
+        self.concurrent_bytes += change.data_len();
+        if self.concurrent_changes.len() > MAX_CONCURRENT_CHANGES || self.concurrent_bytes > MAX_CONCURRENT_BYTES {
+            (self.concurrent_changes, self.concurrent_bytes) = (Vec::new(), 0);
+            self.note_dropped(change.version);
+        }
     }
 
-    /// Applies the concurrent changes to the state that the store returned. Returns `None` if there is a gap in them.
+    fn note_dropped(&mut self, version: Version) {
+        fail::fail_point!("fill-drops-changes-silently", |_| ());
+        self.dropped_through = version;
+    }
+
+    /// Applies the concurrent changes to the state that the store returned. Returns `None` if some are missing.
     pub fn bring_up_to_date(&self, mut state: Bytes) -> Option<Bytes> {
         fail::fail_point!("fill-skips-concurrent-changes", |_| Some(state.clone()));
         // One write may make several changes, which share a version.
         let version_read = List::decode(&state).version;
+        if version_read < self.dropped_through {
+            return None;
+        }
         for change in &self.concurrent_changes {
             // The read began some time after it was queued, so it may have seen the first few changes.
             let is_already_applied =

@@ -1,8 +1,9 @@
 use bytes::Bytes;
 use liana_model::Key;
-use liana_model::command::{LinkEdit, Operation};
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{LinkEdit, Operation, Replacement};
 use liana_model::feed::FeedQuery;
-use liana_model::list::List;
+use liana_model::list::{LinkPosition, List};
 use liana_model::load::{Load, LoadCommand};
 use liana_model::object::Object;
 use liana_model::query::Query;
@@ -57,6 +58,36 @@ fn links_that_are_added_during_the_read_are_in_the_fill_exactly_once() {
     let list = List::decode(&state);
     assert_eq!((list.version, list.count), (last.version, 3));
     assert_eq!(list.links.map(|link| link.position.id2).collect::<Vec<_>>(), [3, 2, 1]);
+}
+
+#[test]
+fn a_fill_that_has_no_room_for_the_changes_of_a_replacement_is_shed() {
+    for (old_links, is_shed) in [(7000, false), (9000, true)] {
+        let mut cluster = Cluster::one_region();
+        let key = Key::list(cluster.an_id(), LIKES.id);
+        for first in (0..old_links).step_by(1000) {
+            let adds = (first..first + 1000).filter_map(|id2| BlockWrite::new(add_link(key.id, LIKES, id2)));
+            cluster.write(Operation::Block(Block(adds.collect())));
+        }
+        cluster.open_stream(FOLLOWER);
+
+        cluster.hold_reads();
+        cluster.send(FOLLOWER, LEADER, Message::Fetch { key, depth: 500 });
+        let links = [20_002, 20_001].map(|id2| (LinkPosition { time: id2, id2 }, Bytes::new())).into();
+        let replaced = cluster.write(Operation::Replace(Replacement { id1: key.id, kind: key.kind, links }));
+        cluster.finish_held_reads();
+        let mut events = cluster.take_events(FOLLOWER);
+        assert_eq!(matches!(events.last(), Some(StreamEvent::Busy { .. })), is_shed);
+        if is_shed {
+            cluster.fetch(FOLLOWER, key);
+            events = cluster.take_events(FOLLOWER);
+        }
+
+        let state = filled_state(&events);
+        let list = List::decode(&state);
+        assert_eq!((list.version, list.count), (replaced.version, 2));
+        assert_eq!(list.links.map(|link| link.position.id2).collect::<Vec<_>>(), [20_002, 20_001]);
+    }
 }
 
 #[test]

@@ -35,13 +35,13 @@ mod waits;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
     with_segments, without_futile_compression,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
-    Gaps, Getter, batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io, check_io_uring, environment,
     options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
     with_segments, without_futile_compression,
 };
@@ -70,5 +70,30 @@ impl Lookup {
             Lookup::Absent => Some(None),
             Lookup::Undecided => None,
         }
+    }
+}
+
+/// How much a batch of gets may return.
+pub struct Budget<T> {
+    /// The batch ends once its results take more than this.
+    pub max_bytes: usize,
+    /// The size of one result.
+    pub size: fn(&T) -> usize,
+}
+
+impl<T> Budget<T> {
+    #[cfg(target_os = "linux")]
+    fn unlimited() -> Budget<T> {
+        Budget { max_bytes: usize::MAX, size: |_| 0 }
+    }
+
+    fn get_in_turn(self, count: usize, mut get: impl FnMut(usize) -> T) -> Vec<T> {
+        let (mut results, mut bytes) = (Vec::with_capacity(count), 0);
+        while results.len() < count && bytes <= self.max_bytes {
+            let result = get(results.len());
+            bytes += (self.size)(&result);
+            results.push(result);
+        }
+        results
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use rocksdb::{ColumnFamily, DB, Env, Error, Options, Snapshot};
 
-use crate::{Lookup, VisitValue};
+use crate::{Budget, Lookup, VisitValue};
 
 /// Leaves every get to RocksDB.
 #[derive(Default)]
@@ -90,6 +90,11 @@ pub fn with_exact_upper_filters(options: Options) -> Result<Options, Error> {
 pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
     // There is no telling whether these gets will wait for the disk.
     crate::waiting(|| (0..count).map(get).collect())
+}
+
+/// Like [`batched`], but ends with the result that passes the budget.
+pub fn batched_within<T>(count: usize, budget: Budget<T>, get: impl FnMut(usize) -> T) -> Vec<T> {
+    crate::waiting(|| budget.get_in_turn(count, get))
 }
 
 /// Returns the results of `get_all`.

@@ -287,12 +287,16 @@ impl StoredItem<'_> {
         positions.sort_unstable();
         let keys: Vec<_> =
             positions.iter().map(|&position| self.prefix.link_row(self.key, position)).collect();
-        // If some rows are left out, the others take more than `max_bytes`, so the caller sees that the answer is cut.
-        let rows = self.reader.view.get_many_within(Space::Graph, &keys, max_bytes)?;
-        for (position, data) in positions.into_iter().zip(rows) {
-            found.push(Link { position, data: &data.unwrap_or_default() });
-            if found.bytes.len() > max_bytes {
-                break;
+        // Only its size says that an answer is cut short, so this reads on until that says so, whatever one batch returns.
+        let mut taken = 0;
+        while taken < keys.len() && found.bytes.len() <= max_bytes {
+            let room = max_bytes - found.bytes.len();
+            for data in self.reader.view.get_many_within(Space::Graph, &keys[taken..], room)? {
+                found.push(Link { position: positions[taken], data: &data.unwrap_or_default() });
+                taken += 1;
+                if found.bytes.len() > max_bytes {
+                    break;
+                }
             }
         }
         Ok(())

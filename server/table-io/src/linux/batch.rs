@@ -9,7 +9,7 @@ use rustix::io::Errno;
 
 use super::ring::Ring;
 use super::table::{PAGE, Table};
-use crate::waiting;
+use crate::{Budget, waiting};
 
 /// What this thread's reads do when their bytes are not in memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,12 +27,16 @@ thread_local! {
 }
 
 /// Returns `get(0)` to `get(count - 1)`. Each may be called several times, so it must have no side effects.
-pub fn batched<T>(count: usize, mut get: impl FnMut(usize) -> T) -> Vec<T> {
+pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
+    batched_within(count, Budget::unlimited(), get)
+}
+
+/// Like [`batched`], but ends with the result that passes the budget, just as gets in turn would.
+pub fn batched_within<T>(count: usize, budget: Budget<T>, get: impl FnMut(usize) -> T) -> Vec<T> {
     if count < 2 || RING.with_borrow(Option::is_none) {
-        return (0..count).map(get).collect();
+        return budget.get_in_turn(count, get);
     }
-    let first = (0..count).map(|number| try_get(|| get(number))).collect();
-    retry_until_done(first, get)
+    retry_until_done((0..count).map(|_| None).collect(), budget, get)
 }
 
 /// Like [`batched`], but the first pass is one call of `get_all`. That call must return an error for each get that
@@ -45,7 +49,11 @@ pub fn batched_together<T, E>(
         return get_all();
     }
     let (first, _) = deferring(get_all);
-    retry_until_done(first.into_iter().map(|result| result.ok().map(Ok)).collect(), get)
+    let first = Vec::from_iter(first.into_iter().map(|result| result.ok().map(Ok)));
+    if first.iter().any(Option::is_none) {
+        waiting(|| with_ring(Ring::run));
+    }
+    retry_until_done(first, Budget::unlimited(), get)
 }
 
 /// Runs `work` with its disk reads deferred. Also returns whether any read was deferred.
@@ -62,14 +70,24 @@ fn try_get<T>(get: impl FnOnce() -> T) -> Option<T> {
     if has_deferred { None } else { Some(result) }
 }
 
-/// Repeats the gets that have no result yet, until all have one.
-fn retry_until_done<T>(mut results: Vec<Option<T>>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
+/// Runs the gets that have no result yet, until all within the budget have one. Each round counts the results again from
+/// the first, so that a later one never takes the room of a get that was deferred.
+fn retry_until_done<T>(mut results: Vec<Option<T>>, budget: Budget<T>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
     // This loop ends, because each round adds a read to the ring, and reads block once the ring is full.
-    while results.iter().any(Option::is_none) {
-        waiting(|| with_ring(Ring::run));
-        for (number, result) in results.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
-            *result = try_get(|| get(number));
+    loop {
+        let (mut number, mut bytes) = (0, 0);
+        while number < results.len() && bytes <= budget.max_bytes {
+            if results[number].is_none() {
+                results[number] = try_get(|| get(number));
+            }
+            bytes += results[number].as_ref().map_or(0, budget.size);
+            number += 1;
         }
+        results.truncate(number);
+        if results.iter().all(Option::is_some) {
+            break;
+        }
+        waiting(|| with_ring(Ring::run));
     }
     with_ring(Ring::clear);
     results.into_iter().flatten().collect()

@@ -19,7 +19,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-pub use batch::{batched, batched_together};
+pub use batch::{batched, batched_together, batched_within};
 pub use compression::without_futile_compression;
 pub use database_options::set_database_options;
 pub use ffi::{environment, options_for_full_disks};

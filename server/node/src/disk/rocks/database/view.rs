@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_store::engine::{RawKey, Result, Space, StoreDamage, Visit, VisitValue};
-use liana_table_io::Lookup;
+use liana_table_io::{Budget, Lookup};
 use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 
 use super::damage_rows;
@@ -89,23 +89,16 @@ impl StoreView {
         let (db, family) = (&self.instance.db, self.instance.family(space));
         let options = LazyCell::new(|| read_options(snapshot));
         // A get is repeated only if it has reached RocksDB, so each lookup is needed once.
-        let mut get = |at: usize| match std::mem::take(&mut lookups[at]).decided() {
+        let get = |at: usize| match std::mem::take(&mut lookups[at]).decided() {
             Some(found) => Ok(found),
             None => copy_value(db.get_pinned_cf_opt(family, &keys[at], &options)),
         };
         let get_all = || {
             db.batched_multi_get_cf_opt(family, keys, false, &options).into_iter().map(copy_value).collect()
         };
-        let found = if max_bytes < usize::MAX {
-            let mut bytes = 0;
-            let get_if_room = |at: usize| {
-                let found = (at == 0 || bytes <= max_bytes).then(|| get(at))?;
-                bytes += found.iter().flatten().map(Bytes::len).sum::<usize>();
-                Some(found)
-            };
-            liana_table_io::batched(keys.len(), get_if_room).into_iter().map_while(|found| found).collect()
-        } else if is_any_decided || keys.len() < MIN_KEYS_FOR_MULTI_GET {
-            liana_table_io::batched(keys.len(), get)
+        let found = if max_bytes < usize::MAX || is_any_decided || keys.len() < MIN_KEYS_FOR_MULTI_GET {
+            let size = |found: &Result<Option<Bytes>>| found.iter().flatten().map(Bytes::len).sum();
+            liana_table_io::batched_within(keys.len(), Budget { max_bytes, size }, get)
         } else {
             liana_table_io::batched_together(get_all, get)
         };

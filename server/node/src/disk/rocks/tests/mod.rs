@@ -3,6 +3,7 @@
 //! A [`TestDisk`] applies each write both to the store and to an in-memory model. A test writes, damages a file, reopens
 //! the store, and compares it with the model. Every row must then be right, or be refused and listed as unreadable.
 
+mod cold_reads;
 mod full_compaction;
 mod growth;
 mod ingestion;

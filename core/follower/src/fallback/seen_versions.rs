@@ -39,6 +39,8 @@ pub struct SeenVersion {
     pub is_absent: bool,
     /// The object was absent at exactly `version`, so that answer can be repeated without any copy.
     pub is_exact_absence: bool,
+    /// The client may have been told the version of an absence, which a later absence must not be below.
+    pub may_be_dated: bool,
 }
 
 impl SeenVersion {
@@ -60,7 +62,7 @@ impl SeenVersion {
     }
 
     pub fn written(shard: ShardId, version: Version) -> SeenVersion {
-        SeenVersion { version, shard, is_absent: false, is_exact_absence: false }
+        SeenVersion { version, shard, is_absent: false, is_exact_absence: false, may_be_dated: false }
     }
 
     /// An object that was absent at this watermark, or shortly before it.
@@ -70,7 +72,7 @@ impl SeenVersion {
 
     /// An object that was absent at this very watermark.
     pub fn exactly_absent(shard: ShardId, watermark: Version) -> SeenVersion {
-        SeenVersion { is_exact_absence: true, ..SeenVersion::absent(shard, watermark) }
+        SeenVersion { is_exact_absence: true, may_be_dated: true, ..SeenVersion::absent(shard, watermark) }
     }
 
     /// What a client has seen of an item once it has seen both.
@@ -84,6 +86,7 @@ impl SeenVersion {
             is_exact_absence: [self, other]
                 .iter()
                 .any(|seen| seen.is_exact_absence && seen.version == version),
+            may_be_dated: self.may_be_dated || other.may_be_dated,
         }
     }
 }
@@ -123,7 +126,7 @@ impl SeenVersions {
         match &self.dropped {
             Some(dropped) if !dropped.may_contain(key, false) => (key.is_object()
                 && dropped.may_contain(key, true))
-            .then_some(SeenVersion::absent(shard, floor)),
+            .then_some(SeenVersion { may_be_dated: true, ..SeenVersion::absent(shard, floor) }),
             _ => Some(SeenVersion::written(shard, floor)),
         }
     }

@@ -4,6 +4,7 @@
 //!
 //! | Function | Its question | When it is asked |
 //! |---|---|---|
+//! | [`ConnectionPast::blocks`] | Must the read wait for its connection's writes? | In the session, before each batch of items |
 //! | [`may_read`] | Is the shard fit to answer this reader? | Before the item is looked for, and again if the watermark falls |
 //! | [`may_show`] | May this reader see this state? | For each state that is found, wherever it came from |
 //! | [`Summary::with`] | May one reply hold this answer and the command's others? | In the session, for each answer |
@@ -16,6 +17,7 @@ mod demand;
 mod denial;
 mod facts;
 mod lost_floors;
+mod past;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -31,6 +33,7 @@ pub use self::demand::{Demand, RequiredFreshness};
 pub use self::denial::{Denial, Refusal, Wait};
 pub use self::facts::{Facts, ItemState, Origin, ShardFreshness};
 pub use self::lost_floors::Witnesses;
+pub use self::past::{ConnectionPast, NEW_COMMAND, ShardFloors};
 pub use self::summary::{Mismatch, Summary};
 use crate::fallback::SeenVersion;
 use crate::shared::Lookups;
@@ -94,7 +97,24 @@ pub fn may_show<'s>(demand: &Demand, facts: &Facts, state: ItemState<'s>) -> Res
     if goes_back(demand.seen, facts, state) || (written.is_absent && goes_back(written, facts, state)) {
         return Err(Refusal::GoesBack.into());
     }
-    Ok(Visible { state, load, dates_absences: demand.dates_absences })
+    let is_dated = demand.dates_absences && facts.key.is_object() && bytes.is_empty();
+    let absent_at = if is_dated { Some(date_absence(demand.seen, facts, as_of)?) } else { None };
+    Ok(Visible { state, load, absent_at })
+}
+
+/// The version to report for an object that was absent at `as_of`. It is never below one that the reader has been told.
+#[inline]
+fn date_absence(seen: SeenVersion, facts: &Facts, as_of: Version) -> Result<Version, Refusal> {
+    fail::fail_point!("absence-dated-back", |_| Ok(as_of));
+    if seen.version <= as_of {
+        Ok(as_of)
+    } else if seen.is_exact_absence || facts.version_at(seen.version) <= as_of {
+        Ok(seen.version)
+    } else if seen.may_be_dated {
+        Err(Refusal::GoesBack)
+    } else {
+        Ok(as_of)
+    }
 }
 
 /// A state that [`may_show`] has allowed, as its reader is to see it.
@@ -102,7 +122,8 @@ pub fn may_show<'s>(demand: &Demand, facts: &Facts, state: ItemState<'s>) -> Res
 pub struct Visible<'s> {
     state: ItemState<'s>,
     load: u64,
-    dates_absences: bool,
+    /// The version to report, if the item is an absent object and the reader wants one.
+    absent_at: Option<Version>,
 }
 
 impl<'s> Visible<'s> {
@@ -129,16 +150,10 @@ impl<'s> Visible<'s> {
     /// The version to report if the item is an absent object.
     #[inline(always)]
     pub fn absent_at(&self) -> Option<Version> {
-        self.dates_absences.then_some(self.date_of_absence())
-    }
-
-    #[inline]
-    fn date_of_absence(&self) -> Version {
         fail::fail_point!("absence-dated-early", self.state.origin != Origin::Cache, |_| self
-            .state
-            .as_of
-            .saturating_sub(1));
-        self.state.as_of
+            .absent_at
+            .map(|version| version.saturating_sub(1)));
+        self.absent_at
     }
 
     #[inline]
@@ -165,11 +180,11 @@ impl<'s> Visible<'s> {
     /// What the reader will have seen of the item, once it has the answer.
     #[inline]
     pub fn seen(&self, shard: ShardId, key: Key) -> SeenVersion {
-        let mut seen = SeenVersion::in_state(shard, key, self.state.bytes, self.state.as_of);
-        // The object may have been absent only until some version before `as_of`.
-        seen.is_exact_absence &=
-            !matches!(self.state.origin, Origin::Hedge { .. } | Origin::ClosedReplica { .. });
-        seen
+        let ItemState { bytes, as_of, origin } = self.state;
+        let seen = SeenVersion::in_state(shard, key, bytes, self.absent_at.unwrap_or(as_of));
+        // Unless the reader is told its version, such an absence may have lasted only until some version before `as_of`.
+        let is_vague = matches!(origin, Origin::Hedge { .. } | Origin::ClosedReplica { .. });
+        if seen.is_absent && is_vague && self.absent_at.is_none() { SeenVersion::absent(shard, as_of) } else { seen }
     }
 }
 
@@ -220,7 +235,8 @@ fn unless_overdue(key: Key, bytes: &[u8], age: Millis) -> &[u8] {
     if expiry::is_hidden(key, bytes, age) { &[] } else { bytes }
 }
 
-/// Whether the state may be older than one that the reader has seen. Finding an object absent again never is.
+/// Whether the state may be older than one that the reader has seen. Finding an object absent again never is, though its
+/// [version](date_absence) may be.
 #[inline]
 fn goes_back(seen: SeenVersion, facts: &Facts, state: ItemState) -> bool {
     // An object is hidden when it is overdue, with no change.

@@ -114,6 +114,20 @@ fn a_hedges_answer_is_shown_only_if_the_stream_could_have_given_it() {
     assert_eq!(show(&any, &[], 101, hedge), Err(Wait::Source.into()));
 
     let dated = Demand { dates_absences: true, ..any };
-    assert_eq!(show(&dated, &[], 95, hedge), Ok(SeenVersion::absent(0, 95)));
+    assert_eq!(show(&dated, &[], 95, hedge), Ok(SeenVersion::exactly_absent(0, 95)));
     assert_eq!(show(&dated, &[], 96, hedge), Err(Wait::Source.into()));
+}
+
+#[test]
+fn an_absence_is_never_dated_below_a_version_that_its_reader_was_told() {
+    let date = |seen| {
+        let demand = Demand { seen, dates_absences: true, ..Demand::default() };
+        let state = ItemState { bytes: &[], as_of: 100, origin: Origin::Cache };
+        may_show(&demand, &facts(&shard()), state).map(|visible| visible.absent_at())
+    };
+    let (told, idle_delete) = (SeenVersion::exactly_absent(0, 150), SeenVersion::absent(0, 160));
+    assert_eq!(date(SeenVersion::exactly_absent(0, 90)), Ok(Some(100)));
+    assert_eq!(date(told), Ok(Some(150)));
+    assert_eq!(date(idle_delete), Ok(Some(100)));
+    assert_eq!(date(told.and(idle_delete)), Err(Refusal::GoesBack.into()));
 }

@@ -1,7 +1,8 @@
 //! Carries out `OBJ.SCAN` and `LINK.SCAN`, which bypass the cache. Each page takes two steps:
 //!
 //! 1. A read without parts takes the shard through [the gate](crate::gate). A scan enters a shard with `FRESH`. Its cursor then
-//!    keeps the watermark as a floor, so the shard's further pages cross no region, whichever follower serves them.
+//!    keeps the watermark as a floor, so the shard's further pages cross no region, whichever follower serves them. The
+//!    connection's own writes are a floor too.
 //! 2. The source reads the page, at that position or a later one.
 //!
 //! A command goes on to further pages and shards while it has room and time.
@@ -10,13 +11,13 @@ use std::collections::BTreeMap;
 
 use liana_model::scan::ScanError;
 use liana_model::type_scan::{ScannedItem, TypePage, TypeScan};
-use liana_model::{Key, Millis, NodeId, ShardId};
+use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanCursor, TypeScanRequest};
 
 use super::scans::{MAX_SCANS, busy};
 use crate::context::PartitionContext;
-use crate::gate::{RequiredFreshness, Summary};
+use crate::gate::{RequiredFreshness, ShardFloors, Summary};
 use crate::job::{AnswerContent, ClientId, JobKind, PartitionJob, ReadJob, ReplyId, error_reply};
 use crate::shared::{Gauge, PartitionView};
 use crate::timeouts::{READ_TIMEOUT, SCAN_GOES_ON_FOR, TICK};
@@ -31,6 +32,9 @@ pub(crate) struct TypeScanJob {
     pub reply_id: ReplyId,
     pub request: TypeScanRequest,
     pub arrived_at: Millis,
+    pub own_writes: ShardFloors,
+    /// See [`Demand::sees_all_writes`](crate::gate::Demand::sees_all_writes).
+    pub sees_all_writes: bool,
     /// The last bulk load that the connection has been shown, or that these pages show.
     pub load: u64,
     /// `None` until the first page has come.
@@ -61,6 +65,11 @@ impl TypeScanJob {
 
     fn cursor(&mut self) -> &mut ScanCursor {
         self.request.cursor.as_mut().expect("a scan that has ended is answered")
+    }
+
+    fn last_own_write(&self) -> Version {
+        fail::fail_point!("scan-ignores-own-writes", |_| 0);
+        self.own_writes.of(self.shard())
     }
 
     fn room(&self) -> usize {
@@ -103,7 +112,8 @@ impl TypeScans {
     fn ask_gate(&mut self, mut job: Box<TypeScanJob>, context: &mut PartitionContext) {
         let request = context.next_request();
         let mut read = ReadJob::new(job.client, job.protocol, job.shard(), Key::object(0), job.arrived_at);
-        read.demand.required.floor = floor_of(job.cursor());
+        read.demand.required.floor = floor_of(job.cursor()).max(job.last_own_write());
+        read.demand.sees_all_writes = job.sees_all_writes;
         read.demand.shown_load = job.load;
         read.for_request = Some(request);
         context.jobs.push(PartitionJob(JobKind::Read(read)));

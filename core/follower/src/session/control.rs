@@ -74,7 +74,7 @@ impl Session {
             Control::Tickets => tickets = true,
             Control::Absences => self.dates_absences = true,
             Control::PinLoad(load) => self.bulk_loads.pinned = Some(load),
-            Control::Wrote(shard, version) => self.raise_feed_floor(shard, version),
+            Control::Wrote(shard, version) => self.past.raise_floor(shard, version),
             Control::Unordered => self.orders_writes = false,
             Control::OrderGroup(group) => self.order_group = group,
             Control::Slack(slack) => self.slack = Some(slack),

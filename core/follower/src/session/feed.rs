@@ -4,7 +4,7 @@
 //! connection may have only a few of these commands started, and the more it has, the smaller their pages are. A deep
 //! pipeline then has about as many bytes in flight as one consumer has.
 
-use liana_model::{Millis, ShardId, Version};
+use liana_model::{Millis, ShardId};
 use liana_protocol::resp::{Code, Error, FeedCommand, FeedRequest, FeedStart};
 
 use super::reads::too_busy;
@@ -31,12 +31,6 @@ impl FeedJob {
 }
 
 impl Session {
-    /// Makes later reads of the shard's feed wait for a replica that has this version.
-    pub(super) fn raise_feed_floor(&mut self, shard: ShardId, version: Version) {
-        let floor = self.feed_floors.entry(shard).or_default();
-        *floor = version.max(*floor);
-    }
-
     /// Returns false if the session must pause. The command waits for the connection's own writes, which it must show.
     pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
         if self.blocked_feed_bytes > thread.pipeline_limits.query_bytes {
@@ -72,10 +66,8 @@ impl Session {
 
     /// Turns into jobs the reads of the feed that no longer have an unanswered write before them.
     pub(super) fn release_blocked_feed_reads(&mut self, thread: &mut ThreadState) {
-        let oldest = self.own_writes.first().copied();
-        let is_free = |job: &FeedJob| oldest.is_none_or(|write| job.reply_id < write);
         while self.feed_reads.len() < MAX_STARTED
-            && self.blocked_feed_reads.front().is_some_and(is_free)
+            && self.blocked_feed_reads.front().is_some_and(|job| !self.past.has_write_before(job.reply_id))
             && let Some(job) = self.blocked_feed_reads.pop_front()
         {
             self.blocked_feed_bytes -= job.bytes();
@@ -90,7 +82,7 @@ impl Session {
                 continue;
             }
             self.feed_reads.insert(job.reply_id);
-            let floor = |(shard, _): &(ShardId, _)| self.feed_floors.get(shard).copied().unwrap_or(0);
+            let floor = |&(shard, _): &(ShardId, _)| self.past.shard_floors().of(shard);
             let own_versions = job.request.streams.iter().map(floor).collect();
             let job = FeedJob { own_versions, reply_bytes: REPLY_BYTES / self.feed_reads.len(), ..job };
             thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));

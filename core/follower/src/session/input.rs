@@ -50,7 +50,7 @@ impl Session {
         self.sent_at = self.sent_at.max(sent_at);
         self.arrived_at = thread.now.steady;
         self.catalog_check.outdate();
-        self.versions.seen.prune(|shard| view.stable(shard));
+        self.past.versions.seen.prune(|shard| view.stable(shard));
         self.take_input(bytes, view, thread);
     }
 

@@ -5,6 +5,7 @@ use liana_protocol::resp::{ScanRequest, TypeScanRequest};
 use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
+use crate::gate::NEW_COMMAND;
 use crate::job::{JobKind, PartitionJob, ScanJob};
 use crate::reads::TypeScanJob;
 use crate::timeouts::READ_TIMEOUT;
@@ -23,12 +24,13 @@ impl Session {
             request.reply(&[], self.reply());
         } else if thread.overload.refuses_background_read(thread.now) {
             self.reply().error(&too_busy());
-        } else if !self.own_writes.is_empty() {
+        } else if self.past.has_write_before(NEW_COMMAND) {
             return false;
         } else {
             let (client, protocol, reply_id) = (self.client, self.protocol, self.output.reserve());
             let (arrived_at, load) = (self.sent_at, self.bulk_loads.shown);
-            let job = TypeScanJob { client, protocol, reply_id, request, arrived_at, load, items: None };
+            let (own_writes, sees_all_writes) = (self.past.shard_floors().clone(), self.config.sees_all_writes);
+            let job = TypeScanJob { client, protocol, reply_id, request, arrived_at, own_writes, sees_all_writes, load, items: None };
             thread.jobs.push(PartitionJob(JobKind::TypeScan(Box::new(job))));
         }
         true

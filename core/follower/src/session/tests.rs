@@ -1,6 +1,7 @@
 //! Tests of sessions whose jobs reach no partition.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use liana_health::Stage;
 use liana_model::catalog::Catalog;
@@ -145,4 +146,27 @@ fn a_connection_whose_plans_have_too_many_misses_continues_only_its_oldest() {
 
     thread.now.steady += 5000;
     assert!(session.can_continue_plans(thread), "the others must still be answered in time");
+}
+
+#[test]
+fn no_turn_of_a_wide_atomic_read_overtakes_an_earlier_write_or_waits_for_a_later_one() {
+    static MICROS: AtomicU64 = AtomicU64::new(0);
+    let (shared, thread) = (follower(), &mut ThreadState::default());
+    let (mut session, view) = (Session::new(1), &mut NodeView::open(&shared, 0));
+    session.receive(b"OBJ.DEL 200\r\n", view, thread);
+    let JobKind::Write(write) = thread.jobs.remove(0).0 else { panic!("not a write") };
+
+    // The slice ends after the first batch of items.
+    thread.time_slice.start(|| MICROS.fetch_add(600, Relaxed));
+    let items = String::from_iter((1..=200).map(|id| format!(" OBJ {id}")));
+    session.receive(format!("READ{items} ATOMIC\r\n").as_bytes(), view, thread);
+    thread.time_slice.stop();
+    assert!(session.can_continue_plans(thread));
+    session.continue_plans(view, thread);
+    session.receive(b"OBJ.DEL 300\r\n", view, thread);
+    let reads = |thread: &ThreadState| thread.jobs.iter().filter(|job| matches!(job.0, JobKind::Read(_))).count();
+    assert_eq!(reads(thread), 0);
+
+    session.finish_write(write.reply_id, Vec::new(), None, &Trace::default(), &shared, thread);
+    assert_eq!(reads(thread), 200);
 }

@@ -73,7 +73,7 @@ impl Session {
         if request.operation.access().defines_type() {
             self.defines.insert(reply_id);
         } else if blocks_later_reads {
-            self.own_writes.insert(reply_id);
+            self.past.begin_write(reply_id);
         }
         let block_shards = match request.operation.access() {
             Access::Block(block) => block.shards(view.topology()).into(),
@@ -194,6 +194,6 @@ impl Session {
     ) {
         self.fill_reply(reply_id, reply.into(), trace, thread);
         self.defines.remove(&reply_id);
-        self.own_writes.remove(&reply_id);
+        self.past.end_write(reply_id);
     }
 }

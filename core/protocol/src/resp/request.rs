@@ -66,7 +66,7 @@ pub enum Control<'w> {
     Slack(u64),
     /// `CLIENT LOAD`: from now on, this is the `LOAD` option of each read that has none.
     PinLoad(u64),
-    /// `CLIENT WROTE`: from now on, this shard's feed must have the writes up to this version, as if they were the connection's.
+    /// `CLIENT WROTE`: from now on, this shard's feed and scans must have the writes up to this version, as if they were the connection's.
     Wrote(ShardId, Version),
     /// The other subcommands of `CLIENT`.
     Client(ClientRequest<'w>),

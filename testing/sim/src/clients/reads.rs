@@ -19,6 +19,8 @@ pub struct SentRead {
     pub read: Read,
     /// For each item, the lowest version that the reply may show, and the promise that demands it.
     min_versions: Vec<(Version, Promise)>,
+    /// For each item, the lowest version that the reply may give an absence.
+    min_dates: Vec<Version>,
     /// Whether `min_versions` includes the connection's own earlier writes yet.
     knows_own_writes: bool,
     sent_at: Micros,
@@ -36,6 +38,8 @@ pub struct ConnectionVersions {
     pub written: MinVersions,
     /// From the replies to its reads without options (promise 8).
     pub seen: MinVersions,
+    /// The versions that those replies gave absent objects.
+    pub dated: MinVersions,
     /// The latest bulk load of which it has seen a list.
     pub load: u64,
 }
@@ -72,7 +76,10 @@ impl SentRead {
             }
             bounds.into_iter().max().unwrap_or((0, Promise::OneOrder))
         };
+        let min_date =
+            |&(key, _): &(Key, _)| if read.options == Options::default() { versions.dated.of(key) } else { 0 };
         SentRead {
+            min_dates: read.items.iter().map(min_date).collect(),
             min_versions: read.items.iter().map(min_version).collect(),
             read,
             knows_own_writes: false,
@@ -112,7 +119,8 @@ impl SentRead {
         let replies = if is_single { std::slice::from_ref(reply) } else { reply.parts() };
         check!(is_single || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
         let mut shown: Vec<(Key, Version)> = Vec::new();
-        for (((key, query), &min_version), reply) in items.iter().zip(&self.min_versions).zip(replies) {
+        let bounds = self.min_versions.iter().zip(&self.min_dates);
+        for (((key, query), (&min_version, &min_date)), reply) in items.iter().zip(bounds).zip(replies) {
             if let Some(code) = reply.code() {
                 check!(
                     matches!(code, "UNAVAILABLE" | "OVERLOADED"),
@@ -133,6 +141,13 @@ impl SentRead {
             let Some(version) = identify_despite_loss(*key, query, reply, min_version, model)? else {
                 continue;
             };
+            if let [Reply::Integer(date), Reply::Nil, Reply::Nil] = *reply.parts()
+                && *options == Options::default()
+                && !model.data_loss.excused.contains(&model.shard_of(*key))
+            {
+                check!(date >= min_date, Promise::NoGoingBack, "{key:?} was absent at {min_date}, and then got {reply:?}");
+                versions.dated.raise(&[(*key, date)]);
+            }
             let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
             check!(
                 other.is_none(),
@@ -179,7 +194,7 @@ impl SentRead {
                 let newest = replicas.map(|replica| replica.watermark().version).max();
                 let code = self.error_code(reply, place);
                 code.is_none_or(|code| {
-                    code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < min_version)
+                    code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < min_version.max(self.min_dates[place]))
                 })
             },
         )

@@ -280,6 +280,25 @@ fn fall_back(cluster: &mut Cluster) -> Checked {
 }
 
 #[test]
+fn after_a_fallback_an_absent_object_keeps_the_version_that_it_was_given() -> Checked {
+    for has_detour in [true, false] {
+        let (mut cluster, [other, ..]) = streaming_remotely(has_detour, three_regions())?;
+        let absent = cluster.ids_on(SHARD).nth(3).expect("ids do not run out");
+        save(&mut cluster, FAR.follower, put(other, "during"))?;
+        let reader = cluster.connect(FAR.follower);
+        cluster.clients.date_absences(reader, &mut cluster.world);
+        let command = cluster.send_read(reader, get(absent));
+        let before = cluster.reply(command)?;
+        fall_back(&mut cluster)?;
+        cluster.run_for(2 * SECOND)?;
+
+        let command = cluster.send_read(reader, get(absent));
+        assert_eq!(cluster.reply(command)?, before);
+    }
+    Ok(())
+}
+
+#[test]
 fn after_a_fallback_a_reader_gets_what_it_saw_at_once_and_an_absent_object_stays_absent() -> Checked {
     let (mut cluster, [changed, deleted, _]) = streaming_from_another_region(three_regions())?;
     let never_made = cluster.ids_on(SHARD).nth(3).expect("ids do not run out");

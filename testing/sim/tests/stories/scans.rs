@@ -183,6 +183,37 @@ fn a_cursor_does_not_go_on_at_a_copy_that_lacks_a_write_from_before_the_scan() -
 }
 
 #[test]
+fn a_scan_does_not_go_on_at_a_copy_that_lacks_its_connections_write() -> Checked {
+    for has_detour in [true, false] {
+        let (mut cluster, first) = start_cluster(three_regions())?;
+        let written = cluster.ids_on(SHARD).nth(1).unwrap();
+        [first, written].into_iter().try_for_each(|id| save(&mut cluster, HOME.follower, put(id, "before")))?;
+        let cursor = text(&ask(&mut cluster, FAR.follower, "OBJ.SCAN post 0 COUNT 1")?.parts()[0]).unwrap();
+        cluster.run_for(SECOND)?;
+        cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+        cluster.run_for(8 * SECOND)?;
+        if !has_detour {
+            cluster.world.kill(FAR.follower);
+            cluster.world.start(FAR.follower)?;
+            cluster.run_for(3 * SECOND)?;
+        }
+        let writer = cluster.connect(FAR.follower);
+        let write = cluster.model.registry.register(put(written, "during"), false).unwrap();
+        let command = cluster.send_write(writer, write, None);
+        assert_eq!(cluster.reply(command)?.code(), None);
+        cluster.world.isolate(&FAR.nodes());
+        cluster.run_for(6 * SECOND)?;
+
+        let next_page = format!("OBJ.SCAN post {cursor} COUNT 1");
+        let words = Vec::from_iter(next_page.split(' '));
+        let command = cluster.send_words(writer, &words);
+        assert_eq!(cluster.reply(command)?.code(), Some("UNAVAILABLE"));
+        assert_eq!(ask(&mut cluster, FAR.follower, &next_page)?.code(), None, "another connection wrote it");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_shards_further_pages_need_no_other_region() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;
     for id in cluster.ids_on(SHARD).take(3) {

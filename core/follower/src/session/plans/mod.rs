@@ -111,7 +111,6 @@ impl Session {
             return false;
         }
         running.start(self, thread.now);
-        running.is_blocked = self.blocks(&running.plan);
         let hits = self.take_turn(running, view, thread);
         if !running.deferred.is_empty() && thread.overload.refuses_miss(priority, &self.load, thread.now) {
             thread.activity.shed.misses += steps as u64;
@@ -136,9 +135,11 @@ impl Session {
 
     /// Whether the plan must wait for the connection's earlier writes.
     #[inline]
-    fn blocks(&self, plan: &Plan) -> bool {
+    fn blocks(&self, running: &RunningPlan) -> bool {
         fail::fail_point!("plan-overtakes-writes", |_| false);
-        plan.options.freshness.session.is_none() && !self.own_writes.is_empty()
+        fail::fail_point!("later-turn-overtakes-writes", running.place < self.output.id_of_next_reservation()
+            && running.deferred.is_empty(), |_| false);
+        self.past.blocks(&running.plan.options.freshness, running.place)
     }
 
     fn shed_plan(&mut self, command: CommandId, steps: usize, thread: &mut ThreadState) {
@@ -148,9 +149,10 @@ impl Session {
     }
 
     fn suspend_plan(&mut self, mut running: Box<RunningPlan>, thread: &mut ThreadState) {
-        let is_blocked = std::mem::take(&mut running.is_blocked);
+        let is_blocked = self.blocks(&running);
         self.plans.reads += running.deferred.iter().map(|read| read.parts.len()).sum::<usize>();
         self.pass_on(&mut running.deferred, is_blocked, &mut thread.jobs, thread.now);
+        self.note_waiting_commands();
         self.plans.insert(running);
     }
 

@@ -23,8 +23,6 @@ pub struct RunningPlan {
     /// The indexes of the round's reads, [by item](Run::order_by_item), and how many of them have been looked for.
     pub order: Vec<u16>,
     pub looked_for: usize,
-    /// The first turn must wait for the connection's writes, so nothing is a hit. That turn has all of the first round.
-    pub is_blocked: bool,
     /// It has given up its memory, and only waits to be refused.
     pub is_shed: bool,
     /// The present turn's misses.

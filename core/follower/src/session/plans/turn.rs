@@ -51,6 +51,7 @@ impl Session {
     }
 
     fn look_for_batch(&mut self, running: &mut RunningPlan, view: &NodeView, now: Now) -> u64 {
+        let is_blocked = self.blocks(running);
         let order = std::mem::take(&mut running.order);
         let mut prefetched = PrefetchedItems::new();
         let mut ends = [0; BATCH_ITEMS];
@@ -59,7 +60,7 @@ impl Session {
         for (reads, its_end) in order[end..].chunk_by(|a, b| read(a).0 == read(b).0).zip(&mut ends) {
             let wants_links = |read: &&(Key, Query)| !matches!(read.1, Query::Count);
             let (key, query) = reads.iter().map(read).find(wants_links).unwrap_or(read(&reads[0]));
-            prefetched.push(if running.is_blocked {
+            prefetched.push(if is_blocked {
                 None
             } else {
                 PrefetchedItem::new(*key, query, view, now).filter(|item| running.atomic.may_hit(item, view))

@@ -8,7 +8,7 @@
 
 **Cause.** A page demanded only its cursor's floor, which is from before the writes. The session knew its last write on each shard, but only the feed used that.
 
-**Fix.** [Those floors](../../core/follower/src/gate/past.rs) bind scans too, as does `CLIENT WROTE`. Over HTTP, where a read must see every write that the follower has acknowledged, a scan waits while its shard has fallen back.
+**Fix.** [Those floors](../../core/follower/src/gate/past.rs) bind scans too, as does `CLIENT WROTE`, which the proxy now sends before a scan too. Over HTTP, where a read must see every write that the follower has acknowledged, a scan waits while its shard has fallen back.
 
 **Test.** `a_scan_does_not_go_on_at_a_copy_that_lacks_its_connections_write`, which catches *scan-ignores-own-writes*, and `promises/scan_hides_own_write_after_fallback.py`.
 

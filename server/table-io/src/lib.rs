@@ -35,15 +35,15 @@ mod waits;
 
 #[cfg(target_os = "linux")]
 pub use linux::{
-    Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
-    with_segments, without_futile_compression,
+    Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io,
+    check_io_uring, environment, options_for_full_disks, options_for_memtables, set_database_options,
+    with_exact_upper_filters, with_segments, without_futile_compression,
 };
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
-    Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io, check_io_uring, environment,
-    options_for_full_disks, options_for_memtables, set_database_options, with_exact_upper_filters,
-    with_segments, without_futile_compression,
+    Gaps, Getter, batched, batched_together, batched_within, bypass_page_cache, check_direct_io,
+    check_io_uring, environment, options_for_full_disks, options_for_memtables, set_database_options,
+    with_exact_upper_filters, with_segments, without_futile_compression,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};
 

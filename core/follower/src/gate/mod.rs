@@ -184,7 +184,11 @@ impl<'s> Visible<'s> {
         let seen = SeenVersion::in_state(shard, key, bytes, self.absent_at.unwrap_or(as_of));
         // Unless the reader is told its version, such an absence may have lasted only until some version before `as_of`.
         let is_vague = matches!(origin, Origin::Hedge { .. } | Origin::ClosedReplica { .. });
-        if seen.is_absent && is_vague && self.absent_at.is_none() { SeenVersion::absent(shard, as_of) } else { seen }
+        if seen.is_absent && is_vague && self.absent_at.is_none() {
+            SeenVersion::absent(shard, as_of)
+        } else {
+            seen
+        }
     }
 }
 

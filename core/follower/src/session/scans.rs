@@ -29,8 +29,19 @@ impl Session {
         } else {
             let (client, protocol, reply_id) = (self.client, self.protocol, self.output.reserve());
             let (arrived_at, load) = (self.sent_at, self.bulk_loads.shown);
-            let (own_writes, sees_all_writes) = (self.past.shard_floors().clone(), self.config.sees_all_writes);
-            let job = TypeScanJob { client, protocol, reply_id, request, arrived_at, own_writes, sees_all_writes, load, items: None };
+            let (own_writes, sees_all_writes) =
+                (self.past.shard_floors().clone(), self.config.sees_all_writes);
+            let job = TypeScanJob {
+                client,
+                protocol,
+                reply_id,
+                request,
+                arrived_at,
+                own_writes,
+                sees_all_writes,
+                load,
+                items: None,
+            };
             thread.jobs.push(PartitionJob(JobKind::TypeScan(Box::new(job))));
         }
         true

@@ -164,7 +164,8 @@ fn no_turn_of_a_wide_atomic_read_overtakes_an_earlier_write_or_waits_for_a_later
     assert!(session.can_continue_plans(thread));
     session.continue_plans(view, thread);
     session.receive(b"OBJ.DEL 300\r\n", view, thread);
-    let reads = |thread: &ThreadState| thread.jobs.iter().filter(|job| matches!(job.0, JobKind::Read(_))).count();
+    let reads =
+        |thread: &ThreadState| thread.jobs.iter().filter(|job| matches!(job.0, JobKind::Read(_))).count();
     assert_eq!(reads(thread), 0);
 
     session.finish_write(write.reply_id, Vec::new(), None, &Trace::default(), &shared, thread);

@@ -57,7 +57,9 @@ impl PendingFill {
         }
         self.concurrent_changes.push(change.clone());
         self.concurrent_bytes += change.data_len();
-        if self.concurrent_changes.len() > MAX_CONCURRENT_CHANGES || self.concurrent_bytes > MAX_CONCURRENT_BYTES {
+        if self.concurrent_changes.len() > MAX_CONCURRENT_CHANGES
+            || self.concurrent_bytes > MAX_CONCURRENT_BYTES
+        {
             (self.concurrent_changes, self.concurrent_bytes) = (Vec::new(), 0);
             self.note_dropped(change.version);
         }

@@ -67,7 +67,8 @@ fn a_fill_that_has_no_room_for_the_changes_of_a_replacement_is_shed() {
         let key = Key::list(cluster.an_id(), LIKES.id);
         for first in (0..old_links).step_by(1000) {
             let adds = (first..first + 1000).filter_map(|id2| BlockWrite::new(add_link(key.id, LIKES, id2)));
-            cluster.write(Operation::Block(Block(adds.collect())));
+            cluster.propose(OTHER_FOLLOWER, LEADER, Operation::Block(Block(adds.collect())));
+            cluster.take_messages(OTHER_FOLLOWER);
         }
         cluster.open_stream(FOLLOWER);
 

@@ -59,9 +59,10 @@ impl<'w> Outline<'w> {
         ["AUTH", "HELLO", "QUIT"].iter().any(|allowed| name.eq_ignore_ascii_case(allowed.as_bytes()))
     }
 
-    /// Whether the command of this name reads the change feed.
-    pub fn reads_feed(name: &[u8]) -> bool {
-        ["XREAD", "XRANGE", "XINFO"].iter().any(|feed| name.eq_ignore_ascii_case(feed.as_bytes()))
+    /// Whether the command of this name reads the change feed or scans, and so names no items.
+    pub fn reads_shards(name: &[u8]) -> bool {
+        let names = ["XREAD", "XRANGE", "XINFO", "OBJ.SCAN", "LINK.SCAN"];
+        names.iter().any(|it| name.eq_ignore_ascii_case(it.as_bytes()))
     }
 
     /// Whether the command of this name is known to leave the cluster as it is.

@@ -72,7 +72,11 @@ fn try_get<T>(get: impl FnOnce() -> T) -> Option<T> {
 
 /// Runs the gets that have no result yet, until all within the budget have one. Each round counts the results again from
 /// the first, so that a later one never takes the room of a get that was deferred.
-fn retry_until_done<T>(mut results: Vec<Option<T>>, budget: Budget<T>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
+fn retry_until_done<T>(
+    mut results: Vec<Option<T>>,
+    budget: Budget<T>,
+    mut get: impl FnMut(usize) -> T,
+) -> Vec<T> {
     // This loop ends, because each round adds a read to the ring, and reads block once the ring is full.
     loop {
         let (mut number, mut bytes) = (0, 0);

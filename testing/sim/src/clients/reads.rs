@@ -76,8 +76,9 @@ impl SentRead {
             }
             bounds.into_iter().max().unwrap_or((0, Promise::OneOrder))
         };
-        let min_date =
-            |&(key, _): &(Key, _)| if read.options == Options::default() { versions.dated.of(key) } else { 0 };
+        let min_date = |&(key, _): &(Key, _)| {
+            if read.options == Options::default() { versions.dated.of(key) } else { 0 }
+        };
         SentRead {
             min_dates: read.items.iter().map(min_date).collect(),
             min_versions: read.items.iter().map(min_version).collect(),
@@ -145,7 +146,11 @@ impl SentRead {
                 && *options == Options::default()
                 && !model.data_loss.excused.contains(&model.shard_of(*key))
             {
-                check!(date >= min_date, Promise::NoGoingBack, "{key:?} was absent at {min_date}, and then got {reply:?}");
+                check!(
+                    date >= min_date,
+                    Promise::NoGoingBack,
+                    "{key:?} was absent at {min_date}, and then got {reply:?}"
+                );
                 versions.dated.raise(&[(*key, date)]);
             }
             let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
@@ -194,7 +199,8 @@ impl SentRead {
                 let newest = replicas.map(|replica| replica.watermark().version).max();
                 let code = self.error_code(reply, place);
                 code.is_none_or(|code| {
-                    code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < min_version.max(self.min_dates[place]))
+                    code == "UNAVAILABLE"
+                        && newest.is_some_and(|newest| newest < min_version.max(self.min_dates[place]))
                 })
             },
         )

@@ -187,7 +187,9 @@ fn a_scan_does_not_go_on_at_a_copy_that_lacks_its_connections_write() -> Checked
     for has_detour in [true, false] {
         let (mut cluster, first) = start_cluster(three_regions())?;
         let written = cluster.ids_on(SHARD).nth(1).unwrap();
-        [first, written].into_iter().try_for_each(|id| save(&mut cluster, HOME.follower, put(id, "before")))?;
+        [first, written]
+            .into_iter()
+            .try_for_each(|id| save(&mut cluster, HOME.follower, put(id, "before")))?;
         let cursor = text(&ask(&mut cluster, FAR.follower, "OBJ.SCAN post 0 COUNT 1")?.parts()[0]).unwrap();
         cluster.run_for(SECOND)?;
         cluster.world.block_packets(&[HOME.leader], &FAR.nodes());

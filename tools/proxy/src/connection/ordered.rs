@@ -74,7 +74,7 @@ pub struct Ordered {
     id: Id,
     kind: Kind,
     is_private: bool,
-    reads_feed: bool,
+    reads_shards: bool,
     pub(super) blocking_read: Option<Box<BlockingRead>>,
     tried: Tried,
     may_have_taken_effect: bool,
@@ -293,7 +293,7 @@ impl Connection {
             id: draft.id.unwrap_or_else(rand::random),
             kind: draft.kind,
             is_private,
-            reads_feed: Outline::reads_feed(&draft.commands[0].0[0]),
+            reads_shards: Outline::reads_shards(&draft.commands[0].0[0]),
             blocking_read: draft.blocking_read,
             tried: Tried::new(),
             may_have_taken_effect: false,
@@ -345,7 +345,7 @@ impl Connection {
         let (command, link) = (ordered(&mut self.queue, number), &mut upstream.links[link]);
         command.tried.push(link.follower as u16);
         // Later writes go on the private link itself, for as long as it lasts.
-        if command.reads_feed && !std::mem::replace(&mut link.has_own_writes, true) {
+        if command.reads_shards && !std::mem::replace(&mut link.has_own_writes, true) {
             link.demand_in_feed(self.own_writes.of_each_shard(upstream.followers.directory.shards));
             link.catch_up(&self.own_writes.recent());
         }

@@ -137,8 +137,11 @@ impl Session {
     #[inline]
     fn blocks(&self, running: &RunningPlan) -> bool {
         fail::fail_point!("plan-overtakes-writes", |_| false);
-        fail::fail_point!("later-turn-overtakes-writes", running.place < self.output.id_of_next_reservation()
-            && running.deferred.is_empty(), |_| false);
+        fail::fail_point!(
+            "later-turn-overtakes-writes",
+            running.place < self.output.id_of_next_reservation() && running.deferred.is_empty(),
+            |_| false
+        );
         self.past.blocks(&running.plan.options.freshness, running.place)
     }
 

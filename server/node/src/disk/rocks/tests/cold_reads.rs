@@ -62,7 +62,8 @@ fn a_cold_store_answers_every_kind_of_read_as_the_engine_in_memory_does() {
         assert!(view.get_many(space, &keys).unwrap() == all, "trial {trial}");
 
         let max_bytes = [0, 500, 20_000, 256 << 10][below(4) as usize];
-        let [found, expected] = [&*view, &model].map(|it| it.get_many_within(space, &keys, max_bytes).unwrap());
+        let [found, expected] =
+            [&*view, &model].map(|it| it.get_many_within(space, &keys, max_bytes).unwrap());
         assert_eq!(found.len(), expected.len(), "trial {trial}, within {max_bytes} bytes");
         assert!(found == expected, "trial {trial}");
 

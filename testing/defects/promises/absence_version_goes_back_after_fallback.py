@@ -1,17 +1,23 @@
 """On one connection, an absent object's version falls to before the object was created.
 
-Promise 8: a read without options never sees a lower version of an item than an earlier one. After `CLIENT ABSENCES` an absence has a version, and the protocol says that
-"any state with a lower version is older".
+Promise 8: a read without options never sees a lower version of an item than an earlier one. After
+`CLIENT ABSENCES` an absence has a version, and the protocol says that "any state with a lower version is
+older".
 
-Trigger: the region's leader is cut off, so the follower turns to another region. An object is created and deleted there, and a connection finds it absent, in a miss. The
-whole region is then cut off, and the connection reads the object again. CONTROL=1 leaves out that last cut.
+Trigger: the region's leader is cut off, so the follower turns to another region. An object is created
+and deleted there, and a connection finds it absent, in a miss. The whole region is then cut off, and the
+connection reads the object again. CONTROL=1 leaves out that last cut.
 
-Cause: the miss is answered by a hedge on the detour, so `Visible::seen` (core/follower/src/gate/mod.rs) records the absence as inexact. `goes_back` lets any absence follow
-such a one, even for a reader that is told its version.
+Cause: the miss is answered by a hedge on the detour, so `Visible::seen` (core/follower/src/gate/mod.rs)
+records the absence as inexact. `goes_back` lets any absence follow such a one, even for a reader that is
+told its version.
 """
 
-from cluster import *
-from nodes import until
+import time
+
+from cluster import must, ports, saved, start
+from harness import C, Err, enc, os, verdict
+from nodes import data, until
 
 start("--shards", 3, rtt=60)
 c, far = C(ports("a-follower-1")[0]), C(ports("b-follower-1")[0])
@@ -33,5 +39,5 @@ time.sleep(6)
 
 after = [c("OBJ.GET", id) for id in ids]
 print("before:", before[0], "after:", after[0])
-lower = sum(not isinstance(new, Err) and new[0] < old[0] for old, new in zip(before, after))
+lower = sum(not isinstance(new, Err) and new[0] < old[0] for old, new in zip(before, after, strict=True))
 verdict(lower, f"{lower} of {len(ids)} absent objects were read at a lower version than before")

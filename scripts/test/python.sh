@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks the format and lints of every Python file that exempt-python.txt does not list, and the types of those that
-# are not tests. With --fix, it first formats them and applies ruff's safe fixes.
+# are not tests. It then runs the tests of this folder's scripts. With --fix, it first formats the files and applies ruff's safe fixes.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/lib/venv.sh
@@ -23,3 +23,4 @@ fi
 for file in $(grep -vE "$tests" <<<"$files"); do
     "$venv/bin/mypy" --strict --allow-untyped-calls --follow-imports silent --no-error-summary --cache-dir "$venv/mypy-new" "$file"
 done
+"$venv/bin/python" -B -m pytest -q -p no:cacheprovider scripts/test

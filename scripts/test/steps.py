@@ -5,9 +5,12 @@ Everything is built first, since a linker would slow the syncs that some tests w
 """
 
 import os
+import select
 import shutil
 import subprocess
 import sys
+import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -17,6 +20,9 @@ ROOT = Path(__file__).resolve().parents[2]
 # With fewer, the steps take turns, and each has the whole machine.
 FEWEST_CORES = 24
 TARGET_MINUTES = 20
+# A full disk fails many tests, for reasons that none of them names. These are in GB.
+ROOM_FOR_BUILDS, ROOM_FOR_TESTS = 7, 8
+OUTPUT_LOCK = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -58,13 +64,47 @@ TESTS = [
 ]
 
 
+def show(text: bytes) -> None:
+    """Writes all of the text, however slowly it is read. An output that is closed or full fails no step."""
+    with OUTPUT_LOCK:
+        while text:
+            try:
+                text = text[os.write(sys.stdout.fileno(), text) :]
+            except BlockingIOError:
+                # Any process that shares the pipe can have made it non-blocking.
+                select.select([], [sys.stdout], [])
+            except OSError:
+                return
+
+
+def say(line: str) -> None:
+    show(line.encode() + b"\n")
+
+
 def make(step: str, launcher: list[str]) -> Result:
-    began = time.monotonic()
+    began, has_passed = time.monotonic(), False
     command = [*launcher, "make", "--no-print-directory", step]
-    with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
-        for line in process.stdout or []:
-            os.write(sys.stdout.fileno(), step.encode() + b": " + line)
-    return Result(step, time.monotonic() - began, process.returncode == 0)
+    try:
+        with subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+            for line in process.stdout or []:
+                show(step.encode() + b": " + line)
+        has_passed = process.returncode == 0
+    except OSError as error:
+        say(f"{step}: error: it could not be run: {error}")
+    return Result(step, time.monotonic() - began, has_passed)
+
+
+def check_room() -> Result:
+    target = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
+    is_built = (target / "release/liana").exists()
+    needed = ROOM_FOR_TESTS + (0 if is_built else ROOM_FOR_BUILDS)
+    folders = {target if target.exists() else ROOT: needed, Path(tempfile.gettempdir()): ROOM_FOR_TESTS}
+    has_passed = True
+    for folder, gigabytes in folders.items():
+        if (free := shutil.disk_usage(folder).free / 1e9) < gigabytes:
+            say(f"error: the tests need {gigabytes} GB in {folder}, which has {free:.1f} GB free")
+            has_passed = False
+    return Result("free disk", 0, has_passed)
 
 
 def launchers(lanes: list[Lane], cores: list[int]) -> list[list[str]]:
@@ -81,32 +121,47 @@ def launchers(lanes: list[Lane], cores: list[int]) -> list[list[str]]:
     return commands
 
 
-def run_phase(lanes: list[Lane]) -> list[Result]:
+def run_phase(lanes: list[Lane], results: list[Result]) -> None:
+    """Adds each result as it comes, so that the table has it however the run ends."""
+
+    def run_lane(lane: Lane, launcher: list[str]) -> None:
+        for step in lane.steps:
+            results.append(make(step, launcher))
+
     cores = sorted(os.sched_getaffinity(0)) if sys.platform == "linux" else []
     if len(cores) < FEWEST_CORES or not (shutil.which("chrt") and shutil.which("taskset")):
-        return [make(step, []) for lane in lanes for step in lane.steps]
-
-    def run_lane(lane: Lane, launcher: list[str]) -> list[Result]:
-        return [make(step, launcher) for step in lane.steps]
-
+        for lane in lanes:
+            run_lane(lane, [])
+        return
     with ThreadPoolExecutor(len(lanes)) as pool:
-        return [
-            result for results in pool.map(run_lane, lanes, launchers(lanes, cores)) for result in results
-        ]
+        list(pool.map(run_lane, lanes, launchers(lanes, cores)))
+
+
+def show_table(results: list[Result]) -> None:
+    finished = {result.step: result for result in results}
+    for step in ["free disk", *(step for lane in BUILDS + TESTS for step in lane.steps)]:
+        if result := finished.get(step):
+            say(f"{step:24} {result.seconds:5.0f} s  {'passed' if result.has_passed else 'FAILED'}")
+        else:
+            say(f"{step:24} {'':7}  NOT RUN")
 
 
 def main() -> None:
-    began = time.monotonic()
-    results = run_phase(BUILDS)
-    built = time.monotonic()
-    if all(result.has_passed for result in results if result.step == "step-compile"):
-        results += run_phase(TESTS)
-    for result in results:
-        print(f"{result.step:24} {result.seconds:5.0f} s  {'passed' if result.has_passed else 'FAILED'}")
+    began = built = time.monotonic()
+    results: list[Result] = []
+    try:
+        results.append(check_room())
+        if results[0].has_passed:
+            run_phase(BUILDS, results)
+        built = time.monotonic()
+        if any(result.step == "step-compile" and result.has_passed for result in results):
+            run_phase(TESTS, results)
+    finally:
+        show_table(results)
     minutes = (time.monotonic() - began) / 60
-    print(f"That took {minutes:.1f} minutes, of which {(built - began) / 60:.1f} went to the builds.")
+    say(f"That took {minutes:.1f} minutes, of which {(built - began) / 60:.1f} went to the builds.")
     if minutes > TARGET_MINUTES:
-        print(f"warning: on 32 cores, it should take under {TARGET_MINUTES} minutes")
+        say(f"warning: on 32 cores, it should take under {TARGET_MINUTES} minutes")
     sys.exit(not all(result.has_passed for result in results))
 
 

@@ -47,8 +47,6 @@ pub struct Plan {
     shows_versions: bool,
     /// The options, which apply to every round. This has no items.
     pub options: ReadRequest,
-    /// How many of the command's last words are options.
-    pub option_words: usize,
 }
 
 #[derive(Debug)]
@@ -100,7 +98,7 @@ impl Plan {
             |(key, query)| Step { key, query, form: Form::Plain, is_quiet: false, round: 1, ids_needed: 0 };
         self.steps.clear();
         self.steps.extend(read.items.drain(..).map(step));
-        (self.shows_versions, self.option_words) = (false, 0);
+        self.shows_versions = false;
         std::mem::swap(&mut self.options, read);
         std::mem::swap(&mut self.options.items, &mut read.items);
     }

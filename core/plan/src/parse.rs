@@ -30,7 +30,7 @@ impl Plan {
         }
         self.shows_versions = begins_with(words, b"VERSIONS");
         let words = &words[usize::from(self.shows_versions)..];
-        (self.options, self.option_words) = (parser.options(words)?, words.len());
+        self.options = parser.options(words)?;
         require(!self.steps.is_empty(), || "a plan has at least one step".into())
     }
 }

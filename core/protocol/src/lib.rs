@@ -12,6 +12,7 @@
 //! All input is untrusted. Malformed bytes give an error, and never a panic or an unbounded allocation.
 
 pub mod buffer;
+pub mod input_age;
 pub mod peer;
 pub mod resp;
 pub mod send_times;

@@ -13,14 +13,12 @@ use axum::middleware::Next;
 use axum::response::Response;
 use liana_protocol::resp::Access;
 
+use crate::api::role_of_route;
 use crate::error::{ApiError, Result};
 
 /// The console displays stored data, which must never run there as a script.
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'";
-
-/// The prefixes of the paths that name an object, a link or a list.
-const GRAPH_PATHS: [&str; 3] = ["/v1/objects", "/v1/links/", "/v1/lists/"];
 
 /// The address on which a node serves HTTP.
 pub struct Endpoint {
@@ -34,13 +32,9 @@ pub struct Endpoint {
 
 /// The lowest role that may make the request.
 pub fn required_access(request: &Request) -> Access {
-    match (request.method(), request.uri().path()) {
-        (_, path) if path.starts_with("/v1/admin/") => Access::Admin,
-        (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read" | "/v1/changes/read") => Access::Read,
-        (_, "/v1/write" | "/v1/ids") => Access::Write,
-        (_, path) if GRAPH_PATHS.iter().any(|start| path.starts_with(start)) => Access::Write,
-        _ => Access::Admin,
-    }
+    let (method, path) = (request.method(), request.uri().path());
+    let only_shows = matches!(*method, Method::GET | Method::HEAD) && !path.starts_with("/v1/admin/");
+    role_of_route(method, path).unwrap_or(if only_shows { Access::Read } else { Access::Admin })
 }
 
 pub async fn middleware(

@@ -1,48 +1,23 @@
 //! The machine's steady clock and wall clock. The logic in `core/` never reads a clock, and is given the time instead.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{
     AtomicU64,
     Ordering::{Acquire, Relaxed, Release},
 };
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use liana_model::{ClockBounds, Millis, Now};
+pub use liana_os::micros;
+use liana_os::steady;
 
 /// The longest sleep of an event loop that has deferred some work, such as sending a hot item's changes.
 pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
-static START: LazyLock<(Instant, Duration)> = LazyLock::new(|| (Instant::now(), since_boot()));
 /// The process's [`ClockBounds`]. Each bound holds by itself, so they need not change together. But a thread that no
 /// longer sees a jump must see the bounds that allow for it, so `VALID_UP_TO_US` is written last and read first.
 static EARLIEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.earliest_us);
 static LATEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.latest_us);
 static VALID_UP_TO_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.valid_up_to_us);
-
-/// A clock for timing short steps, in microseconds.
-pub fn micros() -> u64 {
-    START.0.elapsed().as_micros() as u64
-}
-
-/// The time since the process started. [`Instant`] alone would leave out the time for which the machine was suspended,
-/// and every deadline from before would still seem to lie ahead.
-fn steady() -> Millis {
-    let (instant, boot_time) = *START;
-    instant.elapsed().max(since_boot().saturating_sub(boot_time)).as_millis() as Millis
-}
-
-/// Reads a clock that keeps running while the machine is suspended.
-#[allow(unsafe_code)]
-fn since_boot() -> Duration {
-    #[cfg(target_os = "linux")]
-    const CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
-    #[cfg(not(target_os = "linux"))]
-    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the call writes only to `time`, which outlives it.
-    unsafe { libc::clock_gettime(CLOCK, &mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
 
 /// Both clocks. If the machine's wall clock is wrong, the other nodes' time takes its place.
 pub fn now() -> Now {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use liana_client::Directory;
 use liana_model::Millis;
+use liana_protocol::input_age::{BACKLOG_DRAIN_TIME, LONG_FREEZE};
 use liana_protocol::resp::ReadRequest;
 use prometheus::IntGauge;
 use slotmap::SlotMap;
@@ -32,6 +33,8 @@ pub struct Relay {
     memory: usize,
     received_since_check: usize,
     is_draining: bool,
+    /// A connection that comes before this time may have spent a long freeze in a listener's backlog.
+    trusts_from: Millis,
 }
 
 impl Relay {
@@ -45,13 +48,37 @@ impl Relay {
             memory,
             received_since_check: 0,
             is_draining: false,
+            trusts_from: 0,
         }
     }
 
     pub fn add_connection(&mut self, stranger: Option<Stranger>) -> ConnectionId {
         let id = self.connections.insert_with_key(|id| Connection::new(id, stranger, &self.upstream));
         self.connections[id].port.has_input_ended = self.is_draining;
+        if self.upstream.now < self.trusts_from {
+            self.connections[id].distrust_input();
+        }
         id
+    }
+
+    /// Takes a reading of the steady clock, which must come after a socket's input and before its commands.
+    #[inline]
+    pub fn set_time(&mut self, now: Millis) {
+        if now.saturating_sub(std::mem::replace(&mut self.upstream.now, now)) > LONG_FREEZE {
+            self.recover_from_freeze();
+        }
+    }
+
+    /// A write that has waited through a long freeze may have been made elsewhere since, and its `ONCE` key may have expired.
+    /// So neither the clients' sockets nor the links' buffers may deliver one.
+    #[cold]
+    fn recover_from_freeze(&mut self) {
+        tracing::warn!("a thread has not run for a long time, so its clients must reconnect to write");
+        self.trusts_from = self.upstream.now + BACKLOG_DRAIN_TIME;
+        self.connections.values_mut().for_each(Connection::distrust_input);
+        for id in Vec::from_iter(self.upstream.links.keys()) {
+            self.fail_link(id, Failure::Broken("the proxy itself was frozen".into()));
+        }
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {

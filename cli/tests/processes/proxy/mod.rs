@@ -3,6 +3,7 @@
 mod bulk_loads;
 mod fallback;
 mod feed;
+mod freezes;
 mod limits;
 mod plans;
 mod reads;

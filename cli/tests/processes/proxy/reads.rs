@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::process::{Signal, kill_process};
 
 use super::{connect_through, ids_of, lines_until_closed, start};
-use crate::harness::{TIMEOUT, TestEnv, Written, eventually, reads, scrape_text};
+use crate::harness::{Client, TIMEOUT, TestEnv, Written, eventually, reads, scrape_text};
 
 type Object = Option<(u64, String, String)>;
 
@@ -250,4 +250,19 @@ fn many_busy_connections_are_gathered_and_each_gets_its_own_answers() {
     }
     eventually("gathering ends with the load", || !is_gathering());
     read_everywhere();
+}
+
+#[test]
+fn a_token_that_looks_like_an_option_gets_the_followers_error() {
+    let env = TestEnv::new();
+    let (cluster, proxy) = start(&env);
+    cluster.client("a").call::<()>("LINK.DEFINE upto");
+    for read in ["READ COUNT 1 upto", "LINK.COUNT 1 upto", "PLAN COUNT 1 upto", "READ OBJ 1 ATOMIC"] {
+        for options in ["TIMEOUT 4000 SESSION timeout UPTO 1", "UPTO 1 SESSION upto TIMEOUT 4000"] {
+            let command = format!("{read} {options}");
+            let error =
+                |mut client: Client| client.try_call::<redis::Value>(&command).unwrap_err().to_string();
+            assert_eq!(error(proxy.client()), error(cluster.client("a")), "{command}");
+        }
+    }
 }

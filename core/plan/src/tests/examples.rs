@@ -51,8 +51,8 @@ fn a_bad_plan_is_refused_with_its_reason() {
 fn keywords_have_any_case_and_options_follow_the_steps() {
     let plan = parse("quiet range 7 a 0 1 Merge @1 b 5 5 5 maxage 30 priority 4").unwrap();
     assert_eq!(
-        (plan.first_id(), plan.options.freshness.max_age, plan.options.priority, plan.option_words),
-        (7, Some(30), Some(4), 4)
+        (plan.first_id(), plan.options.freshness.max_age, plan.options.priority),
+        (7, Some(30), Some(4))
     );
 }
 
@@ -131,7 +131,7 @@ fn versions_are_those_of_the_lists_that_the_steps_hide() {
     let graph = Graph { lists: lists.into(), unavailable: [5].into() };
     let steps = "QUIET RANGE 0 a 0 5 MERGE @1 b 99 0 5 RANGE @1 b 0 1 QUIET OBJ 2 QUIET RANGE 5 a 0 1";
     let plan = parse(&format!("{steps} versions FRESH")).unwrap();
-    assert_eq!(plan.option_words, 1);
+    assert!(plan.options.freshness.fresh);
     for newest in [None, Some(10)] {
         let mut run = Run::default();
         run.start(&plan);

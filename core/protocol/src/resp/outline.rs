@@ -12,7 +12,7 @@ use liana_model::token_keys::TokenKeys;
 use smallvec::{SmallVec, smallvec};
 
 use super::arguments::Arguments;
-use super::{COMMANDS, CommandId, Error, Freshness, ParseError, ReadRequest, Request};
+use super::{Access, COMMANDS, CommandId, Error, ParseError, ReadRequest, Request};
 
 /// What stands in for the cluster. It has the newest format, so no write is refused as too new.
 pub(super) static NO_CLUSTER: LazyLock<(Catalog, Topology, TokenKeys)> = LazyLock::new(|| {
@@ -31,6 +31,26 @@ pub struct Outline<'w> {
     pub request: Option<Request<'w>>,
     /// The names of the request's link types.
     pub link_types: SmallVec<[&'w [u8]; 4]>,
+}
+
+impl Access {
+    /// The least role that may send this command, so that another protocol can demand the same for its equivalent.
+    ///
+    /// # Panics
+    /// If the text is not a valid command.
+    pub fn needed_for(command: &str) -> Access {
+        let words = Vec::from_iter(command.split(' ').map(str::as_bytes));
+        let ((catalog, topology, token_keys), mut link_types) = (&*NO_CLUSTER, SmallVec::new());
+        let arguments = Arguments {
+            words: &words[..],
+            catalog,
+            topology,
+            token_keys,
+            unchecked_types: Some(&mut link_types),
+        };
+        let request = Request::from_arguments(arguments, &mut ReadRequest::default());
+        request.unwrap_or_else(|_| panic!("`{command}` is not a valid command")).access()
+    }
 }
 
 impl<'w> Outline<'w> {
@@ -80,33 +100,24 @@ fn flags_of(command: CommandId) -> &'static [&'static str] {
     COMMANDS.get(command.index()).map_or(&[], |info| info.flags)
 }
 
-impl Freshness {
-    /// The words before any `UPTO` option and those after it, of words that end with these options.
-    #[inline]
-    pub fn split_at_up_to<'a, 'w>(&self, words: Words<'a, 'w>) -> [Words<'a, 'w>; 2] {
-        // Only a link type or a token can look like the option. The first comes before it, and the second is then garbled.
-        let find_option =
-            |_| words[..words.len() - 1].iter().rposition(|word| word.eq_ignore_ascii_case(b"UPTO"));
-        match self.up_to.and_then(find_option) {
-            Some(at) => [&words[..at], &words[at + 2..]],
-            None => [words, &[]],
-        }
-    }
-}
-
 impl ReadRequest {
-    /// Divides the `words` from which this was parsed into those of each item, and the options before and after any `UPTO`.
-    /// The one item of a command other than `READ` has the command's name, and may have some of its options.
+    /// Divides words that end with this request's options into those before them, and the options. It leaves out `UPTO`
+    /// and `TIMEOUT`, of which each of a proxy's attempts has its own.
     #[inline]
-    pub fn split_words<'a, 'w>(
-        &self,
-        words: Words<'a, 'w>,
-    ) -> (SmallVec<[Words<'a, 'w>; 8]>, [Words<'a, 'w>; 2]) {
-        let [before, after] = self.freshness.split_at_up_to(words);
+    pub fn split_options<'a, 'w>(&self, words: Words<'a, 'w>) -> (Words<'a, 'w>, SmallVec<[&'w [u8]; 8]>) {
+        let (before, options) = words.split_at(words.len() - usize::from(self.option_words));
+        let kept = options.iter().enumerate().filter(|(at, _)| self.attempt_words & (1 << at) == 0);
+        (before, kept.map(|(_, word)| *word).collect())
+    }
+
+    /// Divides the words before the options into those of each item. The one item of a command other than `READ` has the
+    /// command's name.
+    #[inline]
+    pub fn split_items<'a, 'w>(&self, words: Words<'a, 'w>) -> SmallVec<[Words<'a, 'w>; 8]> {
         if !self.as_array {
-            return (smallvec![before], [&[], after]);
+            return smallvec![words];
         }
-        let mut rest = &before[1..];
+        let mut rest = &words[1..];
         let items = self.items.iter().map(|(_, query)| {
             let length = match query {
                 Query::Object => 2,
@@ -117,7 +128,7 @@ impl ReadRequest {
             };
             rest.split_off(..length).expect("the item was parsed from these words")
         });
-        (items.collect(), [rest, after])
+        items.collect()
     }
 }
 
@@ -159,8 +170,27 @@ mod tests {
         let command = format!("READ {} SESSION x upto 5 FRESH", items.join(" "));
         let (all, mut read) = (words(&command), ReadRequest::default());
         assert_eq!(Outline::parse(&all, &mut read).unwrap().link_types[..], words("upto b c d e f g h"));
-        let (found, options) = read.split_words(&all);
-        assert_eq!(found[..], items.map(words));
-        assert_eq!(options.concat(), words("SESSION x FRESH"));
+        let (before, options) = read.split_options(&all);
+        assert_eq!(read.split_items(before)[..], items.map(words));
+        assert_eq!(options[..], words("SESSION x FRESH"));
+    }
+
+    #[test]
+    fn a_type_or_a_token_is_not_taken_for_the_option_that_it_looks_like() {
+        let keywords = ["upto", "timeout", "fresh", "session", "atomic"];
+        for (kind, token) in keywords.into_iter().flat_map(|kind| keywords.map(|token| (kind, token))) {
+            for item in [format!("READ COUNT 1 {kind}"), format!("LINK.COUNT 1 {kind}")] {
+                let session = format!("SESSION {token}");
+                let mut options = ["TIMEOUT 500", &session, "UPTO 1"];
+                for _ in 0..options.len() {
+                    options.rotate_left(1);
+                    let command = format!("{item} {}", options.join(" "));
+                    let (all, mut read) = (words(&command), ReadRequest::default());
+                    Outline::parse(&all, &mut read).unwrap();
+                    let (before, kept) = read.split_options(&all);
+                    assert_eq!((before, &kept[..]), (&words(&item)[..], &words(&session)[..]), "{command}");
+                }
+            }
+        }
     }
 }

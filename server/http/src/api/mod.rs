@@ -12,19 +12,22 @@ mod links;
 mod objects;
 mod output;
 mod plan;
+mod routes;
 mod scans;
 mod values;
 
 use std::sync::{Arc, LazyLock};
 
 use axum::extract::DefaultBodyLimit;
-use axum::routing::{get, post, put};
+use axum::routing::get;
 use axum::{Json, Router};
 use serde_yaml_ng::Value;
 
+use self::routes::Route;
 use crate::gateway::{Follower, Gateway};
 
 pub use input::Path;
+pub use routes::role_of_route;
 pub use values::Decimal;
 
 /// An object's data is at most 1 MiB, which can grow to 6 MiB with JSON's escapes.
@@ -38,41 +41,9 @@ static OPENAPI: LazyLock<Value> = LazyLock::new(|| {
 });
 
 pub fn routes() -> Router<Arc<Gateway>> {
-    Router::new()
-        .route("/openapi.json", get(async || Json(&*OPENAPI)))
-        .route("/v1/objects", post(objects::add))
-        .route(
-            "/v1/objects/{id}",
-            get(objects::get).put(objects::put).patch(objects::merge).delete(objects::delete),
-        )
-        .route("/v1/objects/{id}/data", put(objects::update))
-        .route("/v1/objects/{id}/purge", post(objects::purge))
-        .route("/v1/lists/{id1}/{type}", get(links::range).put(links::replace).delete(links::clear))
-        .route("/v1/lists/{id1}/{type}/count", get(links::count))
-        .route("/v1/lists/{id1}/{type}/timerange", get(links::time_range))
-        .route("/v1/lists/{id1}/{type}/page", get(links::page))
-        .route("/v1/lists/{id1}/{type}/revrange", get(links::reverse_range))
-        .route("/v1/lists/{id1}/{type}/revpage", get(links::reverse_page))
-        .route("/v1/lists/{id1}/{type}/since", get(links::since))
-        .route("/v1/lists/{id1}/{type}/to/{ids}", get(links::get_by_ids))
-        .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
-        .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
-        .route("/v1/links/{id1}/{type}/{id2}/increment", post(links::increment))
-        .route("/v1/read", post(batch::read))
-        .route("/v1/plan", post(plan::run))
-        .route("/v1/write", post(block::write))
-        .route("/v1/ids", post(objects::new_id))
-        .route("/v1/scan/objects/{type}", get(scans::objects))
-        .route("/v1/scan/links/{type}", get(scans::links))
-        .route("/v1/changes", get(feed::shards))
-        .route("/v1/changes/read", post(feed::read))
-        .route("/v1/changes/{shard}", get(feed::range))
-        .route("/v1/changes/{shard}/info", get(feed::info))
-        .route("/v1/link-types", get(cluster::link_types))
-        .route("/v1/link-types/{type}", put(cluster::define))
-        .route("/v1/topology", get(cluster::topology))
-        .route("/v1/locate/{id}", get(cluster::locate))
-        .layer(DefaultBodyLimit::max(MAX_BODY))
+    let add = |router: Router<_>, route: Route| router.route(route.path, route.handler);
+    let router = Router::new().route("/openapi.json", get(async || Json(&*OPENAPI)));
+    routes::all().into_iter().fold(router, add).layer(DefaultBodyLimit::max(MAX_BODY))
 }
 
 #[cfg(test)]

@@ -10,12 +10,6 @@ use liana_model::Millis;
 /// A connection that has not logged in within this time is closed, even if it keeps sending commands.
 pub const LOG_IN_WITHIN: Millis = 10_000;
 
-/// A worker that has not run for this long takes no more writes on its open connections. A `ONCE` key has a minute to spare for such waits.
-pub const LONG_FREEZE: Millis = 30_000;
-
-/// After a long freeze, new connections are closed for this long, in which the listeners' backlogs are emptied.
-pub const BACKLOG_DRAIN_TIME: Millis = 1000;
-
 /// A tick that is this late shows that its thread was stalled. Timers and ordinary iterations explain a shorter delay.
 pub const MIN_STALL: Millis = 10;
 

@@ -19,6 +19,7 @@ use hyper_util::service::TowerToHyperService;
 use liana_health::admin::CONFIG_PATH;
 use liana_http::{ApiError, Caller, CertificateRole, FollowerSession};
 use liana_model::Millis;
+use liana_protocol::input_age::MAX_INPUT_AGE;
 use liana_protocol::resp::Access;
 use liana_security::Keyring;
 use rustls::pki_types::CertificateDer;
@@ -29,7 +30,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::strangers::{Strangers, WatchedStream};
-use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT, MAX_INPUT_AGE};
+use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
 use crate::clock;
 use crate::context::NodeContext;
 use crate::lifecycle::Lifecycle;

@@ -16,5 +16,5 @@ pub use addresses::{Listeners, Ports, listen};
 pub use https::serve_http;
 pub use liana_security::{Arrival, Unauthenticated};
 pub use mesh::Mesh;
-pub use socket::{READ_BUFFER_BYTES, Socket, close_if_unreachable};
+pub use socket::{READ_BUFFER_BYTES, Socket};
 pub use tls::Tls;

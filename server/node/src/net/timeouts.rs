@@ -3,18 +3,12 @@
 
 use std::time::Duration;
 
-use liana_model::Millis;
-
 /// How long the HTTP server waits for a TLS handshake, for the headers of the next request, for more of a body, and for
 /// the last response on a connection.
 pub const HTTP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An HTTP connection is told to close in its first response after this age, so that a client that only trickles bytes cannot keep it for ever.
 pub const HTTP_CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
-
-/// A write that may have waited for this long behind its connection's earlier commands is not made, because its `ONCE` key
-/// has only a minute to spare for such waits. An idle HTTP connection is closed sooner.
-pub const MAX_INPUT_AGE: Millis = 45_000;
 
 /// How long the HTTP server waits after a failed accept.
 pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use liana_model::Millis;
+use liana_protocol::input_age::{InputAge, MAX_INPUT_AGE};
 use liana_protocol::resp::{Code, Error, Frame, Framing, Outline, ReadRequest, Request, no_auth, unquote};
 use liana_protocol::send_times::{MAX_BACKLOG_WAIT, backlog_refusal};
 
@@ -57,6 +58,11 @@ pub struct Intake {
     pub arrived_at: Millis,
     /// How many of the next commands belong to a block of reads. Their replies leave together, so they never fill the queue.
     pub block_commands: usize,
+    age: InputAge,
+    /// The proxy was frozen, so any further input may be of any age.
+    may_be_old: bool,
+    /// The client itself may have held its input up. A write without a key of its own is then still made, as at a follower.
+    may_have_old_keys: bool,
 }
 
 impl Intake {
@@ -80,6 +86,22 @@ impl Intake {
                 .then(|| Code::Overloaded.because("keep fewer reads unanswered")),
             false => (waited >= MAX_BACKLOG_WAIT).then(backlog_refusal),
         }
+    }
+
+    /// Whether a write that is taken now may have waited for longer than its `ONCE` key can spare.
+    pub fn distrusts_write(&self, has_key: bool) -> bool {
+        self.may_be_old || (self.may_have_old_keys && has_key)
+    }
+
+    /// `buffered` counts the input outside the backlog, of which `received` bytes are new.
+    fn check_age(&mut self, received: usize, buffered: usize, is_drained: bool, now: Millis) {
+        if self.may_have_old_keys {
+            return;
+        }
+        self.age.note_event(now);
+        self.age.note_read(received);
+        self.age.note_left_unread(!is_drained, now);
+        self.may_have_old_keys = self.age.age(buffered + self.bytes(), now) > MAX_INPUT_AGE;
     }
 
     fn note_received(&mut self, bytes: usize, now: Millis) {
@@ -112,6 +134,11 @@ impl Intake {
 }
 
 impl Connection {
+    /// Reads are still answered, and the next write ends the connection with no reply.
+    pub fn distrust_input(&mut self) {
+        self.intake.may_be_old = true;
+    }
+
     pub fn can_take_backlog(&self) -> bool {
         self.intake.has_backlog() && !self.intake.is_paused()
     }
@@ -135,6 +162,7 @@ impl Connection {
         upstream: &mut Upstream,
     ) -> usize {
         let (now, is_paused) = (upstream.now, self.intake.is_paused());
+        self.intake.check_age(received, self.port.input.len(), is_drained, now);
         if self.intake.is_full {
             self.intake.full_at = now;
         }

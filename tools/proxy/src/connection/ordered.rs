@@ -12,8 +12,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_client::Stopwatch;
-use liana_client::timeouts::SEND_WITHIN;
 use liana_model::access::Subject;
 use liana_model::{Id, Map, Millis};
 use liana_protocol::resp::{Code, CommandWriter, Error, MAX_BLOCK, Outline, WriteRequest};
@@ -80,8 +78,6 @@ pub struct Ordered {
     may_have_taken_effect: bool,
     /// After this long its client no longer waits, so it is not sent again.
     timeout: Option<Millis>,
-    /// Unlike the thread's clock, this runs while the machine is suspended.
-    began: Stopwatch,
 }
 
 /// What a connection knows of its unanswered [`Ordered`] commands.
@@ -276,7 +272,8 @@ impl Connection {
         if let Some(step) = self.delay_of(&mut draft, upstream) {
             return step;
         }
-        if draft.kind != Kind::Query && upstream.now > self.lease_ends_at {
+        let may_be_old = upstream.now > self.lease_ends_at || self.intake.distrusts_write(draft.has_key);
+        if draft.kind != Kind::Query && may_be_old {
             return Step::Ends;
         }
         if draft.needs_private_link {
@@ -298,7 +295,6 @@ impl Connection {
             tried: Tried::new(),
             may_have_taken_effect: false,
             timeout: draft.timeout,
-            began: Stopwatch::start(),
         };
         // The follower that took the last write is the likeliest to have all of the connection's writes in its feed.
         let last =
@@ -403,8 +399,7 @@ impl Connection {
             let age = upstream.now - self.queue.arrived_at(number);
             let command = ordered(&mut self.queue, number);
             let is_early = age < if command.kind == Kind::Query { LAST_RETRY_OF_QUERY } else { LAST_RETRY };
-            let could_apply_twice = command.may_have_taken_effect
-                && (command.kind == Kind::Unrepeatable || command.began.elapsed() > SEND_WITHIN);
+            let could_apply_twice = command.may_have_taken_effect && command.kind == Kind::Unrepeatable;
             // A read behind an unanswered write has not begun, as far as its client can tell.
             let could_skip_changes = command.reads_from_now()
                 && age > KEEP_NOW_FOR

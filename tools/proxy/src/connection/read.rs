@@ -3,13 +3,11 @@
 //! A *part* has the items of one id. So the items of one list share a command, and a version, and each command has one
 //! owner and one shard, of which its `UPTO` option speaks. Only a [plan](super::plans) can have too many of them for one part.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use liana_client::timeouts::SHORT_MAX_AGE;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::{Id, Millis, Version};
-use liana_plan::Plan;
 use liana_protocol::resp::{CommandWriter, MAX_ITEMS, Protocol, ReadRequest, Reply};
 use smallvec::{SmallVec, smallvec};
 
@@ -104,18 +102,6 @@ fn copy_words(words: &[&[u8]], text: &mut Vec<u8>) -> usize {
     words.len()
 }
 
-/// Each attempt names the time that is then left, in the place of the client's own `TIMEOUT`.
-#[inline]
-fn without_timeout<'a, 'w>(words: &'a [&'w [u8]], request: &ReadRequest) -> Cow<'a, [&'w [u8]]> {
-    // Only a link type or a token can look like the option. The first comes before it, and the second is then garbled.
-    let find_option =
-        |_| words[..words.len() - 1].iter().rposition(|word| word.eq_ignore_ascii_case(b"TIMEOUT"));
-    match request.timeout.and_then(find_option) {
-        Some(at) => [&words[..at], &words[at + 2..]].concat().into(),
-        None => words.into(),
-    }
-}
-
 impl Part {
     pub fn items(&self) -> usize {
         self.items.len()
@@ -125,9 +111,9 @@ impl Part {
 impl Read {
     #[inline]
     pub fn new(words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
-        let words = without_timeout(words, request);
-        let (items, options) = request.split_words(&words);
-        let mut read = Read::without_parts(options, request, is_private);
+        let (before, options) = request.split_options(words);
+        let items = request.split_items(before);
+        let mut read = Read::without_parts(&options, request, is_private);
         read.as_array = request.as_array;
         read.set_parts(
             items.len(),
@@ -146,10 +132,11 @@ impl Read {
         atomic: Box<Atomic>,
         is_private: bool,
     ) -> Read {
-        let words = without_timeout(words, options);
-        let [before, after] = options.freshness.split_at_up_to(&words);
-        let added: &[&[u8]] = if atomic.shows_watermarks { &[] } else { &[b"WATERMARKS"] };
-        let mut read = Read::without_parts([after, added], options, is_private);
+        let (before, mut option_words) = options.split_options(words);
+        if !atomic.shows_watermarks {
+            option_words.push(b"WATERMARKS");
+        }
+        let mut read = Read::without_parts(&option_words, options, is_private);
         (read.as_array, read.atomic) = (false, Some(atomic));
         read.set_parts(1, usize::MAX, |_| id, |_, text| copy_words(before, text));
         read
@@ -157,21 +144,19 @@ impl Read {
 
     /// `words` are those from which the plan was parsed.
     pub fn of_plan(mut items: Box<PlanItems>, words: &[&[u8]]) -> Read {
-        let Plan { options, option_words, .. } = items.plan();
-        let words = without_timeout(&words[words.len() - option_words..], options);
-        let mut read =
-            Read::without_parts(options.freshness.split_at_up_to(&words), options, items.checks_types);
+        let options = &items.plan().options;
+        let mut read = Read::without_parts(&options.split_options(words).1, options, items.checks_types);
         items.start();
         read.take_items(items);
         read
     }
 
     #[inline]
-    fn without_parts(option_words: [&[&[u8]]; 2], request: &ReadRequest, is_private: bool) -> Read {
+    fn without_parts(option_words: &[&[u8]], request: &ReadRequest, is_private: bool) -> Read {
         let freshness = &request.freshness;
         let mut text = Vec::with_capacity(TYPICAL_BYTES);
         let mut options = Words::default();
-        option_words.into_iter().for_each(|words| options.append(&mut text, |text| copy_words(words, text)));
+        options.append(&mut text, |text| copy_words(option_words, text));
         let is_short = |age| u128::from(age) < SHORT_MAX_AGE.as_millis();
         Read {
             text,

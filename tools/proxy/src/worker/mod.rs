@@ -65,7 +65,6 @@ struct Worker {
     settings: Settings,
     relay: RefCell<Relay>,
     scratch: RefCell<Vec<u8>>,
-    started: Instant,
 }
 
 /// Starts a thread that serves the `sockets`. Once their sender is dropped, it drains and ends.
@@ -90,11 +89,11 @@ async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<A
         metrics.clone(),
     );
     upstream.link_types = link_types.borrow().clone();
+    upstream.now = liana_os::steady();
     let worker = Rc::new(Worker {
         relay: Relay::new(number, upstream, *memory).into(),
         settings,
         scratch: vec![0; READ_BYTES].into(),
-        started: Instant::now(),
     });
     spawn_local(worker.clone().do_chores(to_do));
     spawn_local(worker.clone().keep_up());
@@ -115,7 +114,7 @@ async fn serve(number: u16, settings: Settings, mut sockets: UnboundedReceiver<A
 impl Worker {
     fn relay(&self) -> RefMut<'_, Relay> {
         let mut relay = self.relay.borrow_mut();
-        relay.upstream.now = self.started.elapsed().as_millis() as u64;
+        relay.set_time(liana_os::steady());
         relay
     }
 
@@ -196,6 +195,7 @@ impl Worker {
         match socket {
             Socket::Tcp(socket) => {
                 socket.set_nodelay(true)?;
+                liana_os::close_if_unreachable(&socket);
                 rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_BUFFER_BYTES)?;
                 let socket = TcpStream::from_std(socket)?;
                 self.admit(stranger, |id| self.serve_socket(id, socket)).await
@@ -281,6 +281,11 @@ impl Worker {
             let has_news = is_listening
                 && socket.receive(&mut connection.port, context, &mut self.scratch.borrow_mut())?;
             let received = connection.port.input.len() - before;
+            // A command's time must not be from before a freeze that it has waited through.
+            if has_news {
+                relay.set_time(liana_os::steady());
+            }
+            let Some(connection) = relay.connections.get_mut(id) else { break };
             let from_backlog = connection.take_input(
                 received,
                 is_listening && !has_news,

@@ -11,10 +11,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use liana_model::Millis;
+use liana_protocol::input_age::{BACKLOG_DRAIN_TIME, LONG_FREEZE};
 
 use super::Worker;
 use crate::clock;
-use crate::follower::timeouts::{BACKLOG_DRAIN_TIME, LONG_FREEZE};
 
 impl Worker<'_> {
     /// Reads the clock at the start of an iteration.

@@ -1,4 +1,4 @@
-//! Bounds how long ago a client can have sent the input that its session has yet to take.
+//! Bounds how long ago a client can have sent the input that a follower or a proxy has yet to take.
 //!
 //! A client that reads its replies slowly, or not at all, makes its later commands wait: in the session, in the backlog,
 //! and in the socket buffers of both machines. A write that waits there for minutes would outlive its `ONCE` key.
@@ -9,6 +9,16 @@
 use std::collections::VecDeque;
 
 use liana_model::Millis;
+
+/// A write that may have waited for this long behind its connection's earlier commands is not made, because its `ONCE` key
+/// has only a minute to spare for such waits. An idle HTTP connection is closed sooner.
+pub const MAX_INPUT_AGE: Millis = 45_000;
+
+/// A thread that has not run for this long takes no more writes on its open connections. A `ONCE` key has a minute to spare for such waits.
+pub const LONG_FREEZE: Millis = 30_000;
+
+/// After a long freeze, new connections count as old ones for this long, in which the listeners' backlogs are emptied.
+pub const BACKLOG_DRAIN_TIME: Millis = 1000;
 
 /// More than Linux buffers at both ends of a connection that is read slowly.
 const BUFFERED_BYTES: u64 = 16 << 20;
@@ -48,7 +58,7 @@ impl InputAge {
         self.read += bytes as u64;
     }
 
-    /// Notes whether the worker has left input in the socket.
+    /// Notes whether the caller has left input in the socket.
     #[inline]
     pub fn note_left_unread(&mut self, is_unread: bool, now: Millis) {
         if is_unread {

@@ -122,6 +122,7 @@ defects)
     has ip || install iproute2 iproute2 iproute iproute2mac
     "$0" postgres
     "$0" node
+    "$0" go
     ;;
 deb)
     has dpkg-shlibdeps || install "Debian's packaging tools" dpkg-dev dpkg-dev dpkg

@@ -30,7 +30,9 @@ const (
 
 // Client is safe for concurrent use. Make one for the process.
 type Client struct {
-	redis    *redis.Client
+	redis *redis.Client
+	// Writes have connections of their own, since a lease would end one at a later write through Redis().
+	writes   *redis.Client
 	retryFor time.Duration
 	// It holds a value for each attempt that a caller awaits, up to PoolSize.
 	awaited chan struct{}
@@ -39,7 +41,8 @@ type Client struct {
 }
 
 // NewClient takes go-redis's options, such as Addr, Username, Password, TLSConfig and PoolSize. It connects at
-// the first call. It turns off go-redis's own retries, which would hide whether a write was sent.
+// the first call, and has one pool for reads and one for writes. It turns off go-redis's own retries, which
+// would hide whether a write was sent.
 func NewClient(options *redis.Options) *Client {
 	own := *options
 	own.MaxRetries, own.Protocol, own.DisableIdentity = -1, 2, true
@@ -63,7 +66,8 @@ func NewClient(options *redis.Options) *Client {
 	if own.MaxActiveConns > 0 && own.PoolSize > own.MaxActiveConns {
 		own.PoolSize = own.MaxActiveConns
 	}
-	return &Client{redis: redis.NewClient(&own), retryFor: defaultRetryFor, awaited: awaited, timeoutRefusedAt: new(atomic.Pointer[time.Time])}
+	forWrites := own
+	return &Client{redis: redis.NewClient(&own), writes: redis.NewClient(&forWrites), retryFor: defaultRetryFor, awaited: awaited, timeoutRefusedAt: new(atomic.Pointer[time.Time])}
 }
 
 // WithRetryFor gives a client with the same connections, whose calls start no new attempt after this long. The
@@ -81,7 +85,13 @@ func (c *Client) WithRetryFor(limit time.Duration) *Client {
 func (c *Client) Redis() *redis.Client { return c.redis }
 
 // Close closes the connections. Calls that are under way may fail.
-func (c *Client) Close() error { return c.redis.Close() }
+func (c *Client) Close() error {
+	err := c.redis.Close()
+	if other := c.writes.Close(); err == nil {
+		err = other
+	}
+	return err
+}
 
 // DefineLink makes a link type usable in every region. An empty inverse means none. To repeat a definition is
 // harmless.

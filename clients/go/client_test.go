@@ -149,3 +149,38 @@ func TestKeysHaveTheIdsThatOtherClientsGive(t *testing.T) {
 		}
 	}
 }
+
+// A recorder notes each piece that is sent, and each answer.
+type recorder struct {
+	net.Conn
+	sent *[]string
+}
+
+func (r recorder) Write(piece []byte) (int, error) {
+	*r.sent = append(*r.sent, string(piece))
+	return r.Conn.Write(piece)
+}
+
+func (r recorder) Read(piece []byte) (int, error) {
+	defer func() { *r.sent = append(*r.sent, "answered") }()
+	return r.Conn.Read(piece)
+}
+
+func TestAWriteWaitsForTheReplyToALease(t *testing.T) {
+	var sent []string
+	client := NewClient(&redis.Options{
+		Addr: os.Getenv("LIANA_PROXY_ADDR"),
+		Dialer: func(_ context.Context, network, address string) (net.Conn, error) {
+			connection, err := net.Dial(network, address)
+			return recorder{connection, &sent}, err
+		},
+	})
+	defer client.Close()
+	session := client.Session("")
+	id := must(NewID().Do(background, session)).ID
+	sent = nil
+	must(PutObject(id, "post", nil).Do(background, session))
+	if len(sent) < 3 || sent[0] != "*2\r\n$6\r\nCLIENT\r\n$5\r\nLEASE\r\n" || sent[1] != "answered" {
+		t.Fatalf("got %q", sent)
+	}
+}

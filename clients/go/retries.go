@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand"
-	"net"
 	"strings"
 	"time"
 
@@ -36,10 +35,17 @@ type request struct {
 	// Whether the command, or else the first write of the block, takes the option TIMEOUT.
 	takesTimeout bool
 	once         string
+	began        time.Time
 	// A read that names a priority is not retried when it is shed, since that would only add to the load.
 	failsIfShed bool
 	// If the caller leaves an attempt, this is told of the channel that closes when the attempt has ended.
 	onLeft func(ended <-chan struct{})
+}
+
+// A sender is a pool, or one of its connections.
+type sender interface {
+	Do(ctx context.Context, words ...any) *redis.Cmd
+	Pipeline() redis.Pipeliner
 }
 
 // An outcome is that of one attempt.
@@ -55,7 +61,8 @@ func (c *Client) call(ctx context.Context, r request) (any, error) {
 	if r.size() > maxCommandBytes {
 		return nil, &Error{Code: ErrInvalid, Message: "the command is over 16 MiB"}
 	}
-	began, pause, refusals, isUnknown := time.Now(), firstPause, 0, false
+	r.began = time.Now()
+	pause, refusals, isUnknown := firstPause, 0, false
 	for {
 		last := c.attemptWithin(ctx, r)
 		if last.err == nil {
@@ -69,12 +76,11 @@ func (c *Client) call(ctx context.Context, r request) (any, error) {
 		if pause *= 2; pause > longestPause {
 			pause = longestPause
 		}
-		mayRetry := r.mayRetry(last.err.Code) && refusals < readRefusals && time.Since(began)+wait <= c.retryFor
+		mayRetry := r.mayRetry(last.err.Code) && refusals < readRefusals && time.Since(r.began)+wait <= c.retryFor
 		if mayRetry {
 			sleep(ctx, wait)
 		}
-		// Round(0) selects the wall clock, which goes on while the machine is suspended.
-		if mayRetry && time.Since(began) < lastRetry && time.Since(began.Round(0)) < lastRetry {
+		if mayRetry && !r.isTooLate() {
 			continue
 		}
 		if !isUnknown {
@@ -134,22 +140,45 @@ func (c *Client) awaitConnection(ctx context.Context) *Error {
 }
 
 func (c *Client) attempt(ctx context.Context, r request) outcome {
-	reply, err := c.sendWithTimeout(ctx, r)
+	var via sender = c.redis
+	if r.isWrite {
+		connection := c.writes.Conn()
+		defer connection.Close()
+		if err := lease(ctx, connection, r); err != nil {
+			return failure(err, false)
+		}
+		via = connection
+	}
+	reply, err := c.sendWithTimeout(ctx, via, r)
 	if err == nil {
 		err = errorIn(reply, deepestError)
 	}
 	if err == nil {
 		return outcome{reply: reply}
 	}
+	return failure(err, true)
+}
+
+// lease makes the server refuse the connection's next write if anything on the way holds that for long, since its
+// ONCE key may then have expired. Only what is sent after the reply is sure to be newer than the lease.
+func lease(ctx context.Context, connection *redis.Conn, r request) error {
+	if err := connection.Do(ctx, "CLIENT", "LEASE").Err(); err != nil {
+		return err
+	}
+	if r.isTooLate() {
+		return errors.New("this process has been frozen for too long to send the write")
+	}
+	return nil
+}
+
+func failure(err error, mayBeSent bool) outcome {
 	if refusal := refusalIn(err); refusal != nil {
 		return outcome{err: refusal, isRefusal: true, mayHaveApplied: refusal.Code == ErrUnknown}
 	}
 	if errors.Is(err, redis.ErrClosed) {
 		return outcome{err: &Error{Code: ErrInvalid, Message: "the client is closed", cause: err}}
 	}
-	var network *net.OpError
-	isUnsent := errors.Is(err, redis.ErrPoolTimeout) || (errors.As(err, &network) && network.Op == "dial")
-	return outcome{err: &Error{Code: ErrUnavailable, Message: err.Error(), cause: err}, mayHaveApplied: !isUnsent}
+	return outcome{err: &Error{Code: ErrUnavailable, Message: err.Error(), cause: err}, mayHaveApplied: mayBeSent}
 }
 
 // errorIn finds the error of a single item, which READ and PLAN put among the other items' answers.
@@ -168,14 +197,14 @@ func errorIn(reply any, depth int) error {
 }
 
 // sendWithTimeout passes the context's deadline on, so that the server drops what nobody awaits.
-func (c *Client) sendWithTimeout(ctx context.Context, r request) (any, error) {
+func (c *Client) sendWithTimeout(ctx context.Context, via sender, r request) (any, error) {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline || !r.takesTimeout {
-		return c.send(ctx, r.commands)
+		return send(ctx, via, r.commands)
 	}
 	left, refusedAt := time.Until(deadline), c.timeoutRefusedAt.Load()
 	if left > longestTimeout || (refusedAt != nil && time.Since(*refusedAt) < leaveTimeoutOutFor) {
-		return c.send(ctx, r.commands)
+		return send(ctx, via, r.commands)
 	}
 	if left < 0 {
 		left = 0
@@ -185,20 +214,20 @@ func (c *Client) sendWithTimeout(ctx context.Context, r request) (any, error) {
 		at = 1
 	}
 	timed[at] = append(timed[at][:len(timed[at]):len(timed[at])], "TIMEOUT", left.Milliseconds()+1)
-	reply, err := c.send(ctx, timed)
+	reply, err := send(ctx, via, timed)
 	if refusal := refusalIn(err); refusal == nil || refusal.Code != ErrInvalid || !strings.Contains(refusal.Message, "'TIMEOUT'") {
 		return reply, err
 	}
 	now := time.Now()
 	c.timeoutRefusedAt.Store(&now)
-	return c.send(ctx, r.commands)
+	return send(ctx, via, r.commands)
 }
 
-func (c *Client) send(ctx context.Context, commands [][]any) (any, error) {
+func send(ctx context.Context, via sender, commands [][]any) (any, error) {
 	if len(commands) == 1 {
-		return c.redis.Do(ctx, commands[0]...).Result()
+		return via.Do(ctx, commands[0]...).Result()
 	}
-	pipeline := c.redis.Pipeline()
+	pipeline := via.Pipeline()
 	var last *redis.Cmd
 	for _, words := range commands {
 		last = pipeline.Do(ctx, words...)
@@ -210,6 +239,11 @@ func (c *Client) send(ctx context.Context, commands [][]any) (any, error) {
 
 func (r request) mayRetry(code Code) bool {
 	return code == ErrUnavailable || code == ErrUnknown || (code == ErrOverloaded && !r.failsIfShed)
+}
+
+func (r request) isTooLate() bool {
+	// Round(0) selects the wall clock, which goes on while the machine is suspended.
+	return time.Since(r.began) >= lastRetry || time.Since(r.began.Round(0)) >= lastRetry
 }
 
 func (r request) size() (bytes int) {

@@ -2,6 +2,9 @@ package liana
 
 import "context"
 
+// ScanEnd is the last page's cursor. A scan that is resumed from it has no pages.
+const ScanEnd = "end"
+
 // ScannedObject is an object that a scan has found.
 type ScannedObject struct {
 	ID, Version int64
@@ -24,7 +27,7 @@ type ScanOptions struct {
 	Part, Parts int64
 }
 
-// ScanPage may be empty. Its Cursor resumes the scan after it, and is empty on the last page.
+// ScanPage may be empty. Its Cursor resumes the scan after it, and is ScanEnd on the last page.
 type ScanPage[T any] struct {
 	Items  []T
 	Cursor string
@@ -54,7 +57,7 @@ func scan[T any](ctx context.Context, c *Client, command, kind string, options S
 	if options.Part != 0 || options.Parts != 0 {
 		words = append(words, "PART", options.Part, options.Parts)
 	}
-	for page := (ScanPage[T]{Cursor: options.Cursor}); ; {
+	for page := (ScanPage[T]{Cursor: options.Cursor}); page.Cursor != ScanEnd; {
 		if page.Cursor != "" {
 			words[2] = page.Cursor
 		}
@@ -64,13 +67,16 @@ func scan[T any](ctx context.Context, c *Client, command, kind string, options S
 		}
 		var d decoder
 		fields := d.list(reply, 2)
-		page = ScanPage[T]{}
-		page.Cursor, _ = fields[0].(string)
+		page = ScanPage[T]{Cursor: ScanEnd}
+		if next, isMore := fields[0].(string); isMore {
+			page.Cursor = next
+		}
 		for _, row := range d.list(fields[1], 0) {
 			page.Items = append(page.Items, item(&d, row))
 		}
-		if d.err != nil || !visit(page) || page.Cursor == "" {
+		if d.err != nil || !visit(page) {
 			return d.err
 		}
 	}
+	return nil
 }

@@ -7,5 +7,7 @@ cd "$(dirname "$0")/../.."
 scripts/install.sh defects
 use_venv clients scripts/test/requirements.txt
 [ -d clients/typescript/node_modules ] || (cd clients/typescript && npm ci --no-audit --no-fund)
+# The scripts have no network.
+(cd clients/go && go mod download)
 cargo build --quiet --release --workspace --locked --example drive
 LIANA_SOURCE=$PWD exec "$venv/bin/python" testing/defects/run "${CARGO_TARGET_DIR:-target}/release/liana" "$@"

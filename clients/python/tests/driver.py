@@ -67,7 +67,8 @@ async def run(graph, session, call, queries=(), writes=(), steps=(), **fields):
             return await settled(getattr(graph, call)(**arguments(fields)))
         case "scan_objects" | "scan_links":
             pages = list(await settled(getattr(graph, call)(**arguments(fields))))
-            return [[item for page in pages for item in page.items], pages[0].cursor]
+            cursors = [page.cursor for page in pages] or [None]
+            return [[item for page in pages for item in page.items], cursors[0], cursors[-1]]
         case "key_id":
             return liana.key_id(**fields)
         case "links":

@@ -156,7 +156,7 @@ async fn scan<T>(scan: liana_client::Scan<'_, T>, call: &Value, item: impl Fn(T)
         items.extend(page.into_iter().map(&item));
         cursors.push(json!(scan.cursor()));
     }
-    Ok(json!([items, cursors[0]]))
+    Ok(json!([items, cursors.first(), cursors.last()]))
 }
 
 async fn send<V: Verb<Result: Into<Value>>>(write: Write<'_, V>, session: &mut Session) -> Result<Value> {

@@ -65,7 +65,7 @@ pub use keys::key_id;
 #[doc(hidden)]
 pub use pool::{Directory, Discovery, Stopwatch, check_region, info_field, timeouts};
 pub use read::{Batch, ById, Dependent, Ids, Independent, Item, List, Plan, Read, Source, Step, each, item};
-pub use scan::{Scan, ScannedLink, ScannedObject};
+pub use scan::{SCAN_END, Scan, ScannedLink, ScannedObject};
 pub use session::Session;
 pub use window::{Sequence, Window};
 pub use write::{Block, Write, WriteBatch, Written, verb};

@@ -7,6 +7,9 @@ use crate::error::Result;
 use crate::graph::{Id, Version};
 use crate::reply::parse;
 
+/// The cursor of a scan that has ended. One that is resumed from it has no pages.
+pub const SCAN_END: &str = "end";
+
 /// An object that a scan has found.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScannedObject {
@@ -36,7 +39,7 @@ pub struct Scan<'c, T> {
     client: &'c Client,
     command: [String; 2],
     item: fn(Value) -> Result<T>,
-    cursor: Option<String>,
+    cursor: String,
     page_size: u64,
     part: (u64, u64),
 }
@@ -61,7 +64,7 @@ impl<'c, T> Scan<'c, T> {
             client,
             command: command.map(String::from),
             item,
-            cursor: Some("0".into()),
+            cursor: "0".into(),
             page_size: 1000,
             part: (0, 1),
         }
@@ -69,7 +72,7 @@ impl<'c, T> Scan<'c, T> {
 
     /// Goes on from a saved [cursor](Scan::cursor), which must be of the same type and part.
     pub fn resume(self, cursor: &str) -> Self {
-        Scan { cursor: Some(cursor.into()), ..self }
+        Scan { cursor: cursor.into(), ..self }
     }
 
     /// The most items in a page, from 1 to 10,000. The default is 1,000.
@@ -82,19 +85,21 @@ impl<'c, T> Scan<'c, T> {
         Scan { part: (part, parts), ..self }
     }
 
-    /// The position after the last page that was returned, or `None` once the scan has ended.
-    pub fn cursor(&self) -> Option<&str> {
-        self.cursor.as_deref()
+    /// The position after the last page that was returned, which is [`SCAN_END`] once the scan has ended.
+    pub fn cursor(&self) -> &str {
+        &self.cursor
     }
 
     /// Returns the next page, which may be empty, or `None` once the scan has ended. After an error, call it again.
     pub async fn next_page(&mut self) -> Result<Option<Vec<T>>> {
-        let Some(cursor) = &self.cursor else { return Ok(None) };
+        if self.cursor == SCAN_END {
+            return Ok(None);
+        }
         let mut command = redis::Cmd::new();
-        command.arg(&self.command).arg(cursor).arg(("COUNT", self.page_size)).arg(("PART", self.part));
+        command.arg(&self.command).arg(&self.cursor).arg(("COUNT", self.page_size)).arg(("PART", self.part));
         let (next, items): (Option<String>, Vec<Value>) = self.client.call(&command).await?;
         let items = items.into_iter().map(self.item).collect::<Result<_>>()?;
-        self.cursor = next;
+        self.cursor = next.unwrap_or_else(|| SCAN_END.into());
         Ok(Some(items))
     }
 }

@@ -19,6 +19,7 @@ export { type Ids, type MergedLink, type Source, type Step, each } from "./plans
 export * as query from "./query.js";
 export type { Query } from "./query.js";
 export type { Batch, Block } from "./collectors.js";
+export { SCAN_END } from "./scans.js";
 export type { ScanOptions, ScanPage, ScannedLink, ScannedObject } from "./scans.js";
 export type { Limits } from "./deadline.js";
 export type { Changes, ChangesOptions } from "./feed.js";

@@ -94,7 +94,10 @@ async function run(session: Session, it: Fields): Promise<unknown> {
         all.push(...page.items);
         cursors.push(page.cursor);
       }
-      return [all, cursors[0]];
+      // The cases compare text, which would not tell a number from the bigint that every other read gives.
+      if (all.some((item) => Object.values(item as object).some((field) => typeof field === "number")))
+        throw new Error("a scan gave a number");
+      return [all, cursors[0], cursors.at(-1)];
     case "key_id":
       return keyId(it.space, it.key);
     case "links":

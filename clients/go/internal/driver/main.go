@@ -268,7 +268,6 @@ func values[T any](all []T) []any {
 	return list
 }
 
-// plain turns a struct into the list of its fields.
 func scan[T any](ctx context.Context, start func(context.Context, string, liana.ScanOptions, func(liana.ScanPage[T]) bool) error, call fields) (any, error) {
 	options := liana.ScanOptions{Cursor: call.text("cursor"), PageSize: call.number("page_size"), Part: call.number("part"), Parts: call.number("parts")}
 	items, cursors := []T{}, []string{}
@@ -279,9 +278,13 @@ func scan[T any](ctx context.Context, start func(context.Context, string, liana.
 	if err != nil {
 		return nil, err
 	}
-	return []any{plain(reflect.ValueOf(items)), cursors[0]}, nil
+	if len(cursors) == 0 {
+		return []any{plain(reflect.ValueOf(items)), nil, nil}, nil
+	}
+	return []any{plain(reflect.ValueOf(items)), cursors[0], cursors[len(cursors)-1]}, nil
 }
 
+// plain turns a struct into the list of its fields.
 func plain(value reflect.Value) any {
 	list := []any{}
 	switch kind := value.Kind(); {

@@ -19,6 +19,7 @@ from .errors import (
 from .keys import key_id
 from .plans import Answers, Ids, MergedLink, Step, each
 from .values import (
+    SCAN_END,
     Added,
     Change,
     Changed,
@@ -38,6 +39,7 @@ from .values import (
 )
 
 __all__ = [
+    "SCAN_END",
     "Added",
     "Answers",
     "Batch",

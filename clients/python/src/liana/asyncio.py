@@ -84,7 +84,7 @@ class Client:
         return self._pages(scans.of_links(self._calls, type, options), timeout)
 
     async def _pages(self, scan: scans.Scan[A], timeout: float | None) -> AsyncIterator[ScanPage[A]]:
-        while scan.cursor is not None:
+        while not scan.has_ended():
             yield await self._runner.run(scan.next_page(), within(timeout))
 
     async def topology(self, *, timeout: float | None = None) -> list[Node]:

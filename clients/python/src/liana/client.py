@@ -100,7 +100,7 @@ class Client:
         return self._pages(scans.of_links(self._calls, type, options), timeout)
 
     def _pages(self, scan: scans.Scan[A], timeout: float | None) -> Iterator[ScanPage[A]]:
-        while scan.cursor is not None:
+        while not scan.has_ended():
             yield self._runner.run(scan.next_page(), within(timeout))
 
     def topology(self, *, timeout: float | None = None) -> list[Node]:

@@ -5,6 +5,9 @@ from typing import Generic, Literal, NamedTuple, TypeVar
 
 Item = TypeVar("Item")
 
+# The last page's cursor. A scan that is resumed from it has no pages.
+SCAN_END = "end"
+
 
 # Objects and links are named tuples because a page has many, and a frozen dataclass is far slower to make.
 class Object(NamedTuple):
@@ -97,10 +100,10 @@ class ScannedLink(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class ScanPage(Generic[Item]):
-    """It may be empty. `cursor` resumes the scan after it, and is None on the last page."""
+    """It may be empty. `cursor` resumes the scan after it, and is `SCAN_END` on the last page."""
 
     items: list[Item]
-    cursor: str | None
+    cursor: str
 
 
 class Change(NamedTuple):

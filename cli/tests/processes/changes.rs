@@ -112,6 +112,23 @@ fn a_change_is_not_appended_to_a_line_that_a_kill_has_cut_short() {
 }
 
 #[test]
+fn a_change_is_not_appended_to_a_line_that_a_kill_has_left_in_a_lasting_pipe() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let run = format!("\"$0\" changes --connect {} --checkpoint at.json --until-caught-up", env.address());
+    let through_pipe = |script: &str| {
+        let mut shell = Command::new("sh");
+        let output =
+            shell.args(["-c", script, env!("CARGO_BIN_EXE_liana")]).current_dir(env.path("")).output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    assert_eq!(through_pipe(&run), "");
+    Client::connect(&env.address()).write("OBJ.PUT 7 user alice");
+    let output = through_pipe(&format!(r#"printf '{{"op":"u","bef'; {run}"#));
+    assert_eq!(events(&output).len(), 1, "{output}");
+}
+
+#[test]
 fn the_command_carries_on_when_its_region_is_lost() {
     carries_on_after("kill a");
 }

@@ -33,6 +33,7 @@ mod dev;
 mod disk_damage;
 mod disk_failures;
 mod expiry;
+mod export;
 mod fallback;
 mod faults;
 mod feed;

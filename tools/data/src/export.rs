@@ -12,11 +12,13 @@ use liana_admin::ConnectArgs;
 use liana_client::{Object, Version};
 use tokio::sync::mpsc;
 
+use crate::backup::cut::Cut;
 use crate::backup::histories::Histories;
+use crate::backup::purged_links::PurgedLinks;
 use crate::cluster::{Cluster, Page};
 use crate::files::{Dialect, OutputFile, Writer};
 use crate::progress::Progress;
-use crate::row::{Row, RowType};
+use crate::row::{Row, RowType, check_name};
 
 const INCOMPLETE: &str = "the export is incomplete; run it again";
 /// So much of a CSV export is held back, to see whether its header needs a column for TTLs.
@@ -64,13 +66,14 @@ struct LateTtl {
 
 /// Scans every shard, and writes the rows of the chosen type.
 pub fn run(Args { row_type, file, dialect, ttl_column, connect }: Args) -> Result<()> {
+    check_name(row_type.kind())?;
     let is_links = row_type.is_links();
     let has_ttl_column = if dialect.writes_csv(&file) && !is_links { ttl_column } else { Some(false) };
     let destination = Destination { path: file, dialect, is_links, has_ttl_column };
     connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::new(client).await?;
         if is_links {
-            let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == row_type.kind());
+            let is_defined = cluster.link_type(row_type.kind()).await?.is_some();
             ensure!(is_defined, "the link type '{}' is not defined", row_type.kind());
         }
         match export(cluster, &row_type, destination.clone()).await {
@@ -87,6 +90,7 @@ async fn export(cluster: &Cluster, row_type: &RowType, destination: Destination)
     let name = destination.path.display().to_string();
     let cannot_write = || format!("cannot write {name}");
     let histories = Histories::read(cluster).await?;
+    let purged = if row_type.is_links() { purged_links(cluster).await? } else { PurgedLinks::default() };
     let output = OutputFile::create(&destination.path).with_context(cannot_write)?;
     eprintln!("Exporting {row_type} from {} shards to {name}", cluster.shards.len());
     let progress = Progress::new(cluster.shards.len() as u64);
@@ -101,7 +105,7 @@ async fn export(cluster: &Cluster, row_type: &RowType, destination: Destination)
         let mut scan = cluster.start_scan(shard).await?;
         while let Some(page) = scan.next_page().await? {
             progress.add_rows(page.rows());
-            let rows = select(page, row_type);
+            let rows = select(page, row_type, &purged);
             tokio::select! {
                 sent = sender.send(rows) => sent?,
                 never = cluster.keep_open_for_reader(scan.read_view, &written) => never,
@@ -122,6 +126,15 @@ async fn export(cluster: &Cluster, row_type: &RowType, destination: Destination)
         HumanCount(written.load(Relaxed))
     );
     Ok(())
+}
+
+/// The links that acknowledged purges have yet to delete. A cut also waits for the inverses of those that they have deleted.
+async fn purged_links(cluster: &Cluster) -> Result<PurgedLinks> {
+    let cut = Cut::open(cluster).await?;
+    tokio::select! {
+        purged = PurgedLinks::read(cluster, &cut) => purged,
+        never = cluster.keep_open(&cut.views) => never,
+    }
 }
 
 impl Destination {
@@ -152,12 +165,15 @@ impl Destination {
     }
 }
 
-fn select(page: Page, row_type: &RowType) -> Vec<Exported> {
+fn select(page: Page, row_type: &RowType, purged: &PurgedLinks) -> Vec<Exported> {
     if row_type.is_links() {
-        let lists = page.lists.into_iter().filter(|list| list.kind.name == row_type.kind());
-        return lists
-            .flat_map(|list| list.links.into_iter().map(move |link| (Row::link(list.id, link), None)))
-            .collect();
+        let mut rows = Vec::new();
+        for mut list in page.lists.into_iter().filter(|list| list.kind.name == row_type.kind()) {
+            let kept =
+                std::mem::take(&mut list.links).into_iter().filter(|it| !purged.is_doomed(&list, it.id2));
+            rows.extend(kept.map(|link| (Row::link(list.id, link), None)));
+        }
+        return rows;
     }
     let objects = page.objects.into_iter().filter(|(_, object)| object.kind == row_type.kind());
     let row = |(id, Object { version, data, .. })| {

@@ -13,13 +13,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
-use liana_client::{Client, Error, Id, Version, item};
+use liana_client::{Error, Id, Version};
 
 use crate::bulk::{self, BulkArgs, ConfirmArgs, KeySorter, Sorter};
 use crate::cluster::{Cluster, ConditionArgs, Effect, InFlightArgs, KeyRegistry, Loader, Overwrite};
 use crate::files::{Columns, Dialect, Lines, NumberedRow, Reader};
 use crate::progress::Progress;
-use crate::row::{Row, RowType};
+use crate::row::{Row, RowType, check_name};
 
 /// A bulk import lists no more invalid rows than this, and then stops reading.
 const MAX_INVALID_ROWS: u64 = 100;
@@ -79,6 +79,10 @@ pub struct Args {
 }
 
 impl Args {
+    fn defines_type(&self) -> bool {
+        self.inverse.is_some() || self.no_inverse
+    }
+
     /// Takes the row's version, if it is to be checked.
     fn overwrite(&self, version: Option<Version>) -> Overwrite {
         if let Some(version) = version {
@@ -126,7 +130,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     args.connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
-        prepare_type(&cluster.client, &args).await?;
+        check_type(cluster, &args).await?;
         let mut registry = None;
         if args.columns.has_hashed_keys() {
             KeyRegistry::prepare(&cluster.client).await?;
@@ -135,6 +139,7 @@ pub fn run(args: Args) -> Result<()> {
         if args.replace_lists {
             return replace_lists(cluster, readers, registry, &args, &progress).await;
         }
+        define_type(cluster, &args).await?;
         let mut counts = RowCounts::default();
         for reader in readers {
             announce(&reader, &args, &progress);
@@ -163,29 +168,27 @@ fn announce(reader: &Reader, args: &Args, progress: &Progress) {
     progress.print(format!("Importing {} from {}: {}", args.row_type, reader.name(), reader.describe()));
 }
 
-fn check_name(kind: &str) -> Result<()> {
-    let allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
-    ensure!(
-        (1..=64).contains(&kind.len()) && kind.bytes().all(allowed),
-        "a type's name must have 1 to 64 characters from a-z, 0-9, _ and -"
-    );
-    Ok(())
-}
-
 fn undefined(kind: &str) -> String {
     format!("the link type '{kind}' is not defined; to define it, add --inverse TYPE or --no-inverse")
 }
 
-/// A link type is defined only on request, because its inverse cannot be changed afterwards.
-async fn prepare_type(client: &Client, args: &Args) -> Result<()> {
+/// Fails unless the rows' type can be used as the flags ask. It changes nothing, and needs no admin.
+async fn check_type(cluster: &Cluster, args: &Args) -> Result<()> {
     let kind = args.row_type.kind();
     check_name(kind)?;
-    if args.inverse.is_some() || args.no_inverse {
-        client.define(kind, args.inverse.as_deref()).await?;
-    } else if args.row_type.is_links()
-        && matches!(client.read(item::count(0, kind)).await, Err(Error::Invalid(_)))
-    {
-        bail!(undefined(kind));
+    if args.row_type.is_links() {
+        let defined = cluster.link_type(kind).await?;
+        ensure!(defined.is_some() || args.defines_type(), undefined(kind));
+        let has_inverse = defined.is_some_and(|it| it.inverse.is_some());
+        ensure!(!(args.replace_lists && has_inverse), "--replace-lists needs a link type without an inverse");
+    }
+    Ok(())
+}
+
+/// A link type is defined only on request, because its inverse cannot be changed afterwards.
+async fn define_type(cluster: &Cluster, args: &Args) -> Result<()> {
+    if args.defines_type() {
+        cluster.client.define(args.row_type.kind(), args.inverse.as_deref()).await?;
     }
     Ok(())
 }
@@ -262,8 +265,8 @@ async fn replace_lists(
     args: &Args,
     progress: &Progress,
 ) -> Result<()> {
-    let (kind, types) = (args.row_type.kind(), link_types_to_load(cluster, args).await?);
-    ensure!(types[kind].is_none(), "--replace-lists needs a link type without an inverse");
+    let kind = args.row_type.kind();
+    let types = BTreeMap::from([(kind.to_owned(), None)]);
     let mut sorter = Sorter::new(1, &types, &args.sorting)?;
     for mut reader in readers {
         announce(&reader, args, progress);
@@ -278,6 +281,7 @@ async fn replace_lists(
             progress.add_rows(1);
         }
     }
+    define_type(cluster, args).await?;
     let replaced =
         bulk::replace_lists(&cluster.client, kind, sorter.finish()?, (args.in_flight, args.rate), progress)
             .await?;
@@ -355,7 +359,7 @@ async fn link_types_to_load(cluster: &Cluster, args: &Args) -> Result<BTreeMap<S
         return Ok(BTreeMap::new());
     }
     let defined = cluster.link_types().await?;
-    let inverse = if args.inverse.is_some() || args.no_inverse {
+    let inverse = if args.defines_type() {
         args.inverse.clone()
     } else {
         defined.iter().find(|it| it.name == kind).with_context(|| undefined(kind))?.inverse.clone()

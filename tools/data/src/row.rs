@@ -1,5 +1,6 @@
 //! Rows: the objects and links that move between a file and a cluster.
 
+use anyhow::{Result, ensure};
 use liana_client::{Id, Link};
 
 /// An object or a link, without its type. A link with no time gets the time at which it is written.
@@ -55,4 +56,13 @@ impl std::fmt::Display for RowType {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "'{}' {}", self.kind(), if self.is_links() { "links" } else { "objects" })
     }
+}
+
+pub fn check_name(kind: &str) -> Result<()> {
+    let allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
+    ensure!(
+        (1..=64).contains(&kind.len()) && kind.bytes().all(allowed),
+        "a type's name must have 1 to 64 characters from a-z, 0-9, _ and -"
+    );
+    Ok(())
 }

@@ -103,7 +103,7 @@ fn the_same_roles_guard_http_on_every_node() {
 }
 
 #[test]
-fn over_http_blocks_and_purges_need_the_write_role_and_the_feed_needs_the_read_role() {
+fn over_http_blocks_and_purges_need_the_write_role_and_plans_and_the_feed_need_the_read_role() {
     let env = TestEnv::new();
     let cluster = Cluster::start(&env);
     let [read, write, _] = cluster.passwords.each_ref().map(|password| format!("Bearer {password}"));
@@ -112,7 +112,7 @@ fn over_http_blocks_and_purges_need_the_write_role_and_the_feed_needs_the_read_r
         assert_eq!(cluster.status(HTTP_PORT, request, &read), 403, "{request}");
         assert!(![401, 403].contains(&cluster.status(HTTP_PORT, request, &write)), "{request}");
     }
-    for request in ["POST /v1/changes/read", "GET /v1/changes/0", "GET /v1/changes/0/info"] {
+    for request in ["POST /v1/plan", "POST /v1/changes/read", "GET /v1/changes/0", "GET /v1/changes/0/info"] {
         assert_eq!(cluster.status(HTTP_PORT, request, ""), 401, "{request}");
         assert!(![401, 403].contains(&cluster.status(HTTP_PORT, request, &read)), "{request}");
     }
@@ -128,6 +128,11 @@ fn the_tools_log_in_with_a_password_and_the_console_reaches_other_nodes_with_its
     };
     eventually("the cluster is healthy", || succeeds("status --connect @", 0));
     assert!(!succeeds("backup --connect @ refused", 1));
+    cluster.client(&cluster.passwords[2]).call::<()>("LINK.DEFINE suggested");
+    fs::write(env.path("tonight.csv"), "id1,id2\n1,2\n").unwrap();
+    for flags in ["", "--replace-lists"] {
+        assert!(succeeds(&format!("import --connect @ --links suggested tonight.csv {flags}"), 1), "{flags}");
+    }
     for command in [
         "backup --connect @ copy",
         "bench load --address @ --users 200",

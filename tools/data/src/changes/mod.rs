@@ -94,11 +94,12 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |client| {
         let mut cluster = Cluster::new(client).await?;
         let saved = args.checkpoint.as_deref().map(|path| Checkpoint::load(path, &cluster)).transpose()?;
+        let is_resumed = matches!(saved, Some(Some(_)));
         let checkpoint = match saved.flatten() {
             Some(checkpoint) => checkpoint,
             None => first_checkpoint(&cluster, args.from).await?,
         };
-        let output = RefCell::new(Output::new(checkpoint, args.checkpoint.clone())?);
+        let output = RefCell::new(Output::new(checkpoint, args.checkpoint.clone(), is_resumed)?);
         output.borrow_mut().save()?;
         let mut failures = 0;
         while let Err(error) = print_changes(&cluster, args.until_caught_up, &output).await {
@@ -208,16 +209,17 @@ async fn wait_unless_fatal(error: anyhow::Error) -> Result<()> {
     Ok(())
 }
 
-/// A kill may have cut the file's last line short. A change that was appended to that line would be lost with it.
-fn end_unfinished_line(stdout: &mut File) -> std::io::Result<()> {
+/// Whether a kill may have cut the output's last line short. A change that was appended to that line would be lost with it.
+fn may_end_in_mid_line(stdout: &File, is_resumed: bool) -> std::io::Result<bool> {
     let metadata = stdout.metadata()?;
-    if !metadata.is_file() || metadata.len() == 0 {
-        return Ok(());
+    // A supervisor may keep one pipe or socket for every run, and nothing shows what was last written to it.
+    if !metadata.is_file() {
+        return Ok(is_resumed);
     }
     // A shell opens the file only for writing. If it cannot be read either, an empty line does less harm than a lost one.
     let mut last = [0];
-    let read = File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, metadata.len() - 1));
-    if read.is_ok() && last == *b"\n" { Ok(()) } else { stdout.write_all(b"\n") }
+    let read = |end| File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, end));
+    Ok(metadata.len().checked_sub(1).map(read).is_some_and(|read| read.is_err() || last != *b"\n"))
 }
 
 fn lines_of(events: &[Event]) -> Result<Vec<u8>> {
@@ -238,9 +240,11 @@ fn write_lines(out: &mut File, lines: &[u8]) -> Result<()> {
 }
 
 impl Output {
-    fn new(checkpoint: Checkpoint, path: Option<PathBuf>) -> Result<Output> {
+    fn new(checkpoint: Checkpoint, path: Option<PathBuf>, is_resumed: bool) -> Result<Output> {
         let mut out = std::io::stdout().as_fd().try_clone_to_owned()?.into();
-        end_unfinished_line(&mut out).context("cannot write the changes")?;
+        if may_end_in_mid_line(&out, is_resumed).context("cannot write the changes")? {
+            write_lines(&mut out, b"\n")?;
+        }
         Ok(Output { out, checkpoint, path, saved_at: Instant::now(), has_unsaved_lines: false })
     }
 

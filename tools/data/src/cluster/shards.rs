@@ -172,6 +172,17 @@ impl Cluster {
         rows(self.ask_catalog("LINK.TYPES").await?, |(name, inverse)| Ok(LinkType { name, inverse }))
     }
 
+    /// Like [`Cluster::link_types`], for one type and for any role.
+    pub async fn link_type(&self, name: &str) -> Result<Option<LinkType>> {
+        // A follower refuses a type as undefined only once it has caught up with the catalog.
+        let catch_up = cmd("LINK.COUNT").arg(0).arg(name).take();
+        let types = match self.client.call_after(&catch_up, &cmd("LINK.TYPES")).await {
+            Err(liana_client::Error::Invalid(_)) => return Ok(None),
+            types => rows(types?, |(name, inverse)| Ok(LinkType { name, inverse }))?,
+        };
+        Ok(types.into_iter().find(|kind| kind.name == name))
+    }
+
     /// Returns the latest cluster config.
     pub async fn config(&self) -> Result<Topology> {
         Ok(Topology::decode(&self.ask_catalog::<Vec<u8>>("CONFIG.GET").await?)?)

@@ -97,6 +97,21 @@ impl Columns {
     }
 }
 
+/// Whether two columns or fields have one name. Every comparison of names goes by this.
+pub fn is_same_name(one: &str, other: &str) -> bool {
+    one.chars().flat_map(char::to_lowercase).eq(other.chars().flat_map(char::to_lowercase))
+}
+
+/// The places of those among `names` that have this name. Letter case counts only if it tells them apart.
+pub fn places_of<'n>(
+    name: &str,
+    names: impl Iterator<Item = &'n String> + Clone,
+) -> impl Iterator<Item = usize> {
+    let is_exact = names.clone().any(|other| other == name);
+    let is_called = move |other: &str| if is_exact { other == name } else { is_same_name(other, name) };
+    names.enumerate().filter(move |(_, other)| is_called(other)).map(|(place, _)| place)
+}
+
 fn typed_column(text: &str) -> Parsed<(String, ColumnType)> {
     let (column, type_name) = text.rsplit_once('=').ok_or("write it as COLUMN=TYPE, such as age=integer")?;
     Ok((column.to_owned(), type_name.parse()?))

@@ -8,7 +8,8 @@ use csv_core::ReadFieldResult;
 use serde_json::value::RawValue;
 
 use super::columns::{
-    Columns, Parsed, TTL, UNCLEAR_METADATA, link_time, number, time_left, without_zero_fraction,
+    Columns, Parsed, TTL, UNCLEAR_METADATA, is_same_name, link_time, number, places_of, time_left,
+    without_zero_fraction,
 };
 use super::dump::Escapes;
 use super::id_columns;
@@ -139,8 +140,7 @@ fn quoted(field: &[u8]) -> Vec<u8> {
 /// The index of the column that holds each part of a row.
 pub struct ColumnMap {
     names: Vec<String>,
-    /// The header, if its cells could pass for keys.
-    header: Option<Cells>,
+    has_header: bool,
     /// Whether a database wrote the file, so that no key has been padded or rounded.
     has_exact_keys: bool,
     types: Vec<ColumnType>,
@@ -152,6 +152,52 @@ pub struct ColumnMap {
     time: Option<usize>,
     ttl: Option<usize>,
     data: Option<usize>,
+    left_out: LeftOut,
+}
+
+/// The columns without a name that an object's row leaves out, and whose values may matter.
+#[derive(Default)]
+struct LeftOut {
+    /// No flag has chosen the data, so these could be part of it.
+    must_be_empty: Vec<usize>,
+    /// These stand where an export has its TTLs.
+    may_be_ttl: Vec<usize>,
+}
+
+impl LeftOut {
+    fn new(
+        unnamed: impl Iterator<Item = usize>,
+        data: Option<usize>,
+        ttl: Option<usize>,
+        columns: &Columns,
+    ) -> LeftOut {
+        let mut left_out = LeftOut::default();
+        match data {
+            Some(_) if columns.data.is_none() => {
+                left_out.must_be_empty.extend(unnamed.filter(|&it| Some(it) != ttl))
+            }
+            Some(data) if ttl.is_none() && columns.metadata != Some(false) => {
+                left_out.may_be_ttl.extend(unnamed.filter(|&index| index > data))
+            }
+            _ => {}
+        }
+        left_out
+    }
+
+    fn check(&self, record: &Cells) -> Parsed<()> {
+        let value = |index: usize| record[index].as_deref().unwrap_or_default();
+        if let Some(&index) = self.must_be_empty.iter().find(|&&index| !value(index).trim_ascii().is_empty())
+        {
+            return Err(lacks_name(index));
+        }
+        match self.may_be_ttl.iter().find(|&&index| matches!(time_left(value(index)), Ok(Some(_)))) {
+            Some(index) => Err(format!(
+                "column {0} has no name, and may be a TTL; add --ttl {0} if it is, or --metadata false to leave it out",
+                index + 1
+            )),
+            None => Ok(()),
+        }
+    }
 }
 
 impl ColumnMap {
@@ -207,14 +253,47 @@ impl ColumnMap {
             let index = locate(column, &names)?;
             types[index] = column_type.clone();
             // The flag's spelling gives the same JSON for files whose headers differ in case.
-            if names[index].to_lowercase() == column.to_lowercase() {
+            if is_same_name(&names[index], column) {
                 names[index].clone_from(column);
             }
         }
+        let (has_header, has_exact_keys) = (is_header, columns.dump().is_some());
         let keeps_key = has_hashed_keys && id2.or(data).is_none();
-        let header = (is_header && has_hashed_keys).then(|| cells.clone());
-        let has_exact_keys = columns.dump().is_some();
-        Ok(ColumnMap { names, header, has_exact_keys, types, id, keeps_key, id2, time, ttl, data })
+        let unnamed =
+            (0..names.len()).filter(|&index| index != id && (!is_header || names[index].is_empty()));
+        let left_out = LeftOut::new(unnamed, data.filter(|_| !is_links), ttl, columns);
+        Ok(ColumnMap {
+            names,
+            has_header,
+            has_exact_keys,
+            types,
+            id,
+            keeps_key,
+            id2,
+            time,
+            ttl,
+            data,
+            left_out,
+        })
+    }
+
+    /// If the record is the header of another file that was joined on, says whether its columns are in this file's order.
+    pub fn compare_as_header(&self, record: &Cells) -> Option<bool> {
+        let has_name = |cell: &Option<Vec<u8>>, name: &str| {
+            let text = str::from_utf8(cell.as_deref().unwrap_or_default()).unwrap_or_default();
+            // A byte order mark keeps the parser from seeing the quotes behind it.
+            is_same_name(
+                without_comment_sign(text.trim_start_matches('\u{feff}').trim().trim_matches('"')),
+                name,
+            )
+        };
+        // Most rows have a number here, and no header has.
+        let may_be_name = record.get(self.id)?.as_ref()?.iter().any(|byte| !byte.is_ascii_digit());
+        let named = || self.names.iter().enumerate().filter(|(_, name)| !name.is_empty());
+        let is_header = self.has_header
+            && may_be_name
+            && named().all(|(_, name)| record.iter().any(|it| has_name(it, name)));
+        is_header.then(|| named().all(|(index, name)| record.get(index).is_some_and(|it| has_name(it, name))))
     }
 
     pub fn row(&self, mut record: Cells, ids: &mut IdParser) -> Parsed<Row> {
@@ -229,9 +308,7 @@ impl ColumnMap {
             };
             return Err(format!("it should have {wanted} columns, and has {found}{hint}"));
         }
-        if self.header.as_ref() == Some(&record) {
-            return Err("it repeats the header".into());
-        }
+        self.left_out.check(&record)?;
         let mut id = |end, what: &str, column: usize| match &record[column] {
             None => Err(format!("{what} is null")),
             Some(key) if self.has_exact_keys => ids.parse(end, what, key),
@@ -294,7 +371,7 @@ impl ColumnMap {
                 if text.trim().is_empty() {
                     continue;
                 }
-                return Err(format!("column {} has a value, but no name in the header", index + 1));
+                return Err(lacks_name(index));
             }
             let text = match self.types[index] {
                 ColumnType::Text => text,
@@ -312,9 +389,13 @@ impl ColumnMap {
     }
 }
 
+fn lacks_name(column: usize) -> String {
+    format!("column {} has a value, but no name in the header", column + 1)
+}
+
 /// The column that the flag gives, or else the one with the usual name, if there is one.
 fn find_or(flag: &Option<String>, usual: &str, names: &[String]) -> Result<Option<usize>> {
-    let column = flag.as_deref().or((!columns_called(usual, names).is_empty()).then_some(usual));
+    let column = flag.as_deref().or(places_of(usual, names.iter()).next().map(|_| usual));
     column.map(|column| locate(column, names)).transpose()
 }
 
@@ -324,10 +405,10 @@ fn locate_data_and_ttl(names: &[String], columns: &Columns) -> Result<(Option<us
     let ttl = if is_own { None } else { find_or(&columns.ttl, TTL, names)? };
     let named = names.iter().filter(|name| !name.is_empty()).count();
     let is_export = ttl.is_some() && named == 3;
-    let may_be_raw = (names.len() == 2 || is_export) && columns.types.is_empty();
+    let may_be_raw = (named == 2 || is_export) && columns.types.is_empty();
     let data =
         if may_be_raw || columns.data.is_some() { find_or(&columns.data, "data", names)? } else { None };
-    let is_exported = data.is_some_and(|index| names[index].eq_ignore_ascii_case("data"));
+    let is_exported = data.is_some_and(|index| is_same_name(&names[index], "data"));
     let is_told = columns.ttl.is_some() || columns.metadata.is_some();
     ensure!(ttl.is_none() || is_exported || is_told, UNCLEAR_METADATA);
     Ok((data, ttl))
@@ -335,17 +416,8 @@ fn locate_data_and_ttl(names: &[String], columns: &Columns) -> Result<(Option<us
 
 /// NumPy and others write the header as a comment, as in `# time,id1,id2`.
 fn without_comment_sign(name: &str) -> &str {
-    let is_usual =
-        |rest: &&str| ["id", "id1", "id2", "time", "data"].iter().any(|it| rest.eq_ignore_ascii_case(it));
+    let is_usual = |rest: &&str| ["id", "id1", "id2", "time", "data"].iter().any(|it| is_same_name(rest, it));
     name.strip_prefix('#').map(str::trim).filter(is_usual).unwrap_or(name)
-}
-
-/// Letter case counts only if it tells columns apart.
-fn columns_called(name: &str, names: &[String]) -> Vec<usize> {
-    let is_exact = names.iter().any(|other| other == name);
-    let is_called =
-        |other: &str| if is_exact { other == name } else { other.to_lowercase() == name.to_lowercase() };
-    (0..names.len()).filter(|&index| is_called(&names[index])).collect()
 }
 
 /// Any text can be a key, so only a name shows that a line is the header, and that a column holds keys.
@@ -355,7 +427,7 @@ fn check_header_of_keys(names: &[String], is_links: bool, columns: &Columns) -> 
     for name in columns.id_names(is_links) {
         let index = locate(name, names).map_err(|error| anyhow!("{error}; give {flags}, or --no-header"))?;
         is_named |= name.parse::<usize>().is_err();
-        are_called_id &= names[index].eq_ignore_ascii_case("id");
+        are_called_id &= is_same_name(&names[index], "id");
     }
     // `SELECT a.id, b.id` gives two columns that no name can tell apart.
     ensure!(
@@ -366,7 +438,7 @@ fn check_header_of_keys(names: &[String], is_links: bool, columns: &Columns) -> 
 }
 
 fn locate(column: &str, names: &[String]) -> Result<usize> {
-    let mut named = columns_called(column, names).into_iter();
+    let mut named = places_of(column, names.iter());
     let numbered = column
         .parse::<usize>()
         .ok()

@@ -5,6 +5,8 @@
 
 use anyhow::{Result, ensure};
 
+use super::columns::is_same_name;
+
 /// Returns the column of each id. `ids` has each id's name, such as `id1`, and the column that its flag gave.
 /// `other_parts` are the columns of the time and the data.
 pub fn choose<const N: usize>(
@@ -16,7 +18,7 @@ pub fn choose<const N: usize>(
     let mut chosen = [0; N];
     let mut by_position = Vec::new();
     for (position, (id, flagged)) in ids.into_iter().enumerate() {
-        let named = Vec::from_iter((0..names.len()).filter(|&index| names[index].eq_ignore_ascii_case(id)));
+        let named = Vec::from_iter((0..names.len()).filter(|&index| is_same_name(&names[index], id)));
         ensure!(flagged.is_some() || named.len() < 2, "two columns are called '{id}'; give {flags}");
         chosen[position] = flagged.or(named.first().copied()).unwrap_or_else(|| {
             by_position.push(position);
@@ -40,7 +42,7 @@ pub fn choose<const N: usize>(
 
 /// Whether a table's own key goes by this name. A data frame's row numbers have none.
 fn is_named_like_a_key(name: &str) -> bool {
-    ["id", "_id", "pk", "rowid", ""].iter().any(|key| name.eq_ignore_ascii_case(key))
+    ["id", "_id", "pk", "rowid", ""].iter().any(|key| is_same_name(name, key))
 }
 
 fn is_rival(name: &str, guess: &str) -> bool {

@@ -9,7 +9,9 @@ use liana_client::{Id, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, TTL, UNCLEAR_METADATA, link_time, number, time_left};
+use super::columns::{
+    Columns, Parsed, TTL, UNCLEAR_METADATA, is_same_name, link_time, number, places_of, time_left,
+};
 use super::ids::IdParser;
 use crate::row::Row;
 
@@ -116,7 +118,7 @@ fn is_metadata(name: &str, value: &RawValue) -> bool {
     let (json, digits) = (value.get(), value.get().trim_matches('"'));
     let is_version =
         || number("", digits.as_bytes()).is_ok() && (digits != json || json.len() >= VERSION_DIGITS);
-    name == TTL || (name == VERSION && is_version())
+    is_same_name(name, TTL) || (is_same_name(name, VERSION) && is_version())
 }
 
 /// Reads a line that was written with its type.
@@ -145,10 +147,14 @@ impl<'l> Fields<'l> {
 
     /// If an object's line has the field `data`, whether that is its whole data.
     pub(super) fn has_data_alone(&self, columns: &Columns) -> Option<bool> {
-        let is_named_ttl = |name: &str| columns.ttl.as_deref().is_some_and(|ttl| ttl != TTL && ttl == name);
-        self.0
-            .contains_key("data")
-            .then(|| self.content(columns).filter(|name| !is_named_ttl(name)).count() == 2)
+        let named_ttl = columns.ttl.as_deref().and_then(|name| self.find(name).ok()?);
+        let is_named_ttl = |name: &str| self.0.get_index_of(name) == named_ttl;
+        self.json("data").map(|_| self.content(columns).filter(|name| !is_named_ttl(name)).count() == 2)
+    }
+
+    /// Whether the line has the field of `--ttl`, or is like one of an export, which leaves it out where there is no TTL.
+    pub(super) fn accounts_for_ttl(&self, name: &str, columns: &Columns) -> bool {
+        self.find(name) != Ok(None) || (is_same_name(name, TTL) && self.content(columns).count() <= 2)
     }
 
     /// The names of the fields, without those that an export writes about an object.
@@ -186,8 +192,13 @@ impl<'l> Fields<'l> {
         if !is_link {
             let id = id(0, &columns.id, "id")?;
             let is_data_whole = match &columns.data {
-                Some(name) => name == "data",
-                None => self.content(columns).eq(["data"]) || self.content(columns).eq([BASE64]),
+                Some(name) => is_same_name(name, "data"),
+                None => {
+                    self.content(columns).count() == 1
+                        && self
+                            .content(columns)
+                            .all(|name| is_same_name(name, "data") || is_same_name(name, BASE64))
+                }
             };
             let has_exports_version =
                 self.version().is_ok_and(|version| version >= 10u64.pow(VERSION_DIGITS as u32 - 1));
@@ -203,7 +214,7 @@ impl<'l> Fields<'l> {
                 self.data(columns)?
             } else {
                 let mut fields = with_key.unwrap_or(self.0);
-                fields.retain(|name, value| !(is_exported && is_metadata(&name.to_ascii_lowercase(), value)));
+                fields.retain(|name, value| !(is_exported && is_metadata(name, value)));
                 fields.sort_keys();
                 serde_json::to_vec(&fields).expect("it was JSON")
             };
@@ -211,8 +222,12 @@ impl<'l> Fields<'l> {
         }
         let id1 = id(0, &columns.id1, "id1")?;
         let id2 = id(1, &columns.id2, "id2")?;
-        let time =
-            columns.time.as_ref().map(|name| self.require(name)).or_else(|| self.take("time")).transpose()?;
+        let time = match &columns.time {
+            // As in CSV. The present time would put a link whose time is not known on top of its list.
+            name if self.json(name.as_deref().unwrap_or("time")) == Some("null") => Some(b"0".into()),
+            Some(name) => Some(self.require(name)?),
+            None => self.take("time").transpose()?,
+        };
         let time = time.map(|time| link_time(&time)).transpose()?;
         Ok(Row::Link { id1, id2, time, data: self.data(columns)? })
     }
@@ -231,13 +246,9 @@ impl<'l> Fields<'l> {
         self.take(name).unwrap_or_else(|| Err(format!("it has no field '{name}'")))
     }
 
-    /// Letter case counts only if it tells fields apart.
     fn find(&self, name: &str) -> Parsed<Option<usize>> {
-        if let Some(index) = self.0.get_index_of(name) {
-            return Ok(Some(index));
-        }
-        let mut alike = self.0.keys().enumerate().filter(|(_, other)| other.eq_ignore_ascii_case(name));
-        let first = alike.next().map(|(index, _)| index);
+        let mut alike = places_of(name, self.0.keys());
+        let first = alike.next();
         alike.next().map_or(Ok(first), |_| Err(format!("two fields are called '{name}'")))
     }
 

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use super::columns::number;
+use super::columns::{is_same_name, number};
 use super::csv::Record;
 
 /// The header must be among this many lines that are not blank.
@@ -87,7 +87,7 @@ impl Table {
     fn line_naming(&self, names: &[&str]) -> Option<usize> {
         let columns_in = |line: &Record| -> Option<Vec<usize>> {
             let column = |name: &&str| {
-                line.iter().position(|cell| cell.trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
+                line.iter().position(|cell| is_same_name(String::from_utf8_lossy(cell).trim(), name))
             };
             names.iter().map(column).collect()
         };

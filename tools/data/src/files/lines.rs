@@ -13,7 +13,7 @@ const MAX_ROW: u64 = 16 << 20;
 /// Looking ahead stops after this much, since an import opens all of its files at once.
 const MAX_PEEK: usize = 64 << 10;
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct Lines {
     pub name: String,

@@ -11,6 +11,8 @@ mod layout;
 mod lines;
 mod reader;
 mod rounding;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use columns::Columns;

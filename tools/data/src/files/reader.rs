@@ -12,7 +12,7 @@ use super::format::{Dialect, Format};
 use super::ids::IdParser;
 use super::json::Fields;
 use super::layout::{self, Layout, SAMPLE_LINES};
-use super::lines::Lines;
+use super::lines::{BYTE_ORDER_MARK, Lines};
 use super::rounding::Rounding;
 use crate::row::Row;
 use crate::sql::HashedKey;
@@ -87,6 +87,7 @@ impl<'c> Reader<'c> {
                 !start.starts_with(b"["),
                 "{name} is a JSON array; write JSON lines instead, with one object on each line"
             );
+            reader.check_ttl_field()?;
         } else if let [b's', b'e', b'p', b'=', delimiter, b'\r' | b'\n', ..] = *start {
             reader.lines.next()?;
             reader.find_header(dialect, Some(delimiter))?;
@@ -94,6 +95,20 @@ impl<'c> Reader<'c> {
             reader.find_header(dialect, None)?;
         }
         Ok(reader)
+    }
+
+    /// A line may lack the field of `--ttl`, so a misspelt name would drop every TTL.
+    fn check_ttl_field(&mut self) -> Result<()> {
+        let Some(field) = &self.columns.ttl else { return Ok(()) };
+        let has_it =
+            |line: &Vec<u8>| Fields::parse(line).is_ok_and(|it| it.accounts_for_ttl(field, self.columns));
+        ensure!(
+            self.lines.peek(usize::MAX)?.iter().any(has_it),
+            "{}: none of the first lines has the field '{field}' of --ttl; if that is its name, give it to the first line, \
+             as null",
+            self.lines.name
+        );
+        Ok(())
     }
 
     fn find_header(&mut self, dialect: &Dialect, declared_delimiter: Option<u8>) -> Result<()> {
@@ -206,15 +221,30 @@ impl<'c> Reader<'c> {
             let Some(text) = self.next_line()? else { return Ok(None) };
             self.doubts.check(&text, &self.lines)?;
             let line = self.lines.number;
-            let Some((splitter, column_map)) = &mut self.csv else {
-                break (line, self.json_line(&text)?);
+            // A dump has no quotes in which to put a value that begins so.
+            let unmarked = match text.starts_with(BYTE_ORDER_MARK) && self.columns.dump().is_none() {
+                true => Err("it begins with a byte order mark, as if files had been joined".to_owned()),
+                false => Ok(()),
             };
-            match splitter.split(text, &mut self.lines)? {
-                // A spreadsheet saves an empty row as its delimiters.
-                Ok(record)
-                    if self.columns.dump().is_none()
-                        && record.iter().flatten().all(|field| field.trim_ascii().is_empty()) => {}
-                record => break (line, record.and_then(|record| column_map.row(record, &mut self.ids))),
+            let Some((splitter, column_map)) = &mut self.csv else {
+                break (line, unmarked.map_or_else(|reason| Ok(Err(reason)), |()| self.json_line(&text))?);
+            };
+            let record = match splitter.split(text, &mut self.lines)? {
+                Ok(record) => record,
+                Err(reason) => break (line, Err(reason)),
+            };
+            if let Some(is_in_order) = column_map.compare_as_header(&record) {
+                ensure!(
+                    is_in_order,
+                    "{}:{line}: this is a header with another order of columns; import each file by itself",
+                    self.lines.name
+                );
+                break (line, Err("it repeats the header".into()));
+            }
+            // A spreadsheet saves an empty row as its delimiters.
+            if self.columns.dump().is_some() || record.iter().flatten().any(|it| !it.trim_ascii().is_empty())
+            {
+                break (line, unmarked.and_then(|()| column_map.row(record, &mut self.ids)));
             }
         };
         let last = self.lines.number;
@@ -267,12 +297,14 @@ mod tests {
     }
 
     #[test]
-    fn a_byte_order_mark_is_text_except_at_the_start_of_the_file() {
+    fn a_byte_order_mark_is_text_except_at_the_start_of_a_line() {
         let mut columns = Columns::default();
         columns.id = Some("id".into());
-        let lines = Lines::new("a.csv", "\u{feff}data,id\n\u{feff}text,1\n".as_bytes()).unwrap();
+        let lines =
+            Lines::new("a.csv", "\u{feff}data,id\n\"\u{feff}text\",1\n\u{feff}text,2\n".as_bytes()).unwrap();
         let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
         assert_eq!(reader.next().unwrap(), Some((2, object(1, "\u{feff}text"))));
+        assert!(reader.next().unwrap().unwrap().1.unwrap_err().contains("byte order mark"));
     }
 
     #[test]
@@ -515,20 +547,18 @@ mod tests {
     }
 
     #[test]
-    fn an_export_whose_names_have_become_capitals_is_refused_until_a_flag_keeps_its_ttl() {
+    fn an_export_whose_names_have_become_capitals_keeps_its_data_and_its_ttl() {
         for (text, ttl) in [
             (r#"{"ID":"7","TTL_MS":500,"DATA":"x"}"#, Some(500)),
             (r#"{"ID":"7","VERSION":"1798776000000001","DATA":"x"}"#, None),
         ] {
+            let expected = Ok(Row::Object { id: 7, data: "x".into(), ttl });
             let mut columns = Columns::default();
-            assert!(first_row(text, &columns).is_err_and(|it| it.contains("--metadata")), "{text}");
+            assert_eq!(first_row(text, &columns), expected);
             columns.metadata = Some(true);
-            assert_eq!(
-                first_row(text, &columns),
-                Ok(Row::Object { id: 7, data: r#"{"DATA":"x"}"#.into(), ttl })
-            );
+            assert_eq!(first_row(text, &columns), expected);
             columns.data = Some("data".into());
-            assert_eq!(first_row(text, &columns), Ok(Row::Object { id: 7, data: "x".into(), ttl }));
+            assert_eq!(first_row(text, &columns), expected);
         }
     }
 

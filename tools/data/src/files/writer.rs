@@ -29,14 +29,14 @@ impl OutputFile {
 
     /// Creates a file, or uses standard output if the path is `-`.
     pub fn create(path: &Path) -> Result<BufWriter<OutputFile>> {
-        let mut partial = path.as_os_str().to_owned();
-        partial.push(OutputFile::PARTIAL_SUFFIX);
-        let (destination, partial): (Box<dyn Write + Send>, _) = match fs::symlink_metadata(path) {
+        let (destination, partial): (Box<dyn Write + Send>, _) = match replaceable_file(path) {
             _ if path == Path::new("-") => (Box::new(stdout()), None),
-            Ok(found) if !found.is_file() => (Box::new(File::create(path)?), None),
-            _ => {
+            None => (Box::new(File::create(path)?), None),
+            Some(target) => {
+                let mut partial = target.as_os_str().to_owned();
+                partial.push(OutputFile::PARTIAL_SUFFIX);
                 let file = create_locked(partial.as_ref())?;
-                (Box::new(file.try_clone()?), Some((file, partial.into(), path.into())))
+                (Box::new(file.try_clone()?), Some((file, partial.into(), target)))
             }
         };
         let is_zipped = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gz"));
@@ -64,6 +64,16 @@ impl OutputFile {
         output.partial = None;
         File::open(path.parent().unwrap_or(&path))?.sync_all()
     }
+}
+
+/// The file that a path leads to, through any symbolic links. `None` for a pipe, a device or an open descriptor.
+fn replaceable_file(path: &Path) -> Option<PathBuf> {
+    let is_descriptor =
+        ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it));
+    if fs::symlink_metadata(path).is_err() {
+        return Some(path.into());
+    }
+    fs::canonicalize(path).ok().filter(|target| !is_descriptor && target.is_file())
 }
 
 /// Keeps other commands from writing a file or a folder, until it is closed or the process dies.

@@ -1,6 +1,18 @@
 //! Reads timestamps, in PostgreSQL's format or in ISO 8601.
 
-use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, Utc};
+use chrono::{DateTime, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime};
+
+/// The calendar repeats after this many years.
+const CYCLE_YEARS: u32 = 400;
+const CYCLE_MILLIS: i64 = 146_097 * 86_400_000;
+
+struct Timestamp {
+    year: u32,
+    /// PostgreSQL's years go further than `chrono`'s, so this is the same day of the calendar's first cycle.
+    date: NaiveDate,
+    time: Option<NaiveTime>,
+    offset: Option<FixedOffset>,
+}
 
 /// Parses a link's time. A whole number stays as it is. A timestamp or a date becomes Unix milliseconds, and is taken
 /// to be in UTC unless it has an offset.
@@ -9,7 +21,7 @@ pub fn parse_link_time(text: &str) -> Result<u64, String> {
     let time = if text.bytes().all(|byte| byte.is_ascii_digit()) {
         text.parse::<i64>().ok()
     } else {
-        parse_millis(&standard_form(text))
+        Timestamp::parse(&standard_form(text)).map(|it| it.millis())
     };
     time.and_then(|time| u64::try_from(time).ok()).ok_or_else(|| {
         format!(
@@ -32,12 +44,14 @@ pub(super) fn advice(text: &str) -> &'static str {
 /// Rewrites a timestamp in ISO 8601, as PostgreSQL's `to_json` does. Returns `None` if the text is not a timestamp.
 pub(super) fn to_iso_8601(text: &str) -> Option<String> {
     let text = standard_form(text);
-    parse_millis(&text)?;
-    let mut iso = text.replacen(' ', "T", 1);
-    let offset_lacks_minutes = text.contains(':') && matches!(text.as_bytes(), [.., b'+' | b'-', _, _]);
-    if offset_lacks_minutes {
-        iso.push_str(":00");
+    let Timestamp { year, date, time, offset } = Timestamp::parse(&text)?;
+    let mut iso = format!("{year:04}-{}", date.format("%m-%d"));
+    if let Some(time) = time {
+        let digits = |(_, rest): (_, &str)| String::from_iter(rest.chars().take_while(char::is_ascii_digit));
+        let fraction = text.split_once('.').map(digits).map(|digits| format!(".{digits}"));
+        iso += &format!("T{}{}", time.format("%H:%M:%S"), fraction.unwrap_or_default());
     }
+    iso.extend(offset.map(|offset| if text.ends_with('Z') { "Z".into() } else { offset.to_string() }));
     Some(iso)
 }
 
@@ -53,27 +67,29 @@ fn standard_form(text: &str) -> String {
     text
 }
 
-/// PostgreSQL's years go further than `chrono`'s, so this parses the same day of a nearer cycle of the calendar.
-fn parse_millis(text: &str) -> Option<i64> {
-    const CYCLE_YEARS: u32 = 400;
-    const CYCLE_MILLIS: i64 = 146_097 * 86_400_000;
-    // `01-02-03` could be in any order.
-    let (year, rest) = text.split_once('-').filter(|(year, _)| year.len() >= 4)?;
-    let year: u32 = year.parse().ok()?;
-    let instant = parse_instant(&format!("{:04}-{rest}", year % CYCLE_YEARS))?;
-    Some(instant.timestamp_millis() + i64::from(year / CYCLE_YEARS) * CYCLE_MILLIS)
-}
+impl Timestamp {
+    fn parse(text: &str) -> Option<Timestamp> {
+        // `01-02-03` could be in any order.
+        let (year, rest) = text.split_once('-').filter(|(year, _)| year.len() >= 4)?;
+        let year: u32 = year.parse().ok()?;
+        let text = format!("{:04}-{rest}", year % CYCLE_YEARS).replacen('T', " ", 1);
+        let at =
+            |it: NaiveDateTime, offset| Timestamp { year, date: it.date(), time: Some(it.time()), offset };
+        if let Ok(instant) = DateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f%#z") {
+            return Some(at(instant.naive_local(), Some(*instant.offset())));
+        }
+        if let Ok(instant) = NaiveDateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f") {
+            return Some(at(instant, None));
+        }
+        let date = NaiveDate::parse_from_str(&text, "%Y-%m-%d").ok()?;
+        Some(Timestamp { year, date, time: None, offset: None })
+    }
 
-fn parse_instant(text: &str) -> Option<DateTime<Utc>> {
-    let text = text.replacen('T', " ", 1);
-    if let Ok(instant) = DateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f%#z") {
-        return Some(instant.to_utc());
+    fn millis(&self) -> i64 {
+        let local = self.date.and_time(self.time.unwrap_or(NaiveTime::MIN)).and_utc().timestamp_millis();
+        let offset = self.offset.map_or(0, |offset| 1000 * i64::from(offset.local_minus_utc()));
+        local - offset + i64::from(self.year / CYCLE_YEARS) * CYCLE_MILLIS
     }
-    if let Ok(instant) = NaiveDateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f") {
-        return Some(instant.and_utc());
-    }
-    let date = NaiveDate::parse_from_str(&text, "%Y-%m-%d").ok()?;
-    Some(date.and_time(NaiveTime::MIN).and_utc())
 }
 
 #[cfg(test)]
@@ -97,6 +113,20 @@ mod tests {
         assert_eq!(parse_link_time("1970-01-01 00:01"), Ok(60_000));
         assert_eq!(to_iso_8601("2024/03/01 11:00+01:00").as_deref(), Some("2024-03-01T11:00:00+01:00"));
         assert_eq!(["01-02-03", "1/2/24", "2024-03-01 10:00 PM"].map(to_iso_8601), [None, None, None]);
+    }
+
+    #[test]
+    fn every_spelling_is_saved_in_iso_8601() {
+        for (text, iso) in [
+            ("2024-03-01 10:00:00 +0100", "2024-03-01T10:00:00+01:00"),
+            ("2024/3/1 9:05", "2024-03-01T09:05:00"),
+            ("2024-3-1", "2024-03-01"),
+            ("2024-03-01  9:5:7.250 -03:30", "2024-03-01T09:05:07.250-03:30"),
+            ("2024-03-01t10:00:00.123456z", "2024-03-01T10:00:00.123456Z"),
+            ("0099-01-01 00:00:00+00", "0099-01-01T00:00:00+00:00"),
+        ] {
+            assert_eq!(to_iso_8601(text).as_deref(), Some(iso), "{text}");
+        }
     }
 
     #[test]

@@ -1,0 +1,15 @@
+# `liana changes` lost a line when it was restarted into the same pipe
+
+**Status: fixed.**
+
+**How it showed.** Found by an independent test of the connectors. The command was stopped in the middle of a line, behind a slow reader. The next run's first line joined that one, so a delete was never delivered (`testing/defects/tools/changes_loses_line_in_lasting_pipe.py`).
+
+**Cause.** It ended an unfinished line only in a file, whose last byte it can read.
+
+**Fix.** A run that continues from a checkpoint first writes a line break to any other output. A run without a checkpoint continues nothing, and writes none.
+
+**What else was tried.** The checkpoint could say that the last run ended cleanly. But the previous release refuses a checkpoint with an unknown field, which would hinder a rollback.
+
+**Tests.** `changes::a_change_is_not_appended_to_a_line_that_a_kill_has_left_in_a_lasting_pipe`, which fails on 1d5d46e6.
+
+**Cost.** An empty line at each such start. The manual already told consumers to skip what is not JSON.

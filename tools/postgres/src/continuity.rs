@@ -5,6 +5,9 @@
 //! transaction that changed a mapped table, and each stream starts at the slot's own position, which went back with the
 //! log. On its way to the checkpoint, the stream must end with that same transaction. If it does not, PostgreSQL has
 //! lost a transaction that Liana has, or has one that Liana would skip.
+//!
+//! That proves nothing of the log before the slot. A slot that was made anew after the log had forked may lie beyond changes that
+//! Liana never saw, so the checkpoint also has the log's [`Lineage`], and the slot must not be past the fork.
 
 use std::collections::VecDeque;
 
@@ -25,6 +28,30 @@ pub struct Commit {
     pub xid: u32,
     /// PostgreSQL's time of the commit, in microseconds.
     pub time: i64,
+}
+
+/// The places at which a server's log may differ from another's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Where each of its timelines ended, from the first on. Every promotion adds one.
+    pub timeline_ends: Vec<Lsn>,
+    /// When the server started.
+    pub started_at: String,
+    /// Where its recovery then ended, if it had one. A copy of a disk goes on from there in the same timeline.
+    pub recovered_to: Option<Lsn>,
+}
+
+impl Lineage {
+    /// Fails if this log has left the one that was followed before `checkpoint`, and the slot begins after that.
+    pub fn check(&self, followed: &Lineage, checkpoint: Lsn, slot: Lsn) -> Result<()> {
+        let shared =
+            self.timeline_ends.iter().zip(&followed.timeline_ends).take_while(|(a, b)| a == b).count();
+        let promotions = [self, followed].map(|log| log.timeline_ends.get(shared).copied());
+        let recovery = self.recovered_to.filter(|_| self.started_at != followed.started_at);
+        let fork = promotions.into_iter().chain([recovery]).flatten().min();
+        ensure!(fork.is_none_or(|fork| fork >= checkpoint || slot <= fork), LOG_DIFFERS);
+        Ok(())
+    }
 }
 
 /// The transactions of one stream that changed a mapped table.
@@ -101,6 +128,29 @@ mod tests {
         assert!(!passes(50, &[(100, 1)]));
         assert!(!passes(200, &[(200, 9)]));
         assert!(!passes(250, &[(280, 9)]));
+    }
+
+    #[test]
+    fn a_slot_beyond_a_fork_that_precedes_the_checkpoint_is_refused() {
+        let log = |ends: &[Lsn], started_at: &str, recovered_to| Lineage {
+            timeline_ends: ends.into(),
+            started_at: started_at.into(),
+            recovered_to,
+        };
+        let followed = log(&[100], "then", Some(100));
+        for (now, last_good_slot) in [
+            (followed.clone(), 300),
+            (log(&[100], "now", None), 300),
+            (log(&[100], "now", Some(300)), 300),
+            (log(&[100, 400], "now", Some(400)), 300),
+            (log(&[100, 200], "now", None), 200),
+            (log(&[100], "now", Some(200)), 200),
+            (log(&[150], "now", None), 100),
+            (log(&[], "now", None), 100),
+        ] {
+            let passes = |slot| now.check(&followed, 300, slot).is_ok();
+            assert_eq!((0..=300).rfind(|&slot| passes(slot)), Some(last_good_slot), "{now:?}");
+        }
     }
 
     #[test]

@@ -101,6 +101,7 @@ pub async fn copy(
         origins,
         copied_at: start.lsn,
         last_commit: None,
+        lineage: Some(postgres.read_lineage()?),
         saved: start,
         writing: start,
     };

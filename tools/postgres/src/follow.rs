@@ -162,6 +162,12 @@ impl Migration {
             "the migration '{name}' has been finished. To overwrite the later writes to Liana with PostgreSQL's rows, \
              run again with --copy-again"
         );
+        let lineage = replication.read_lineage()?;
+        if let (Some(Checkpoint::Following(progress)), Some(slot)) = (&checkpoint, &slot)
+            && let Some(followed) = progress.lineage.as_ref().filter(|_| !attempts.must_copy_again)
+        {
+            lineage.check(followed, progress.writing.lsn, slot.confirmed)?;
+        }
         let mut stand_in = None;
         if attempts.may_be_awaited {
             stand_in = self.end_deadlock(&mut sql, checkpoint.as_ref(), attempts).await?;
@@ -174,8 +180,10 @@ impl Migration {
         attempts.has_connected = true;
 
         let (start, progress) = match self.find_start(&mut sql, &schema, checkpoint, slot, attempts)? {
-            Start::Stream(start, progress) => {
+            Start::Stream(start, mut progress) => {
                 drop(stand_in);
+                // This is saved only once the stream has shown that this log leads to the checkpoint.
+                progress.lineage = Some(lineage);
                 (start, progress)
             }
             Start::Copy(reason) => {

@@ -21,8 +21,7 @@ fn values_keep_their_types_whether_they_are_copied_or_streamed() {
     migration.sql(
         r#"CREATE SCHEMA shop; CREATE DOMAIN price AS numeric; CREATE TYPE size AS ENUM ('big');
            CREATE TABLE shop."Order Items" ("Key" int PRIMARY KEY, price price, share float8, paid bool, extra jsonb,
-               at timestamptz, day date, tags text[], grid int[], size size, note text, empty text, nothing text,
-               twice int GENERATED ALWAYS AS ("Key" * 2) STORED)"#,
+               at timestamptz, day date, tags text[], grid int[], size size, note text, empty text, nothing text)"#,
     );
     migration.sql(&insert(1));
     let _follow = migration.follow("");

@@ -15,6 +15,12 @@ fn a_table_that_cannot_be_followed_is_refused_before_anything_changes() {
     migration.sql(
         "CREATE VIEW a_view AS TABLE users;
          CREATE TABLE uuids (id uuid PRIMARY KEY);
+         CREATE TABLE computed (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED);
+         CREATE FUNCTION handler(internal) RETURNS table_am_handler AS 'heap_tableam_handler' LANGUAGE internal;
+         CREATE ACCESS METHOD other TYPE TABLE HANDLER handler;
+         CREATE TABLE stored (id int PRIMARY KEY) USING other;
+         CREATE TABLE sharded (id int PRIMARY KEY);
+         CREATE TABLE pg_dist_partition AS SELECT 'sharded'::regclass AS logicalrelid;
          CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
          CREATE TABLE repeats (id int PRIMARY KEY, user_id int, post_id int);
          CREATE TABLE numbered (id int PRIMARY KEY, user_id int, post_id int, UNIQUE (user_id, post_id))",
@@ -23,6 +29,9 @@ fn a_table_that_cannot_be_followed_is_refused_before_anything_changes() {
         ("users", "nobody", "PostgreSQL has no table nobody"),
         ("users", "a_view", "not an ordinary table"),
         ("users", "uuids", "'id' is not an integer"),
+        ("users", "computed", "'twice' is generated"),
+        ("users", "stored", "an extension stores the rows"),
+        ("users", "sharded", "an extension stores the rows"),
         ("users", "deferred", "two rows could have the same (id)"),
         ("table = \"likes", "table = \"repeats", "CREATE UNIQUE INDEX ON repeats (user_id, post_id)"),
         ("table = \"likes", "table = \"numbered", "ALTER TABLE numbered REPLICA IDENTITY FULL"),

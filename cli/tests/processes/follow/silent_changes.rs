@@ -60,6 +60,47 @@ fn a_postgresql_that_goes_back_to_a_snapshot_stops_it_even_once_its_log_has_grow
     migration.assert_same_data();
 }
 
+/// PostgreSQL goes back to a copy that lacks the slot, and a new slot skips an update. `between` runs before the log passes the checkpoint.
+fn follow_with_new_slot(command: &str, between: impl FnOnce(&mut Migration)) -> Result<(), String> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut migration = Migration::new(&env);
+    migration.sql("INSERT INTO users (karma) VALUES (1)");
+    migration.follow("").stop(Signal::KILL);
+    migration.postgres.crash_and_run("cp -a data snapshot");
+    let mut follow = migration.follow("");
+    migration.commit("CREATE TABLE other AS SELECT generate_series(1, 20000)");
+    follow.stop(Signal::KILL);
+
+    migration
+        .postgres
+        .crash_and_run(&format!("rm -r data snapshot/pg_replslot/* && mv snapshot data && {command}"));
+    eventually("it takes writes", || migration.sql("SELECT pg_is_in_recovery()") == "f");
+    migration.sql("UPDATE users SET karma = 2");
+    migration.sql("SELECT pg_create_logical_replication_slot('liana', 'pgoutput')");
+    between(&mut migration);
+    migration.sql("CREATE TABLE other AS SELECT generate_series(1, 100000)");
+    let follow = env.spawn(&migration.command(""));
+    let has_stopped = || follow.output().contains("PostgreSQL's log is not the one that was followed");
+    eventually("it stops or goes on", || has_stopped() || follow.output().contains("Following PostgreSQL"));
+    if has_stopped() { Ok(()) } else { Err(follow.output()) }
+}
+
+#[test]
+fn a_slot_that_is_made_anew_after_a_promotion_or_a_restore_stops_it() {
+    let promote =
+        "touch data/recovery.signal && echo \"restore_command = 'false'\" >> data/postgresql.auto.conf";
+    assert_eq!(follow_with_new_slot(promote, |migration| migration.postgres.crash_and_restart()), Ok(()));
+    assert_eq!(follow_with_new_slot("true", |_| {}), Ok(()));
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_slot_that_is_made_anew_between_a_restore_and_a_restart_stops_it() {
+    let outcome = follow_with_new_slot("true", |migration| migration.postgres.crash_and_restart());
+    assert!(outcome.is_ok(), "the defect: it follows a slot that has skipped an update");
+}
+
 #[test]
 fn a_column_that_another_has_replaced_stops_it() {
     let env = TestEnv::new();

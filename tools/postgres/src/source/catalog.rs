@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use liana_data::sql::ColumnType;
 use pg_walstream::quote_literal;
 
@@ -23,6 +23,7 @@ struct Table {
     sql_name: String,
     /// The columns that logical replication sends, which excludes generated columns.
     columns: Vec<TableColumn>,
+    generated_column: Option<String>,
     constraints: Constraints,
 }
 
@@ -33,6 +34,8 @@ struct TableColumn {
     key_type: Option<KeyType>,
     /// Whether PostgreSQL logs the column's old value in updates and deletes.
     is_in_replica_identity: bool,
+    /// Whether PostgreSQL may send a null in place of its value.
+    is_sent_wrongly: bool,
 }
 
 impl Postgres {
@@ -66,11 +69,14 @@ impl Postgres {
 
     fn read_table(&mut self, name: &str) -> Result<Table> {
         let sql = format!(
-            "SELECT oid, oid::regclass, relkind = 'r' AND relpersistence = 'p', oid IN (SELECT inhparent FROM pg_inherits)
+            "SELECT oid, oid::regclass, relkind = 'r' AND relpersistence = 'p', oid IN (SELECT inhparent FROM pg_inherits),
+                 relam IN (SELECT a.oid FROM pg_am a WHERE amhandler = 'pg_catalog.heap_tableam_handler'::regproc),
+                 to_regclass('pg_dist_partition') IS NOT NULL, current_setting('server_version_num'),
+                 (SELECT min(attname::text) FROM pg_attribute WHERE attrelid = pg_class.oid AND attgenerated <> '' AND NOT attisdropped)
              FROM pg_class WHERE oid = to_regclass({})",
             quote_literal(name)?
         );
-        let [oid, sql_name, is_ordinary, has_children] =
+        let [oid, sql_name, is_ordinary, has_children, is_heap, has_citus, version, generated] =
             self.query(&sql)?.pop().with_context(|| format!("PostgreSQL has no table {name}"))?;
         ensure!(
             is_ordinary == "t",
@@ -80,17 +86,24 @@ impl Postgres {
             has_children == "f",
             "other tables inherit from {name}, so some of its rows are stored in them, and it cannot be followed"
         );
+        let is_distributed = format!("SELECT FROM pg_dist_partition WHERE logicalrelid::oid = {oid}");
+        ensure!(
+            is_heap == "t" && (has_citus == "f" || self.execute(&is_distributed)?.ntuples() == 0),
+            "an extension stores the rows of {name}, so logical decoding may not see them, and it cannot be followed"
+        );
         let sql = format!(
             "SELECT attname, quote_ident(attname), atttypid, relreplident = 'f' OR EXISTS (
                  SELECT FROM pg_index WHERE indexrelid = pg_get_replica_identity_index({oid})
                  AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1])),
                  (SELECT proname FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid = atttypid), atttypmod,
-                 attcollation NOT IN (SELECT c.oid FROM pg_collation c WHERE NOT collisdeterministic)
+                 attcollation NOT IN (SELECT c.oid FROM pg_collation c WHERE NOT collisdeterministic), atthasmissing
              FROM pg_attribute JOIN pg_class ON oid = attrelid
              WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
         );
         let mut columns = Vec::new();
-        for [name, sql_name, type_oid, is_logged, output, modifier, is_exact] in self.query(&sql)? {
+        for [name, sql_name, type_oid, is_logged, output, modifier, is_exact, has_missing] in
+            self.query(&sql)?
+        {
             let type_oid = type_oid.parse()?;
             let key_type = KeyType::of(&output, modifier.parse()?).filter(|_| is_exact == "t");
             columns.push(TableColumn {
@@ -99,10 +112,32 @@ impl Postgres {
                 type_oid,
                 key_type,
                 is_in_replica_identity: is_logged == "t",
+                is_sent_wrongly: has_missing == "t" && !sends_added_defaults(version.parse()?),
             });
         }
-        Ok(Table { oid: oid.parse()?, sql_name, columns, constraints: self.read_constraints(&oid)? })
+        let generated_column = Some(generated).filter(|name| !name.is_empty());
+        Ok(Table {
+            oid: oid.parse()?,
+            sql_name,
+            columns,
+            generated_column,
+            constraints: self.read_constraints(&oid)?,
+        })
     }
+}
+
+/// `ADD COLUMN ... DEFAULT` leaves the old rows as they are. Older minor releases send such a row's value as a null, which nothing
+/// tells from a real one. `version` is as `server_version_num`.
+fn sends_added_defaults(version: u32) -> bool {
+    let (major, minor) = (version / 10_000, version % 10_000);
+    minor
+        >= match major {
+            ..=13 => 14,
+            14 => 11,
+            15 => 6,
+            16 => 2,
+            17.. => 0,
+        }
 }
 
 /// Takes the rows of [`TYPES`]. Domains and arrays may alternate to any depth.
@@ -129,7 +164,18 @@ fn resolve(types: &HashMap<&str, &[String; 5]>, oid: &str) -> ColumnType {
 impl Table {
     /// Returns the columns that the rule reads, in the order of a projection.
     fn project(&self, rule: &Rule, types: &HashMap<Oid, ColumnType>) -> Result<Vec<Column>> {
+        if let (None, Some(generated)) = (&rule.columns, &self.generated_column) {
+            bail!(
+                "its column '{generated}' is generated, so PostgreSQL does not send it; list the others in `columns`"
+            );
+        }
         let column = |name: &str| -> Result<Column> {
+            ensure!(
+                !self.column(name)?.is_sent_wrongly,
+                "the column '{name}' was added with a default, which this release of PostgreSQL sends as a null; install its \
+                 latest minor release, or run: VACUUM FULL {}",
+                self.sql_name
+            );
             let column_type = types.get(&self.column(name)?.type_oid).cloned().unwrap_or(ColumnType::Text);
             Ok(Column { name: name.to_owned(), column_type, key_type: self.column(name)?.key_type })
         };
@@ -187,5 +233,16 @@ impl Table {
     fn column(&self, name: &str) -> Result<&TableColumn> {
         let column = self.columns.iter().find(|column| column.name == name);
         column.with_context(|| format!("it has no column '{name}', or that column is generated"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_releases_from_february_2024_on_send_an_added_columns_default() {
+        assert!([140_010, 150_005, 160_000, 160_001].iter().all(|&version| !sends_added_defaults(version)));
+        assert!([140_011, 150_006, 160_002, 170_000].into_iter().all(sends_added_defaults));
     }
 }

@@ -1,11 +1,12 @@
 //! The replication slot, which has the mapping's name. That name needs no escaping.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pg_walstream::parse_lsn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Postgres;
 use crate::changes::Lsn;
+use crate::continuity::Lineage;
 use crate::retry::Temporary;
 
 /// What PostgreSQL knows of a replication slot.
@@ -124,6 +125,25 @@ impl Postgres {
     pub fn start_time(&mut self) -> Result<String> {
         let [time] = self.query_one("SELECT extract(epoch FROM pg_postmaster_start_time())")?;
         Ok(time)
+    }
+
+    /// This needs a connection for replication.
+    pub fn read_lineage(&mut self) -> Result<Lineage> {
+        let [_, timeline] = self.query_one("IDENTIFY_SYSTEM")?;
+        let mut timeline_ends = Vec::new();
+        if timeline != "1" {
+            let [_, history] = self.query_one(&format!("TIMELINE_HISTORY {timeline}"))?;
+            for line in
+                history.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'))
+            {
+                let end =
+                    line.split_whitespace().nth(1).context("PostgreSQL's timeline history is damaged")?;
+                timeline_ends.push(parse_lsn(end)?);
+            }
+        }
+        let [replayed] = self.query_one("SELECT pg_last_wal_replay_lsn()")?;
+        let recovered_to = (!replayed.is_empty()).then(|| parse_lsn(&replayed)).transpose()?;
+        Ok(Lineage { timeline_ends, started_at: self.start_time()?, recovered_to })
     }
 
     /// The end of the log on disk.

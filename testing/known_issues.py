@@ -1,4 +1,4 @@
-"""Reads known-issues.toml, checks it against the source, and generates docs/known-issues.md."""
+"""Reads known-issues.toml, checks it against the source, and generates the documents that list it."""
 
 import re
 import sys
@@ -10,9 +10,12 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 LIST = ROOT / "testing/known-issues.toml"
 PAGE = ROOT / "docs/known-issues.md"
+README = ROOT / "README.md"
+README_LIST = re.compile(r"(?<=<!-- Generated from testing/known-issues.toml. -->\n\n).*?(?=\n## )", re.S)
 FAULT_MODEL = ROOT / "docs/reference/fault-model.md"
 
-KINDS = ["lost data", "wrong answer", "security", "refusal", "delay", "memory", "not built"]
+# The worst come first.
+KINDS = ["lost data", "wrong answer", "security", "memory", "refusal", "delay", "not built"]
 # These are no bugs to fix, so the fault model describes them, and the page only links there.
 UNPREVENTABLE = "cannot be prevented"
 LIKELIHOODS = {
@@ -57,6 +60,25 @@ def page(issues: list[Issue]) -> str:
     return "\n\n".join(parts) + "\n"
 
 
+def readme(issues: list[Issue]) -> str:
+    """The README, with a line for each issue."""
+    order = [*KINDS[:2], UNPREVENTABLE, *KINDS[2:]]
+    labels = {UNPREVENTABLE: "Loss or wrong answer that cannot be prevented"}
+    lines = [
+        f"- **{labels.get(kind, kind.capitalize())}:** {issue.title}.\n"
+        for kind in order
+        for issue in issues
+        if issue.kind == kind
+    ]
+    text, found = README_LIST.subn(lambda _: "".join(lines), README.read_text())
+    if found != 1:
+        sys.exit("error: README.md has lost the comment that marks its list of known issues")
+    return text
+
+
+GENERATED = {PAGE: page, README: readme}
+
+
 def ignored_functions() -> set[str]:
     folders = [folder for folder in ROOT.iterdir() if folder.name not in ("target", ".git")]
     pattern = re.compile(r'#\[ignore = "a known issue.*?\bfn (\w+)', re.S)
@@ -91,11 +113,13 @@ def problems(issues: list[Issue]) -> Iterator[str]:
         yield f'{name} is listed, but no Rust test of that name has #[ignore = "a known issue"]'
     for name in sorted(ignored - listed):
         yield f"{name} is ignored as a known issue, and is not listed"
-    if PAGE.read_text() != page(issues):
-        yield "docs/known-issues.md is out of date; run `scripts/test/known-issues.sh --write`"
+    for path, generate in GENERATED.items():
+        if path.read_text() != generate(issues):
+            yield f"{path.relative_to(ROOT)} is out of date; run `scripts/test/known-issues.sh --write`"
 
 
 if __name__ == "__main__":
     if sys.argv[1:] == ["--write"]:
-        PAGE.write_text(page(load()))
+        for path, generate in GENERATED.items():
+            path.write_text(generate(load()))
     sys.exit("\n".join(f"error: {LIST.name}: {problem}" for problem in problems(load())) or 0)

@@ -49,6 +49,7 @@ Reading the clients showed two more ways. One that was frozen or suspended betwe
 Every node gets the same bytes at the same times. The same holds if the client itself is frozen just before it sends a retry.
 So the five minutes of a key end where an attempt reaches the follower, and a proxy must give a command up within 45 s. A script that demanded the first outcome after 15 minutes asked for more than those five. `proxy_delays_once_write_within_its_key.py` demands it after 295 s.
 A command that carried the time of its sending would differ, and so does one under `CLIENT LEASE`, but stock clients send neither.
+Keeping keys for longer only moves the limit. So this is listed among the cases that cannot be prevented, with `testing/defects/tools/delayed_once_write_overwrites_newer.py` as its expected failure.
 
 **Review.** The argument holds for stock clients, given that a shard cannot keep every key for ever. It does not hold for Liana's own, and a stalled proxy made the Python client write twice (`testing/defects/tools/proxy_delays_clients_write_past_its_key.py`).
 That is [now fixed](proxy-delays-clients-write.md).

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs the tests of each bug in testing/known-issues.toml, as expected failures.
 #
-# With --check, it only makes sure that the list, the tests and docs/known-issues.md agree. With --write, it first generates that page.
+# With --check, it only makes sure that the list, the tests, docs/known-issues.md and the README agree. With --write, it first generates their text.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

@@ -14,7 +14,8 @@
 
 **The last moment.** A link that came between the undo's last reading of the feeds and its write was missed, and nothing said so. Its fate is that of a link added just after the write, which no undo can protect.
 So the command now lists the object. To end the object's watch at each write of a link would only move that moment, and would not see an `NX` that another shard decides.
+[That was done later after all](undo-purges-link-added-while-it-runs.md).
 
-**Tests.** `no_ttl_is_put_back_whose_purge_would_delete_a_link_that_a_later_nx_has_found`, `an_object_that_is_linked_just_as_its_ttl_is_put_back_is_listed`, and `undo_expires_link_kept_by_nx.py`.
+**Tests.** `no_ttl_is_put_back_whose_purge_would_delete_a_link_that_a_later_nx_has_found`, `an_object_that_is_linked_just_before_its_ttl_is_put_back_is_left_alone`, and `undo_expires_link_kept_by_nx.py`.
 
 **Cost.** If the window has changed an object with a TTL, the undo reads the full backup's rows once more, and holds those objects' links in memory.

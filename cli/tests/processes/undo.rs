@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::{Arc, Mutex};
 
+use liana_model::cluster::Topology;
 use rustix::process::Signal;
 
 use crate::backup::count;
@@ -306,29 +307,58 @@ fn no_ttl_is_put_back_whose_purge_would_delete_a_link_that_a_later_nx_has_found(
     }
 }
 
-#[test]
-fn an_object_that_is_linked_just_as_its_ttl_is_put_back_is_listed() {
+/// Returns the report, and the objects' data.
+fn link_just_before_ttl_is_put_back() -> (String, [String; 6]) {
     let env = TestEnv::new();
     let _server = env.serve("");
     let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE fans INVERSE likes");
     let _backup = start_backup(&env, "");
-    let ids @ [added, found, untouched] = [1, 2, 3];
+    let ids @ [added_here, added_elsewhere, found_here, found_elsewhere, untouched, updated] =
+        [1, 2, 3, 4, 5, 6];
+    let mut shard_of = |id: u64| db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {id}")).0;
+    let likes = ids.map(|id| {
+        let is_ordered_here = ![added_elsewhere, found_elsewhere].contains(&id);
+        let mut fans =
+            (100..).filter(|&fan| (Topology::ordering_id_first(id, fan).0 == id) == is_ordered_here);
+        format!("LINK.ADD {} likes {id} NX", fans.find(|&fan| shard_of(fan) != shard_of(id)).unwrap())
+    });
+    let like = |id: u64| likes[id as usize - 1].clone();
     db.write_all(ids.map(|id| format!("OBJ.PUT {id} story draft TTL 3600000")));
-    db.write_all([found, untouched].map(|id| format!("LINK.ADD 10 likes {id}")));
+    db.write_all([found_here, found_elsewhere, untouched].map(like));
     let from = now();
-    db.write_all(ids.map(|id| format!("OBJ.PUT {id} story kept")));
+    db.write_all((1..updated).map(|id| format!("OBJ.PUT {id} story kept")));
+    db.write(&format!("OBJ.UPDATE {updated} bad"));
     let to = now();
     await_covered(&env, "place", to);
 
-    let mut later = Some([added, found].map(|id| format!("LINK.ADD 10 likes {id} NX")));
+    let mut later = Some([added_here, added_elsewhere, found_here, found_elsewhere].map(like));
+    // The object whose deadline stays gets a link before every attempt.
     let race = move |commands: String| {
-        later.take_if(|_| commands.contains("WATCHED")).into_iter().for_each(|adds| _ = db.write_all(adds));
+        if commands.contains("WATCHED") {
+            db.write_all(later.take().into_iter().flatten().chain([format!("LINK.ADD 10 likes {updated}")]));
+        }
         commands
     };
     let report = env.run(&undo(from, to, &editing_proxy(env.address(), race, |replies| replies)));
-    let listed = ids.into_iter().filter(|id| report.contains(&format!("written meanwhile: object {id}\n")));
-    assert_eq!(Vec::from_iter(listed), [added, found], "{report}");
+    let mut db = Client::connect(&env.address());
+    (report, ids.map(|id| db.data(format!("{id} FRESH")).unwrap()))
+}
+
+#[test]
+fn an_object_that_is_linked_just_before_its_ttl_is_put_back_is_left_alone() {
+    let (report, data) = link_just_before_ttl_is_put_back();
+    let listed = |how| Vec::from_iter((1..=6).filter(|id| report.contains(&format!("{how}: object {id}\n"))));
+    // An add that finds its link on another shard leaves no trace on the object's.
+    assert_eq!([listed("left alone"), listed("written meanwhile")], [vec![1, 2, 3], vec![4]], "{report}");
+    assert_eq!(data, ["kept", "kept", "kept", "draft", "draft", "draft"]);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_is_one_whose_link_an_add_with_nx_finds_on_another_shard() {
+    let (report, data) = link_just_before_ttl_is_put_back();
+    assert_eq!(data[3], "kept", "the defect: {report}");
 }
 
 #[test]
@@ -487,4 +517,81 @@ fn a_second_run_keeps_a_link_without_an_inverse_to_an_id_that_was_purged_after_t
     db.write("OBJ.PURGE 2");
     env.run(&command);
     assert_eq!(count(&mut db, 1, "inbox"), 1);
+}
+
+#[test]
+fn its_own_write_of_a_link_from_an_id_to_itself_is_not_taken_for_a_client_s() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write_all([1, 2].map(|id| format!("OBJ.PUT {id} guest good TTL 3600000")));
+    db.write_all([1, 2].map(|id| format!("LINK.ADD {id} follows {id}")));
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write_all([1, 2].map(|id| format!("OBJ.PURGE {id}")));
+    let to = now();
+    await_covered(&env, "place", to);
+
+    env.run(&(undo(from, to, &env.address()) + " --type follows"));
+    db.write("LINK.ADD 2 fans 2 DATA mine");
+    let report = env.run(&undo(from, to, &env.address()));
+    assert_eq!([1, 2].map(|id| db.data(format!("{id} FRESH"))), [Some("good".into()), None], "{report}");
+    assert_eq!(["follows", "fans"].map(|kind| count(&mut db, 1, kind)), [1, 1]);
+}
+
+#[test]
+fn each_list_that_may_end_longer_than_it_ever_was_is_named() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE member INVERSE member_of");
+    let (refilled, swapped, kept, untouched) = (100..120, 200, 300, 400);
+    let groups = || refilled.clone().chain([swapped, kept, untouched]);
+    let join = |group, seat| format!("LINK.ADD {group} member {} LIMIT 1", 1000 * seat + group);
+    db.write_all(groups().map(|group| join(group, 1)));
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write_all(groups().map(|group| format!("LINK.DEL {group} member {}", 1000 + group)));
+    db.write_all([swapped, kept].map(|group| join(group, 2)));
+    let to = now();
+    db.write_all(refilled.clone().map(|group| join(group, 3)).chain([join(kept, 2) + " NX"]));
+    await_covered(&env, "place", to);
+
+    let expected = Vec::from_iter(refilled.clone().chain([kept]));
+    for flags in [" --dry-run", "", ""] {
+        let report = env.run(&(undo(from, to, &env.address()) + flags));
+        let named = report.lines().filter_map(|line| line.split_once("if it has one: list "));
+        let named = named.map(|(_, list)| list.trim_end_matches(" member").parse::<u64>().unwrap());
+        assert_eq!(Vec::from_iter(named), expected, "{report}");
+    }
+    let length = |&group: &u64| db.call::<(u64, u64)>(&format!("LINK.COUNT {group} member FRESH")).1 > 1;
+    assert_eq!(Vec::from_iter(groups().filter(length)), expected);
+}
+
+#[test]
+fn no_more_data_is_sent_at_once_than_a_follower_takes() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let (ids, data) = (1..=60, "x".repeat(500_000));
+    ids.clone().for_each(|id| _ = db.write(&format!("OBJ.PUT {id} doc {data}")));
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write_all(ids.clone().map(|id| format!("OBJ.DEL {id}")));
+    let to = now();
+    await_covered(&env, "place", to);
+
+    // No write gets to the follower, so none is answered.
+    let sent = Arc::new(Mutex::new(0));
+    let counter = sent.clone();
+    let swallow = move |commands: String| {
+        let mut sent = counter.lock().unwrap();
+        *sent += if *sent > 0 || commands.contains("OBJ.PUT") { commands.len() } else { 0 };
+        if *sent > 0 { String::new() } else { commands }
+    };
+    let held = env.spawn(&undo(from, to, &editing_proxy(env.address(), swallow, |replies| replies)));
+    eventually("the writes begin", || *sent.lock().unwrap() > data.len());
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drop(held);
+    assert!(*sent.lock().unwrap() <= 8 << 20, "{sent:?}");
+    env.run(&undo(from, to, &env.address()));
+    assert!(ids.into_iter().all(|id| db.data(format!("{id} FRESH")).as_ref() == Some(&data)));
 }

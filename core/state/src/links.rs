@@ -119,6 +119,11 @@ impl Applier<'_> {
         once: Option<Digest>,
     ) -> Result<CommandResult> {
         self.mark_link_unchanged(link, None);
+        for side in both_directions(link, None) {
+            if self.is_local(side.list.id) {
+                self.end_watch_of_lists(side.list.id);
+            }
+        }
         let (list, is_named_here) = (Key::list(id1, kind.id), self.is_local(id1));
         let version = if is_named_here { self.list_version(list)? } else { 0 };
         let request = (!is_named_here).then_some(VersionRequest::Version { list, once });

@@ -78,6 +78,7 @@ impl Applier<'_> {
 
     /// Must come just before a link of this id is set.
     pub fn mark_if_spared(&mut self, id: Id) {
+        self.end_watch_of_lists(id);
         fail::fail_point!("spared-link-not-marked", |_| ());
         if self.purges.is_purging(id) {
             self.mark_next_change(Mark::Spared);

@@ -22,6 +22,8 @@ const MARKER: [u8; size_of::<Version>()] = [0; _];
 
 /// By then an object has normally been deleted. It leaves time for an entry to bring the age to every follower.
 pub const OVERDUE_AFTER: Millis = 2500;
+/// An undo takes two deadlines for the same if they are closer than this, since a TTL begins a little after it was worked out.
+pub const SAME_DEADLINE: Millis = 5_000;
 
 /// Whether an object with this deadline is absent from a shard of this age.
 #[inline]

@@ -27,9 +27,10 @@ use liana_client::{Error, Id};
 use liana_model::catalog::Catalog;
 use liana_model::feed_row::Mark;
 use redis::{Cmd, Value, cmd};
+use tokio::sync::Semaphore;
 
 use self::feeds::{Feeds, WRITTEN_SINCE_UNKNOWN};
-use self::plan::{Plan, Verdict};
+use self::plan::{Plan, Stage, Verdict};
 use self::window::Window;
 use super::archive::{Full, damaged};
 use super::coverage::{Coverage, Reach};
@@ -45,9 +46,12 @@ use crate::files::Lines;
 use crate::progress::Progress;
 use crate::row::Row;
 
-/// So many items are watched together. A watch lasts half a minute, and a group is halved if that has not been enough.
+/// So many items are watched together, unless their data reaches [`GROUP_BYTES`] first. A watch lasts half a minute, and a group is halved if that has not been enough.
 const GROUP: usize = 16_384;
 const IN_FLIGHT: usize = 4096;
+/// A follower takes 8 MiB of writes from a connection before it has answered them.
+const BYTES_IN_FLIGHT: usize = 6 << 20;
+const GROUP_BYTES: usize = 8 * BYTES_IN_FLIGHT;
 const PURGE_POLL: Duration = Duration::from_millis(500);
 
 /// The arguments of `liana undo`.
@@ -80,7 +84,6 @@ pub struct Args {
 struct Undo<'c> {
     cluster: &'c Cluster,
     feeds: Feeds,
-    catalog: Catalog,
     plan: Plan,
 }
 
@@ -95,9 +98,9 @@ pub fn run(Args { place, from, to, kind, keep_erased, dry_run, inexact, connect 
         let (history, feeds, window) = read.context("nothing was changed")?;
         let plan = Plan::new(&history, window, kind.as_deref(), erased)?;
         inexact
-            .check(&plan.guesses(&history.catalog), from, "Choose another --from or --type")
+            .check(&plan.guesses(), from, "Choose another --from or --type")
             .context("nothing was changed")?;
-        let mut undo = Undo { cluster, feeds, catalog: history.catalog.clone(), plan };
+        let mut undo = Undo { cluster, feeds, plan };
         drop((history, temporary));
         if !dry_run {
             undo.write_all().await.context("the undo has stopped; run it again")?;
@@ -171,42 +174,60 @@ async fn read_history(
 
 impl Undo<'_> {
     fn is_to_do(&self, item: Item) -> bool {
-        matches!(self.plan.verdict(item, &self.catalog), Verdict::Undo | Verdict::EraseAgain)
+        matches!(self.plan.verdict(item), Verdict::Undo | Verdict::EraseAgain)
     }
 
     async fn catch_up(&mut self) -> Result<()> {
         self.feeds.catch_up(self.cluster, |_, _| Ok(()), |shard, event| self.plan.note(shard, &event)).await
     }
 
+    /// The objects come first, since a link's write would end its object's watch. Links are deleted before any is added, so that
+    /// no list is longer in between than in the end.
     async fn write_all(&mut self) -> Result<()> {
-        let mut waiting: Vec<_> =
-            self.plan.items.keys().copied().filter(|&item| self.is_to_do(item)).collect();
+        let progress = Progress::new(self.to_do().count() as u64);
+        for stage in [Stage::Objects, Stage::Unlinks, Stage::Links] {
+            let waiting = self.to_do().filter(|&item| self.plan.stage(item) == stage).collect();
+            self.write_in_groups(waiting, &progress).await?;
+        }
+        Ok(())
+    }
+
+    fn to_do(&self) -> impl Iterator<Item = Item> {
+        self.plan.items.keys().copied().filter(|&item| self.is_to_do(item))
+    }
+
+    async fn write_in_groups(&mut self, mut waiting: Vec<Item>, progress: &Progress) -> Result<()> {
         // Neighbouring items lie on one shard, which would otherwise take a whole group.
         rand::seq::SliceRandom::shuffle(&mut waiting[..], &mut rand::rng());
-        let progress = Progress::new(waiting.len() as u64);
         let mut size = GROUP;
         while !waiting.is_empty() {
-            let group = waiting.split_off(waiting.len().saturating_sub(size));
-            let refused = self.write_group(&group).await?;
-            progress.bar.inc((group.len() - refused) as u64);
-            progress.add_rows(group.len() - refused);
-            if 2 * refused > group.len() {
+            let mut bytes = 0;
+            let mut fits = |&mut item: &mut Item| {
+                bytes += self.plan.bytes(item);
+                bytes <= GROUP_BYTES
+            };
+            let mut group = Vec::from_iter(std::iter::from_fn(|| waiting.pop_if(&mut fits)).take(size));
+            let (tried, refused) = (group.len(), self.write_group(&group).await?);
+            self.catch_up().await?;
+            group.retain(|&item| self.is_to_do(item));
+            progress.bar.inc((tried - group.len()) as u64);
+            progress.add_rows(tried - group.len());
+            if 2 * refused.min(group.len()) > tried {
                 size /= 2;
                 ensure!(
                     size > 0,
                     "the cluster keeps refusing the write of {}",
-                    describe(group[0], &self.catalog)
+                    describe(group[0], &self.plan.catalog)
                 );
             }
-            self.catch_up().await?;
-            waiting.extend(group.into_iter().filter(|&item| self.is_to_do(item)));
+            waiting.extend(group);
         }
         Ok(())
     }
 
     /// Returns how many of the watches had ended.
     async fn write_group(&mut self, group: &[Item]) -> Result<usize> {
-        let (cluster, catalog) = (self.cluster, &self.catalog);
+        let (cluster, catalog) = (self.cluster, &self.plan.catalog);
         let watch = async |&item: &Item| {
             let mut command = cmd("SHARD.WATCH");
             command.arg(cluster.shard_of(item.0.id).await?);
@@ -218,12 +239,14 @@ impl Undo<'_> {
             stream::iter(group).map(&watch).buffer_unordered(IN_FLIGHT).try_collect().await?;
         self.catch_up().await?;
 
+        let room = Semaphore::new(BYTES_IN_FLIGHT);
         let write = async |(item, number)| {
-            let mut command = write_of(item, &self.plan, &self.catalog);
+            let _room = room.acquire_many(self.plan.bytes(item) as u32).await?;
+            let mut command = write_of(item, &self.plan);
             match cluster.client.call::<Value>(command.arg("WATCHED").arg(number)).await {
                 Ok(_) => Ok((item, true)),
                 Err(Error::Conflict(_)) => Ok((item, false)),
-                Err(error) => bail!("{}: {error}", describe(item, &self.catalog)),
+                Err(error) => bail!("{}: {error}", describe(item, &self.plan.catalog)),
             }
         };
         let to_do = watched.into_iter().filter(|&(item, _)| self.is_to_do(item));
@@ -232,7 +255,7 @@ impl Undo<'_> {
         let mut refused = 0;
         for (item, is_written) in outcomes {
             if is_written {
-                self.plan.note_written(item, &self.catalog);
+                self.plan.note_written(item);
             }
             refused += usize::from(!is_written);
         }
@@ -242,26 +265,31 @@ impl Undo<'_> {
     fn report(&self, is_dry_run: bool) {
         let mut counts = BTreeMap::<_, u64>::new();
         for (&item, planned) in &self.plan.items {
-            let verdict = match self.plan.verdict(item, &self.catalog) {
+            let verdict = match self.plan.verdict(item) {
                 Verdict::Undo => Verdict::Undone,
                 Verdict::EraseAgain => Verdict::StaysErased,
                 verdict => verdict,
             };
             match verdict {
                 Verdict::WrittenSince => {
-                    println!("Written since, and left alone: {}", describe(item, &self.catalog))
+                    println!("Written since, and left alone: {}", describe(item, &self.plan.catalog))
                 }
-                Verdict::StaysErased => println!("Stays erased: {}", describe(item, &self.catalog)),
+                Verdict::StaysErased => println!("Stays erased: {}", describe(item, &self.plan.catalog)),
                 _ if self.plan.expires_with_later_link(item) => {
-                    println!("Expires with a link written meanwhile: {}", describe(item, &self.catalog))
+                    println!("Expires with a link written meanwhile: {}", describe(item, &self.plan.catalog))
                 }
                 _ => {}
             }
             *counts.entry((verdict, item.0.is_object())).or_default() += u64::from(planned.is_of_type);
         }
-        let blocks = self.plan.partial_blocks(&self.catalog);
+        for list in self.plan.fuller_lists() {
+            let kind = self.plan.catalog.name(list.kind).unwrap_or_default();
+            println!("May exceed its LIMIT, if it has one: list {} {kind}", list.id);
+        }
+        let blocks = self.plan.partial_blocks();
         for (time, left) in &blocks {
-            let left: Vec<_> = left.iter().map(|&item| describe(item, &self.catalog).to_string()).collect();
+            let left: Vec<_> =
+                left.iter().map(|&item| describe(item, &self.plan.catalog).to_string()).collect();
             println!("Undone in part: the block of {time}, without {}", left.join(", "));
         }
         let count = |verdict, is_object| counts.get(&(verdict, is_object)).copied().unwrap_or(0);
@@ -285,8 +313,8 @@ fn name<'c>(command: &'c mut Cmd, (key, id2): Item, catalog: &Catalog) -> &'c mu
     command.arg(key.id).arg(catalog.name(key.kind).map(|kind| (kind, id2)))
 }
 
-fn write_of(item: Item, plan: &Plan, catalog: &Catalog) -> Cmd {
-    let wanted = plan.items[&item].earlier.as_ref().filter(|_| plan.verdict(item, catalog) == Verdict::Undo);
+fn write_of(item: Item, plan: &Plan) -> Cmd {
+    let wanted = plan.items[&item].earlier.as_ref().filter(|_| plan.verdict(item) == Verdict::Undo);
     let verb = match wanted {
         None if item.0.is_object() => "OBJ.DEL",
         None => "LINK.DEL",
@@ -294,7 +322,7 @@ fn write_of(item: Item, plan: &Plan, catalog: &Catalog) -> Cmd {
         Some((_, Row::Link { .. })) => "LINK.ADD",
     };
     let mut command = cmd(verb);
-    let named = name(&mut command, item, catalog);
+    let named = name(&mut command, item, &plan.catalog);
     match wanted {
         Some((kind, Row::Object { data, .. })) => {
             named.arg(kind).arg(data).arg(plan.ttl(item).map(|ttl| ("TTL", ttl)))

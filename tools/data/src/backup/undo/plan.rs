@@ -1,6 +1,6 @@
 //! Decides what an undo does with each object and link that has changed in its window.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 use liana_client::Id;
@@ -22,8 +22,7 @@ use crate::cluster::{KeyRegistry, Shard};
 use crate::row::Row;
 use crate::sql::FIRST_HASHED_ID;
 
-/// A TTL that an undo writes begins a little after it was worked out.
-const SAME_EXPIRY: Age = 5_000;
+const SAME_EXPIRY: Age = liana_model::expiry::SAME_DEADLINE as Age;
 /// How far the clocks of two shards normally differ at most. An undo of a purge cannot begin so soon after it.
 const USUAL_SKEW: Millis = 250;
 
@@ -48,8 +47,11 @@ pub struct Plan {
     linked_since: HashSet<Id>,
     /// The same goes for an object with a link that a later write has found.
     expiring_links: ExpiringLinks,
-    /// The links of objects that expire whose next change is an undo's, whatever its type.
+    /// The sides of links whose next write is an undo's, whatever their type.
     watched_links: HashSet<Item>,
+    /// The lists from which the window has taken a link. Each says whether it has got one since that it may have lacked before.
+    emptier_lists: HashMap<Key, bool>,
+    pub catalog: Catalog,
 }
 
 #[derive(Default)]
@@ -68,6 +70,8 @@ pub struct Planned {
     is_named_since: bool,
     /// When some run of an undo began to watch the link, before its first change after the window.
     watched_at: Option<Time>,
+    /// The link was absent then.
+    is_brought_back: bool,
     changed_at: Time,
     /// The object's last change has deleted it.
     is_deleted: bool,
@@ -91,6 +95,14 @@ pub enum Verdict {
     EraseAgain,
     StaysErased,
     OtherType,
+}
+
+/// When an item is written.
+#[derive(PartialEq)]
+pub enum Stage {
+    Objects,
+    Unlinks,
+    Links,
 }
 
 /// Enough of an item's state to compare it.
@@ -152,6 +164,9 @@ impl Plan {
         let expiring_links = ExpiringLinks::read(history, &moment, expiring.map(|((key, _), _)| key.id))?;
         let (ages, purged_since, used_since) = (moment.ages, HashMap::new(), HashSet::new());
         let present_ages = ages.iter().map(|ages| ages.moment).collect();
+        let earlier_links = items.iter().filter(|((key, _), it)| !key.is_object() && it.earlier.is_some());
+        let emptier_lists = earlier_links.flat_map(|(&item, _)| sides_of(item, &history.catalog));
+        let emptier_lists = emptier_lists.map(|(list, _)| (list, false)).collect();
         let mut plan = Plan {
             window,
             items,
@@ -163,6 +178,8 @@ impl Plan {
             linked_since: HashSet::new(),
             expiring_links,
             watched_links: HashSet::new(),
+            emptier_lists,
+            catalog: history.catalog.clone(),
         };
         for shard in 0..history.manifest.shards {
             history.events(shard, |event| {
@@ -194,6 +211,14 @@ impl Plan {
                     self.note_use(item_of(change));
                 }
                 if is_later
+                    && let FeedChange::Link { list, id2, .. } = *change
+                    && self.items.get(&(list, id2)).is_none_or(|it| it.earlier.is_none())
+                {
+                    for (list, _) in sides_of((list, id2), &self.catalog) {
+                        self.emptier_lists.entry(list).and_modify(|has_got_one| *has_got_one = true);
+                    }
+                }
+                if is_later
                     && !is_undo
                     && let FeedChange::Link { list, id2, .. } = *change
                 {
@@ -203,15 +228,18 @@ impl Plan {
                 }
             }
             What::Mark(Mark::Unchanged(key, id2)) if is_later => {
+                self.watched_links.remove(&(key, id2));
                 self.items.entry((key, id2)).and_modify(|planned| planned.is_named_since = true);
                 self.note_use((key, id2));
             }
             What::Mark(Mark::Undoing(list, id2)) if is_later => {
-                if ids_of((list, id2)).any(|id| self.had_deadline(id)) {
-                    self.watched_links.insert((list, id2));
-                }
-                if let Some(planned) = self.items.get_mut(&(list, id2)).filter(|it| it.changes_since == 0) {
-                    planned.watched_at = Some(event.made);
+                // Both sides of a link from an id to itself are saved.
+                for side in sides_of((list, id2), &self.catalog).filter(|side| side.0.id == list.id) {
+                    self.watched_links.insert(side);
+                    if let Some(planned) = self.items.get_mut(&side).filter(|it| it.changes_since == 0) {
+                        planned.watched_at = Some(event.made);
+                        planned.is_brought_back = planned.present_value.hash.is_none();
+                    }
                 }
             }
             What::Mark(Mark::PurgeBegun(_, target) | Mark::Emptied(target)) if is_later => {
@@ -222,20 +250,20 @@ impl Plan {
     }
 
     /// The guesses on which the undo would act.
-    pub fn guesses(&self, catalog: &Catalog) -> Guesses {
+    pub fn guesses(&self) -> Guesses {
         let mut guesses = Guesses::default();
         let concerned =
             self.items.values().filter(|planned| planned.is_of_type && planned.changes_since == 0);
         concerned
             .filter_map(|planned| planned.guess.as_deref())
-            .for_each(|&guess| guesses.add(guess, catalog));
+            .for_each(|&guess| guesses.add(guess, &self.catalog));
         guesses
     }
 
     /// Must follow the write that the item's verdict has asked for, before any further event.
-    pub fn note_written(&mut self, item: Item, catalog: &Catalog) {
+    pub fn note_written(&mut self, item: Item) {
         let outcome =
-            if self.verdict(item, catalog) == Verdict::Undo { Verdict::Undone } else { Verdict::StaysErased };
+            if self.verdict(item) == Verdict::Undo { Verdict::Undone } else { Verdict::StaysErased };
         self.items.entry(item).and_modify(|planned| {
             planned.outcome = Some(outcome);
             planned.expires_sooner = planned.earlier_value.expires_before(planned.present_value);
@@ -263,9 +291,9 @@ impl Plan {
         self.items.get(&(Key::object(id), 0)).is_some_and(|it| it.earlier_value.expires.is_some())
     }
 
-    pub fn verdict(&self, item @ (key, _): Item, catalog: &Catalog) -> Verdict {
+    pub fn verdict(&self, item @ (key, _): Item) -> Verdict {
         let planned = &self.items[&item];
-        let purged_at = self.purged_at(item, catalog).filter(|_| planned.earlier.is_some());
+        let purged_at = self.purged_at(item).filter(|_| planned.earlier.is_some());
         // Another run has seen a purge from before its watch, so that purge was in its own window. One from after its
         // write has met the link like any other.
         let has_raced = purged_at.zip(planned.watched_at).is_some_and(|(purged, watched)| {
@@ -273,9 +301,9 @@ impl Plan {
                 || (watched <= purged.plus_millis(USUAL_SKEW)
                     && purged <= planned.changed_at.plus_millis(USUAL_SKEW))
         });
-        let is_erased = |id| self.erased.contains(&id) || self.has_expired(id, item, catalog);
+        let is_erased = |id| self.erased.contains(&id) || self.has_expired(id, item);
         let would_go = match planned.earlier {
-            None => catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE),
+            None => self.catalog.name(key.kind) == Some(KeyRegistry::LINK_TYPE),
             Some(_) => planned.earlier_value.has_expired_at(self.present_age(planned)),
         };
         let is_as_before = planned.present_value.is_like(planned.earlier_value);
@@ -301,10 +329,22 @@ impl Plan {
         }
     }
 
+    /// The size of the item's earlier data.
+    pub fn bytes(&self, item: Item) -> usize {
+        self.items[&item].earlier.as_ref().map_or(0, |(_, row)| row.data().len())
+    }
+
+    pub fn stage(&self, item: Item) -> Stage {
+        match self.items[&item].earlier {
+            _ if item.0.is_object() => Stage::Objects,
+            None => Stage::Unlinks,
+            Some(_) => Stage::Links,
+        }
+    }
+
     /// When an id of the item, or a list that has it, was last purged after the window.
-    fn purged_at(&self, item @ (key, id2): Item, catalog: &Catalog) -> Option<Time> {
-        let inverse = catalog.inverse_name(key.kind).and_then(|name| catalog.find(name.as_bytes()));
-        let lists = [(key.id, Some(key.kind))].into_iter().chain(inverse.map(|it| (id2, Some(it.id))));
+    fn purged_at(&self, item: Item) -> Option<Time> {
+        let lists = sides_of(item, &self.catalog).map(|(list, _)| (list.id, Some(list.kind)));
         ids_of(item)
             .map(|id| (id, None))
             .chain(lists)
@@ -313,15 +353,14 @@ impl Plan {
     }
 
     /// Whether this id of the item would have expired by now, and is gone. For a link, it is also gone if this undo ends its life.
-    fn has_expired(&self, id: Id, item: Item, catalog: &Catalog) -> bool {
+    fn has_expired(&self, id: Id, item: Item) -> bool {
         let object = (Key::object(id), 0);
         self.items.get(&object).is_some_and(|planned| {
             let (age, present) = (self.present_age(planned), planned.present_value);
             planned.earlier_value.has_expired_at(age)
                 && (present.hash.is_none()
                     || present.has_expired_at(age)
-                    || (item != object
-                        && (planned.has_successor || self.verdict(object, catalog) <= Verdict::Undone)))
+                    || (item != object && (planned.has_successor || self.verdict(object) <= Verdict::Undone)))
         })
     }
 
@@ -336,11 +375,29 @@ impl Plan {
         Some(left.clamp(1, MAX_NUMBER.into()) as Millis)
     }
 
+    /// The lists that get a link back, and also have one that they lacked at the window's start. Any other list ends with no more
+    /// links than it once had, and so within whatever `LIMIT` its adds have.
+    pub fn fuller_lists(&self) -> BTreeSet<Key> {
+        let (mut refilled, mut with_new_link) = (BTreeSet::new(), HashSet::new());
+        for (&item, planned) in self.items.iter().filter(|((key, _), _)| !key.is_object()) {
+            let (is_undone, is_present) =
+                (self.verdict(item) == Verdict::Undo, planned.present_value.hash.is_some());
+            let lists = sides_of(item, &self.catalog).map(|(list, _)| list);
+            match planned.earlier {
+                Some(_) if planned.is_brought_back || (is_undone && !is_present) => refilled.extend(lists),
+                None if is_present && !is_undone => with_new_link.extend(lists),
+                _ => {}
+            }
+        }
+        refilled.retain(|list| self.emptier_lists[list] || with_new_link.contains(list));
+        refilled
+    }
+
     /// The blocks of which some items have their earlier state, or are to get it, and others do not. Each has those others.
-    pub fn partial_blocks(&self, catalog: &Catalog) -> Vec<(Time, Vec<Item>)> {
+    pub fn partial_blocks(&self) -> Vec<(Time, Vec<Item>)> {
         let mut blocks = HashMap::<_, (bool, Vec<Item>)>::new();
         for (&item, planned) in &self.items {
-            let verdict = self.verdict(item, catalog);
+            let verdict = self.verdict(item);
             for &block in &planned.blocks {
                 let (has_undone, left) = blocks.entry(block).or_default();
                 *has_undone |= verdict <= Verdict::AsBefore && planned.is_of_type;
@@ -428,4 +485,10 @@ fn changed_items(
 /// An object's id, or a link's two.
 fn ids_of((key, id2): Item) -> impl Iterator<Item = Id> {
     std::iter::once(key.id).chain((!key.is_object()).then_some(id2))
+}
+
+/// The item, and a link's inverse if it has one.
+fn sides_of(item @ (key, id2): Item, catalog: &Catalog) -> impl Iterator<Item = Item> + use<> {
+    let inverse = catalog.inverse_name(key.kind).and_then(|name| catalog.find(name.as_bytes()));
+    std::iter::once(item).chain(inverse.map(|inverse| (Key::list(id2, inverse.id), key.id)))
 }

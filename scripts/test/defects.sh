@@ -5,6 +5,7 @@ cd "$(dirname "$0")/../.."
 . scripts/lib/venv.sh
 
 scripts/install.sh defects
+scripts/install.sh s3
 use_venv clients scripts/test/requirements.txt
 [ -d clients/typescript/node_modules ] || (cd clients/typescript && npm ci --no-audit --no-fund)
 # The scripts have no network.

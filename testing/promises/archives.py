@@ -225,9 +225,9 @@ class Archives(Drills):
     def damage_the_backup(self) -> None:
         with self.editing(), self.backing_up():
             time.sleep(6)
-            moment, changes = now(), self.files("changes")
+            moment, changes = now(), [path for path in self.files("changes") if not path.match("full-*")]
             time.sleep(LONGEST_LAG)
-        # The mark `COMPLETE` has no byte to harm, and a restore does not need it.
+        # A full backup's marks have no byte to harm, and a restore does not need them.
         full = [path for path in self.files("full") if path.name != "COMPLETE"]
         needed = self.rng.sample(full, 6) + [path for path in changes if path.exists()][-3:]
         for path, harm in zip(needed, itertools.cycle(["flip", "cut", "remove"])):

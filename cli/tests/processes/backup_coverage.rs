@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use liana_model::format::Format;
@@ -462,14 +462,52 @@ fn a_restore_takes_no_older_backup_for_the_latest_if_the_newest_has_lost_its_che
     assert!(env.run_failing(&format!("restore place {connect}")).contains("has lost its SHA256SUMS"));
 }
 
+fn outer_mark(full: &Path) -> PathBuf {
+    full.join(format!("../../changes/full-{}.end", full.file_name().unwrap().display()))
+}
+
+#[test]
+fn a_full_backup_that_has_vanished_fails_the_verification_and_no_older_one_is_taken_for_the_latest() {
+    let env = TestEnv::new();
+    let _server = env.serve("--feed-size 64KiB");
+    let mut db = Client::connect(&env.address());
+    stop(start_backup(&env, ""));
+    (0..2).for_each(|_| db.put_a_megabyte(2, "x"));
+    db.write("OBJ.PUT 1 post new");
+    assert!(stop(start_backup(&env, "")).contains("has a gap"));
+    fs::remove_dir_all(fulls(&env).pop().unwrap()).unwrap();
+
+    assert!(env.run_failing("backup place --verify").contains("has vanished"));
+    let (server, _, connect) = empty_server(&env);
+    assert!(env.run_failing(&format!("restore place {connect}")).contains("has vanished"));
+    drop(server);
+    stop(start_backup(&env, ""));
+    assert_eq!(restored(&env, None), "new");
+    assert!(env.run_failing("backup place --verify").contains("has vanished"));
+}
+
+#[test]
+fn of_single_backups_any_but_the_newest_may_be_deleted_by_other_means() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    fs::create_dir_all(env.path("place/full")).unwrap();
+    (0..4).for_each(|_| _ = env.run(&format!("backup place --connect {}", env.address())));
+    let all = fulls(&env);
+    [0, 2].iter().for_each(|&number| fs::remove_dir_all(&all[number]).unwrap());
+    assert!(!env.run("backup place --verify").contains("Not counted"));
+    fs::remove_dir_all(&all[3]).unwrap();
+    assert!(env.run_failing("backup place --verify").contains("has vanished"));
+}
+
 /// A writer's last steps are the deleter's first, in reverse.
 #[test]
 fn no_step_at_which_a_full_backup_is_finished_or_deleted_looks_like_damage() {
     let env = TestEnv::new();
     let _server = env.serve("");
     let oldest = &take_several_fulls(&env)[0];
-    for name in ["COMPLETE", "SHA256SUMS", "manifest.json", "shard-0.jsonl.gz"] {
-        fs::remove_file(oldest.join(name)).unwrap();
+    let files = ["COMPLETE", "SHA256SUMS", "manifest.json", "shard-0.jsonl.gz"].map(|name| oldest.join(name));
+    for file in [outer_mark(oldest)].into_iter().chain(files) {
+        fs::remove_file(file).unwrap();
         env.run("backup place --verify");
     }
 }
@@ -479,10 +517,10 @@ fn a_full_backup_whose_writer_was_killed_before_its_mark_gets_one() {
     let env = TestEnv::new();
     let _server = env.serve("");
     stop(start_backup(&env, ""));
-    let mark = fulls(&env)[0].join("COMPLETE");
-    fs::remove_file(&mark).unwrap();
+    let marks = [outer_mark(&fulls(&env)[0]), fulls(&env)[0].join("COMPLETE")];
+    marks.iter().for_each(|mark| fs::remove_file(mark).unwrap());
     let _backup = start_backup(&env, "--keep 4s");
-    eventually("the mark is back", || mark.exists());
+    eventually("the marks are back", || marks.iter().all(|mark| mark.exists()));
 }
 
 #[test]

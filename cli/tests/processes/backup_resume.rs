@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::backup::{count, restored_copy};
 use crate::backup_continuous::{empty_server, restored_at, start_backup};
@@ -129,6 +129,7 @@ fn a_continuous_backup_finishes_the_full_backup_of_a_killed_process_and_has_the_
     kill_before_last_shard(backup, &mut db, only_full);
     let first = only_full().unwrap();
     let before = finished_files(&first);
+    fs::write(first.join(before.keys().next_back().unwrap()), "damaged").unwrap();
     // A kill can leave a file half written, and a successor that was killed in turn leaves a folder without a note.
     fs::write(first.join("shard-0.jsonl.gz#1"), "half").unwrap();
     let second = first.with_file_name(format!(
@@ -146,6 +147,28 @@ fn a_continuous_backup_finishes_the_full_backup_of_a_killed_process_and_has_the_
     let (_second, mut restored) = restored_at(&env, "place", None);
     assert_whole(&mut restored, &large[1..], "new");
     assert_eq!(restored.data(large[0]), None);
+}
+
+#[test]
+fn a_backup_that_is_resumed_while_it_is_only_paused_succeeds_too() {
+    let env = TestEnv::new();
+    let (_server, mut db) = (env.serve(""), Client::connect(&env.address()));
+    let large = fill(&mut db);
+    fs::create_dir_all(env.path("place/full")).unwrap();
+    let command = format!("backup place --resume --connect {}", env.address());
+    let mut first = env.spawn(&format!("{command} --rate 4MiB"));
+    let is_note = |file: &PathBuf| {
+        file.file_name().unwrap().to_str().is_some_and(|it| it.starts_with("resume") && !it.contains('#'))
+    };
+    eventually("a note is written", || {
+        entries(&env.path("place/full")).iter().any(|it| entries(it).iter().any(is_note))
+    });
+    kill_process(first.pid(), Signal::STOP).unwrap();
+    let output = env.run(&command);
+    kill_process(first.pid(), Signal::CONT).unwrap();
+    assert!(first.wait().success(), "{output}{}", first.output());
+    env.run("backup place --verify");
+    assert_whole(&mut restored_at(&env, "place", None).1, &large, "old");
 }
 
 #[test]

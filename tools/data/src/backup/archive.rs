@@ -5,13 +5,14 @@
 //!   full/TIME-RANDOM/shard-N.jsonl.gz   a full backup, which is complete once it has SHA256SUMS
 //!   full/TIME-RANDOM/COMPLETE           an empty file, which exists only while SHA256SUMS should
 //!   full/TIME-RANDOM/resume-N           how far an unfinished full backup has come
+//!   changes/full-TIME-RANDOM.end        the same, outside the folder, so that the loss of the whole backup shows
 //!   changes/1-of-4/000000000123         a segment of the chain of the first of four processes
 //!   changes/1-of-4.end                  the number of that chain's newest segment; a bucket has notes in `1-of-4.ends/` instead
 //! ```
 //!
 //! No other file is ever replaced, and no two full backups have one name.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -30,8 +31,9 @@ use super::time::Time;
 use crate::cluster::Shard;
 
 pub const FULL: &str = "full";
-/// It is written after the checksums, and deleted before them. So it tells their loss from a backup that is being taken or deleted.
 const COMPLETE: &str = "COMPLETE";
+/// Begins the file that stands in the place of the manifest while a successor deletes the folder.
+const SUCCEEDED: &str = "succeeded by ";
 pub const CONCURRENT_READS: usize = 8;
 
 /// A complete full backup.
@@ -96,10 +98,34 @@ pub async fn claim(store: &Store, cluster: &str) -> Result<()> {
     verdict
 }
 
-/// The folders of the full backups, complete or not, oldest first.
+/// The folders of the full backups, complete or not, oldest first. Those that have vanished are included, unless all that are left
+/// are later: the oldest may be deleted by other means, and so may any single backup but the newest.
 pub async fn full_folders(store: &Store) -> Result<Vec<String>> {
-    let names = store.folders(FULL).await?;
-    Ok(names.iter().map(|name| format!("{FULL}/{name}/")).filter(|it| time_in_name(it).is_some()).collect())
+    let beside_chains = store.entries(Chain::FOLDER).await?;
+    let folder_of = |name: &str| Some(format!("{FULL}/{name}/")).filter(|it| time_in_name(it).is_some());
+    let mut folders =
+        BTreeSet::from_iter(store.folders(FULL).await?.iter().filter_map(|name| folder_of(name)));
+    let marked =
+        beside_chains.iter().filter_map(|name| folder_of(name.strip_prefix("full-")?.strip_suffix(".end")?));
+    let marked = Vec::from_iter(marked);
+    let has_chains = beside_chains.iter().any(|name| name.contains("-of-"));
+    let first = if has_chains { folders.first() } else { marked.last() }.cloned();
+    folders.extend(marked.into_iter().filter(|folder| Some(folder) >= first.as_ref()));
+    Ok(folders.into_iter().collect())
+}
+
+/// The empty files which say that the backup has been completed, in the order in which they are written. They follow the checksums,
+/// and are deleted before them. So they tell a loss from a backup that is being taken or deleted.
+fn marks(folder: &str) -> [String; 2] {
+    let outside = format!("{}/{}.end", Chain::FOLDER, folder.trim_end_matches('/').replace('/', "-"));
+    [format!("{folder}{COMPLETE}"), outside]
+}
+
+/// Takes the name of the folder's manifest, unless it has other contents. That decides between finishing and discarding a backup.
+async fn claim_manifest(store: &Store, folder: &str, contents: &[u8]) -> Result<bool> {
+    let name = format!("{folder}{MANIFEST}");
+    Ok(store.create(&name, contents.into()).await?
+        || store.read(&name).await?.is_some_and(|it| it == contents))
 }
 
 /// Returns `None` for a folder that no backup has named.
@@ -132,10 +158,17 @@ impl Full {
     pub async fn read(store: &Store, folder: &str) -> Result<Option<Result<Full>>> {
         let Some(checksums) = store.read_unless_damaged(&format!("{folder}{CHECKSUMS}")).await?.transpose()
         else {
-            // A writer may have finished since, so the checksums are looked for again after the mark.
-            let is_lost = store.exists(&format!("{folder}{COMPLETE}")).await?
-                && !store.exists(&format!("{folder}{CHECKSUMS}")).await?;
-            return Ok(is_lost.then(|| Err(anyhow!("{folder} has lost its {CHECKSUMS}"))));
+            for mark in marks(folder).iter() {
+                // A writer may have finished since, so the checksums are looked for again after the mark.
+                if store.exists(mark).await? && !store.exists(&format!("{folder}{CHECKSUMS}")).await? {
+                    let is_gone = store.entries(folder).await?.is_empty();
+                    return Ok(Some(Err(match is_gone {
+                        true => anyhow!("{folder} has vanished (if that was meant, delete {mark} too)"),
+                        false => anyhow!("{folder} has lost its {CHECKSUMS}"),
+                    })));
+                }
+            }
+            return Ok(None);
         };
         let manifest = store.read_unless_damaged(&format!("{folder}{MANIFEST}")).await?;
         let (checksums, manifest) = match (checksums, manifest) {
@@ -162,11 +195,12 @@ impl Full {
         Ok(Some(Ok(Full { store: store.clone(), folder: folder.into(), manifest, checksums, missing_file })))
     }
 
-    /// Adds the mark that a killed writer has left out. Only the process that deletes backups may do so.
+    /// Adds the marks that a killed writer has left out. Only the process that deletes backups may do so.
     pub async fn mark_complete(&self) -> Result<()> {
-        let mark = format!("{}{COMPLETE}", self.folder);
-        if !self.store.exists(&mark).await? && !self.is_withdrawn().await? {
-            self.store.write(&mark, Vec::new()).await?;
+        for mark in marks(&self.folder) {
+            if !self.store.exists(&mark).await? && !self.is_withdrawn().await? {
+                self.store.write(&mark, Vec::new()).await?;
+            }
         }
         Ok(())
     }
@@ -242,9 +276,12 @@ impl<'s> NewFull<'s> {
         self.store.upload(&format!("{}{}", self.folder, folder::rows_name(shard)))
     }
 
-    pub async fn copy_rows(&self, shard: Shard, from_folder: &str) -> Result<()> {
+    /// Takes over a predecessor's file. Fails unless that still has this SHA-256.
+    pub async fn copy_rows(&self, shard: Shard, from_folder: &str, hash: &str) -> Result<()> {
         let name = folder::rows_name(shard);
-        self.store.copy(&format!("{from_folder}{name}"), &format!("{}{name}", self.folder)).await
+        let from = format!("{from_folder}{name}");
+        ensure!(self.store.download(&from, std::io::sink()).await? == hash, "{from} is damaged");
+        self.store.copy(&from, &format!("{}{name}", self.folder)).await
     }
 
     /// Writes the note with this number, and deletes the one before it.
@@ -257,17 +294,17 @@ impl<'s> NewFull<'s> {
     /// Writes the manifest and the checksums. Only then is the backup complete. `hashes` is by shard.
     pub async fn finish(&self, manifest: &Manifest, hashes: &[String]) -> Result<()> {
         let (text, checksums) = manifest.text_and_checksums(hashes)?;
-        let write = async |name: &str, contents: &[u8]| {
-            let name = format!("{}{name}", self.folder);
-            patiently(|| self.store.write(&name, contents.into())).await
-        };
-        write(MANIFEST, &text).await?;
+        let is_own = patiently(|| claim_manifest(self.store, &self.folder, &text)).await?;
+        ensure!(is_own, "another process has taken the backup over");
         // Retention takes a backup that has been paused for long enough for an abandoned one.
         if let Some(name) = patiently(|| missing_file(self.store, &self.folder, manifest)).await? {
             bail!("{name} has been deleted meanwhile");
         }
-        write(CHECKSUMS, checksums.as_bytes()).await?;
-        write(COMPLETE, &[]).await?;
+        let name = format!("{}{CHECKSUMS}", self.folder);
+        patiently(|| self.store.write(&name, checksums.clone().into())).await?;
+        for mark in marks(&self.folder) {
+            patiently(|| self.store.write(&mark, Vec::new())).await?;
+        }
         // A writer may lack the right to delete, and a note that stays does no harm.
         let notes = notes(self.store, &self.folder).await.unwrap_or_default();
         _ = self.store.delete(notes.into_iter().map(Into::into).collect()).await;
@@ -277,14 +314,42 @@ impl<'s> NewFull<'s> {
     /// Deletes the interrupted backups that this complete one has [succeeded](NewFull::succeeding), as far as the store allows. One whose
     /// writer has gone on to its manifest stays, since that writer may report success.
     pub async fn discard_predecessors(&self) {
-        let folders = full_folders(self.store).await.unwrap_or_default();
-        for folder in folders.iter().filter(|it| time_in_name(it) == time_in_name(&self.folder)) {
-            if self.store.exists(&format!("{folder}{MANIFEST}")).await.is_ok_and(|exists| !exists) {
-                _ = delete_full(self.store, folder)
-                    .await
-                    .and_then(|()| self.store.delete_unfinished_in(folder));
+        let claim = format!("{SUCCEEDED}{}", self.folder);
+        let discard = async |folder: &str| {
+            let manifest = format!("{folder}{MANIFEST}");
+            if !self.store.exists(&manifest).await?
+                && claim_manifest(self.store, folder, claim.as_bytes()).await?
+            {
+                // A writer that gets the name afterwards finds that its rows are gone.
+                let files = self.store.files(folder, "").await?.into_iter().map(|file| file.location);
+                self.store.delete(files.filter(|it| it.as_ref() != manifest).collect()).await?;
+                self.store.delete(vec![manifest.into()]).await?;
+                self.store.delete_unfinished_in(folder)?;
+            }
+            anyhow::Ok(())
+        };
+        for folder in self.siblings().await {
+            _ = discard(&folder).await;
+        }
+    }
+
+    /// The manifest of a complete backup that has succeeded this one, or that this one was to succeed. It has the same rows.
+    pub async fn finished_by_another(&self, began: Time) -> Option<Manifest> {
+        for folder in self.siblings().await {
+            if let Ok(Some(Ok(Full { manifest, missing_file: None, .. }))) =
+                Full::read(self.store, &folder).await
+                && manifest.began_exactly == Some(began)
+            {
+                return Some(manifest);
             }
         }
+        None
+    }
+
+    /// The other folders that have this one's place in the order.
+    async fn siblings(&self) -> impl Iterator<Item = String> {
+        let folders = full_folders(self.store).await.unwrap_or_default().into_iter();
+        folders.filter(|it| *it != self.folder && time_in_name(it) == time_in_name(&self.folder))
     }
 
     /// Deletes what a failed backup has written, as far as the store allows. [Retention](super::retention) does the rest.
@@ -316,9 +381,10 @@ async fn notes(store: &Store, folder: &str) -> Result<Vec<String>> {
 
 /// Makes a full backup incomplete, so that no reader chooses it while the files that it needs are deleted.
 pub async fn withdraw_full(store: &Store, folder: &str) -> Result<()> {
-    for name in [COMPLETE, CHECKSUMS, MANIFEST] {
-        store.delete(vec![format!("{folder}{name}").into()]).await?;
-        store.sync_deletes(folder)?;
+    let files = [CHECKSUMS, MANIFEST].map(|name| format!("{folder}{name}"));
+    for name in marks(folder).into_iter().rev().chain(files) {
+        store.delete(vec![name.as_str().into()]).await?;
+        store.sync_deletes(name.rsplit_once('/').map_or("", |(folder, _)| folder))?;
     }
     Ok(())
 }
@@ -330,11 +396,63 @@ pub async fn may_have_lost_checksums(store: &Store, folder: &str) -> Result<bool
         return Ok(false);
     }
     let manifest = store.read_unless_damaged(&format!("{folder}{MANIFEST}")).await?.transpose();
-    let is_marked = |text: Bytes| Manifest::parse(&text).is_ok_and(|manifest| manifest.is_marked_complete);
+    let is_marked = |text: Bytes| {
+        text.starts_with(SUCCEEDED.as_bytes()) || Manifest::parse(&text).is_ok_and(|it| it.is_marked_complete)
+    };
     Ok(manifest.is_some_and(|text| !text.is_ok_and(is_marked)))
 }
 
 pub async fn delete_full(store: &Store, folder: &str) -> Result<()> {
     withdraw_full(store, folder).await?;
     store.delete(store.files(folder, "").await?.into_iter().map(|file| file.location).collect()).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::future::try_join_all;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const MANIFEST_TEXT: &str = r#"{"format": 2, "cluster": "c", "began": 1, "began_exactly": 1000000, "shards": 1,
+        "link_types": {}, "last_id": 0, "objects": 0, "links": 0, "is_marked_complete": true}"#;
+
+    /// Returns whether the first process has finished its own backup.
+    async fn finish_beside_successor(seed: u64) -> Result<bool> {
+        let (store, mut random) = (Store::in_memory(), StdRng::seed_from_u64(seed));
+        let (stores, manifest) =
+            ([(); 2].map(|()| store.with_delays(&mut random)), Manifest::parse(MANIFEST_TEXT.as_bytes())?);
+        let first = NewFull::new(&stores[0], manifest.start()).await?;
+        let hashes = [first.create_rows(0).finish().await?];
+        let second = NewFull::succeeding(&stores[1], &first.folder);
+        second.copy_rows(0, &first.folder, &hashes[0]).await?;
+        second.finish(&manifest, &hashes).await?;
+        let finish = async {
+            tokio::time::sleep(Duration::from_millis(random.random_range(0..80))).await;
+            first.finish(&manifest, &hashes).await.is_ok()
+        };
+        let (has_finished, ()) = tokio::join!(finish, second.discard_predecessors());
+        if !has_finished {
+            first.discard().await;
+            assert!(first.finished_by_another(manifest.start()).await.is_some());
+        }
+        let folders = full_folders(&store).await?;
+        assert_eq!(folders.len(), 1 + usize::from(has_finished), "seed {seed}");
+        for folder in folders {
+            let full = Full::read(&store, &folder).await?.context("it is unfinished")??;
+            full.download(|_| Ok(std::io::sink())).await?;
+        }
+        Ok(has_finished)
+    }
+
+    #[test]
+    fn a_backup_that_finishes_while_its_successor_discards_it_is_whole_or_gone() -> Result<()> {
+        let outcomes =
+            super::super::runtime()?.block_on(try_join_all((0..500).map(finish_beside_successor)))?;
+        assert!(outcomes.contains(&true) && outcomes.contains(&false));
+        Ok(())
+    }
 }

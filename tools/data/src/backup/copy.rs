@@ -95,7 +95,7 @@ impl Copier<'_> {
     async fn takes_over(&self, shard: Shard, hash: &str, from_folder: Option<&str>) -> bool {
         match (self.target, from_folder) {
             (Target::Folder(folder), _) => folder.hash_rows(shard).is_ok_and(|found| found == hash),
-            (Target::Archive(full), Some(from)) => full.copy_rows(shard, from).await.is_ok(),
+            (Target::Archive(full), Some(from)) => full.copy_rows(shard, from, hash).await.is_ok(),
             (Target::Archive(_), None) => false,
         }
     }

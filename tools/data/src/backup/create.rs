@@ -257,7 +257,11 @@ impl FullBackup<'_> {
             match result {
                 Ok(_) if predecessor.is_some() => full.discard_predecessors().await,
                 Ok(_) => {}
-                Err(_) => full.discard().await,
+                Err(_) => {
+                    full.discard().await;
+                    // A successor cannot tell a slow process from a dead one.
+                    return full.finished_by_another(plan.began).await.map_or(result, Ok);
+                }
             }
         }
         result

@@ -120,6 +120,22 @@ impl Store {
         Store { files: Arc::new(object_store::memory::InMemory::new()), folder: None }
     }
 
+    /// The same files, with each kind of request taking up to 20 ms.
+    #[cfg(test)]
+    pub fn with_delays(&self, random: &mut impl rand::Rng) -> Store {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+        let mut delay = || Duration::from_millis(random.random_range(0..20));
+        let delays = ThrottleConfig {
+            wait_put_per_call: delay(),
+            wait_get_per_call: delay(),
+            wait_delete_per_call: delay() / 4,
+            wait_list_per_call: delay(),
+            wait_list_with_delimiter_per_call: delay(),
+            ..ThrottleConfig::default()
+        };
+        Store { files: Arc::new(ThrottledStore::new(self.files.clone(), delays)), folder: None }
+    }
+
     pub fn is_folder(&self) -> bool {
         self.folder.is_some()
     }

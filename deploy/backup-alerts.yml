@@ -11,6 +11,14 @@ groups:
           summary: "The last {{ $value | humanizeDuration }} cannot be restored."
           action: Read the log of each backup process. Once the feed has been trimmed, that time is lost for good. A first full backup also shows as lag.
 
+      # Each start resets the lag, and answers a few scrapes, so neither of the rules around this one sees a loop of restarts.
+      - alert: LianaBackupNeverReady
+        expr: min_over_time(liana_backup_starting[2m]) == 1 and up offset 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has not been ready for two minutes, so the latest changes may not be saved."
+          action: Read its log. It may be restarting, as when the store cannot be reached. A first full backup also takes this long.
+
       - alert: LianaBackupDown
         expr: up{job="liana-backup"} == 0 or absent(up{job="liana-backup"})
         for: 2m
@@ -20,7 +28,7 @@ groups:
           action: Start it again. It continues where it stopped, if the feed still reaches back that far.
 
       - alert: LianaBackupHasGap
-        expr: increase(liana_backup_gaps_total[1h]) > 0
+        expr: max_over_time(liana_backup_recent_gap[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has missed changes, so some times cannot be restored."

@@ -7,6 +7,7 @@ cd "$(dirname "$0")/../.."
 scripts/install.sh defects
 scripts/install.sh s3
 use_venv clients scripts/test/requirements.txt
+. scripts/lib/prometheus.sh
 [ -d clients/typescript/node_modules ] || (cd clients/typescript && npm ci --no-audit --no-fund)
 # The scripts have no network.
 (cd clients/go && go mod download)

@@ -7,14 +7,7 @@ cd "$(dirname "$0")/../.."
 use_venv web server/http/tests/requirements.txt
 scripts/install.sh browser
 
-# Debian's package of Prometheus would start a server at once, so it is only unpacked. Without it, the tests of the
-# alerts and of the dashboard are skipped, or fail if CI is set.
-tools=$(realpath "$venv")/prometheus
-export PATH=$PATH:$tools/usr/bin
-if ! command -v prometheus >/dev/null && command -v apt-get >/dev/null; then
-    download() { apt-get download -qq prometheus || { apt-get update -qq || true; apt-get download -qq prometheus; }; }
-    (mkdir -p "$tools" && cd "$tools" && download && dpkg -x prometheus_*.deb .) || true
-fi
+. scripts/lib/prometheus.sh
 
 LIANA=$(realpath "${CARGO_TARGET_DIR:-target}/release/liana") PORT=${PORT:-14000} \
     "$venv/bin/python" -B -m pytest -q -rs -p no:cacheprovider server/http/tests "$@"

@@ -561,3 +561,24 @@ fn a_backup_whose_port_for_metrics_is_in_use_makes_no_place() {
     env.run_failing(&format!("backup place --continuous --metrics {0} --connect {0}", env.address()));
     assert!(!env.path("place").exists());
 }
+
+#[test]
+fn the_first_scrape_shows_a_gap_from_before_the_start_and_that_the_process_is_not_ready() {
+    let env = TestEnv::new();
+    let _server = env.serve("--feed-size 64KiB");
+    let mut db = Client::connect(&env.address());
+    stop(start_backup(&env, ""));
+    (0..8).for_each(|id| db.put_a_megabyte(id % 4, "x"));
+    let metrics = format!("127.0.0.1:{}", env.port + 20);
+    let gauges = || ["starting", "recent_gap"].map(|name| scrape(&metrics, &format!("liana_backup_{name}")));
+    let slow = env.spawn(&format!(
+        "backup place --continuous --connect {} --rate 64KiB --metrics {metrics}",
+        env.address()
+    ));
+    eventually("the gap is found", || slow.output().contains("has a gap"));
+    assert_eq!(gauges(), [1, 1]);
+    drop(slow);
+    let _backup = start_backup(&env, &format!("--metrics {metrics}"));
+    eventually("the successor is ready", || gauges()[0] == 0);
+    assert_eq!(gauges(), [0, 1]);
+}

@@ -547,7 +547,7 @@ fn each_list_that_may_end_longer_than_it_ever_was_is_named() {
     db.call::<()>("LINK.DEFINE member INVERSE member_of");
     let (refilled, swapped, kept, untouched) = (100..120, 200, 300, 400);
     let groups = || refilled.clone().chain([swapped, kept, untouched]);
-    let join = |group, seat| format!("LINK.ADD {group} member {} LIMIT 1", 1000 * seat + group);
+    let join = |group: u64, seat: u64| format!("LINK.ADD {group} member {} LIMIT 1", 1000 * seat + group);
     db.write_all(groups().map(|group| join(group, 1)));
     let (_backup, from) = (start_backup(&env, ""), now());
     db.write_all(groups().map(|group| format!("LINK.DEL {group} member {}", 1000 + group)));

@@ -77,7 +77,7 @@ def test_every_metric_that_an_alert_or_the_manual_names_exists(cluster):
 def test_promtool_accepts_the_metrics_and_the_alerts_fire_when_they_should(cluster):
     for node in ["east-follower-1", "east-leader-1"]:
         subprocess.run(["promtool", "check", "metrics"], input=get(cluster, node, "/metrics").content, check=True)
-    subprocess.run(["promtool", "test", "rules", HERE / "alerts.test.yml"], check=True)
+    subprocess.run(["promtool", "test", "rules", *HERE.glob("*alerts.test.yml")], check=True)
 
 
 def test_the_log_can_be_json(tmp_path):

@@ -30,7 +30,7 @@ earlier, is_done = {}, False
 
 
 def comment():
-    "Records when each link was acknowledged, if a later FRESH read still showed the object as the undo had found it."
+    "Records each link after which a FRESH read still shows the object as the undo has found it."
     c = C()
     for story in STORIES[: 500 if CONTROL else None]:
         if is_done:

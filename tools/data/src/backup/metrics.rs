@@ -16,6 +16,8 @@ use tokio::net::TcpListener;
 use super::time::{Age, Time};
 
 const NEW_FOR: Duration = Duration::from_secs(30);
+/// A counter would not show a gap that a process finds before its first scrape, as it does after a long stop.
+const GAP_IS_RECENT_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Metrics {
@@ -33,6 +35,7 @@ struct Gauges {
     lag: Option<Age>,
     /// The age of the newest full backup, and the age at which the next is due. Only the first part knows them.
     full: Option<(Age, Duration)>,
+    last_gap: Option<Age>,
 }
 
 impl Metrics {
@@ -70,6 +73,7 @@ impl Metrics {
     /// Counts a gap, and warns of it. `from` is the default if it is not known.
     pub fn report_gap(&self, from: Time, why: &str) {
         self.gaps.fetch_add(1, Relaxed);
+        self.gauges().last_gap = Some(Age::default());
         let from = if from == Time::default() { String::new() } else { format!(" from {from}") };
         eprintln!("warning: the backup has a gap{from} until a new full backup has begun, since {why}");
     }
@@ -79,7 +83,9 @@ impl Metrics {
     }
 
     fn text(&self) -> String {
-        let Gauges { lag, full } = *self.gauges();
+        let Gauges { lag, full, last_gap } = *self.gauges();
+        let (is_starting, has_recent_gap) =
+            (lag.is_none(), last_gap.is_some_and(|it| it.get() < GAP_IS_RECENT_FOR));
         let lag = lag.unwrap_or(self.started).get().as_secs_f64();
         let overdue = full.map_or(Duration::ZERO, |(age, due_at)| age.get().saturating_sub(due_at));
         let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
@@ -89,6 +95,8 @@ impl Metrics {
                 "How long ago the latest restorable moment was, or else the start of the process.",
                 lag,
             ),
+            ("starting", "1 until the process has been ready for the first time.", is_starting.into()),
+            ("recent_gap", "1 for ten minutes after a gap has been found.", has_recent_gap.into()),
             ("full_overdue_seconds", "How long the next full backup has been due.", overdue.as_secs_f64()),
             ("changes_total", "Changes saved.", count(&self.changes)),
             ("change_bytes_total", "Bytes of changes uploaded.", count(&self.bytes)),

@@ -1,11 +1,11 @@
 //! Full backups that read from the leaders, and that outlast a kill, a failover or an outage of the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
@@ -216,6 +216,57 @@ fn a_backup_goes_on_from_the_same_views_when_its_leader_dies_and_when_that_retur
     assert_eq!(kept(&before, &env.path("copy")), 3);
     let (_second, mut restored) = restored_copy(&env, "copy");
     assert_whole(&mut restored, &large, "old");
+}
+
+#[test]
+fn a_dead_leader_is_asked_once_in_each_turn_in_which_the_others_keep_their_views() {
+    const SHARDS: usize = 40;
+    let env = TestEnv::new();
+    let flags = format!("--shards {SHARDS} --followers 1 --threads 1");
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, &flags);
+    fill(&mut dev.client("a"));
+    let commands = Arc::new(Mutex::new(String::new()));
+    let record = commands.clone();
+    let record = move |commands: String| {
+        record.lock().unwrap().push_str(&commands);
+        commands
+    };
+    let proxy = editing_proxy(env.address(), record, |replies| replies);
+    let _backup = env.spawn(&format!("backup copy --connect {proxy} --rate 64KiB"));
+    eventually("the copy has begun", || !finished_files(&env.path("copy")).is_empty());
+    let asked = |node: &str| commands.lock().unwrap().matches(&format!("{node}-leader-1\r")).count();
+    // Each shard has two views.
+    let await_turn = || {
+        let before = asked("b");
+        eventually("the views are kept", || asked("b") >= before + 2 * SHARDS);
+    };
+    dev.fault("kill c-leader-1");
+    await_turn();
+    let before = asked("c");
+    await_turn();
+    assert!(asked("c") - before < SHARDS / 2, "{}", asked("c") - before);
+}
+
+#[test]
+fn the_shards_of_all_leaders_are_copied_in_turns() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(
+        &env,
+        &["a"],
+        0,
+        "--survive nothing --leaders 3 --shards 12 --followers 1 --threads 1",
+    );
+    let mut db = dev.client("a");
+    db.write_all((0..600).map(|id| format!("OBJ.PUT {id} user {}", "x".repeat(200))));
+    // The rate keeps the files' times apart.
+    env.run(&format!("backup copy --connect {} --threads 1 --rate 64KiB", env.address()));
+    let (files, mut shards) = (finished_files(&env.path("copy")), Vec::from_iter(0..12));
+    shards.sort_by_key(|shard| {
+        files.get(&format!("shard-{shard}.jsonl.gz")).map(|&(_, seconds, nanos)| (seconds, nanos))
+    });
+    let mut leader = |shard| db.call::<Vec<String>>(&format!("SHARD.REPLICAS {shard}")).remove(0);
+    let leaders = Vec::from_iter(shards.into_iter().map(&mut leader));
+    assert_eq!(BTreeSet::from_iter(&leaders[..3]).len(), 3, "{leaders:?}");
 }
 
 #[test]

@@ -288,7 +288,9 @@ impl<'s> NewFull<'s> {
     pub async fn write_note(&self, number: u64, note: Vec<u8>) -> Result<()> {
         let name = |number| format!("{}{NOTE}-{number:09}", self.folder);
         self.store.write(&name(number), note).await?;
-        self.store.delete(Vec::from_iter(number.checked_sub(1).map(|before| name(before).into()))).await
+        // A writer may lack the right to delete, and must not take that for a reason to write again.
+        _ = self.store.delete(Vec::from_iter(number.checked_sub(1).map(|before| name(before).into()))).await;
+        Ok(())
     }
 
     /// Writes the manifest and the checksums. Only then is the backup complete. `hashes` is by shard.
@@ -446,6 +448,15 @@ mod tests {
             full.download(|_| Ok(std::io::sink())).await?;
         }
         Ok(has_finished)
+    }
+
+    #[test]
+    fn a_note_counts_although_the_one_before_it_cannot_be_deleted() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let store = Place::Folder(folder.path().into()).open()?;
+        let full = NewFull::at(&store, Time(0));
+        std::fs::create_dir_all(folder.path().join(format!("{}{NOTE}-000000000", full.folder)))?;
+        super::super::runtime()?.block_on(full.write_note(1, Vec::new()))
     }
 
     #[test]

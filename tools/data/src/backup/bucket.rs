@@ -1,8 +1,8 @@
 //! Connects to S3, Google Cloud Storage or Azure, and says how long a request may take.
 
-use std::env;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, io};
 
 use anyhow::Result;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
@@ -21,7 +21,8 @@ use url::Url;
 pub const RETRY_FOR: Duration = Duration::from_secs(60);
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 /// The library does not show an upload's progress. The kernel ends a connection whose peer stops taking bytes, so only a server
-/// that takes them all and never answers needs another limit. That is the time which the upload would take at this rate.
+/// that takes them all and never answers needs another limit. That is the time which the upload would take at this rate,
+/// which the uploads in flight share.
 const SLOWEST_BYTES_PER_SECOND: u64 = 32 << 10;
 
 /// Limits the silence of a request. The library would limit its length, which a slow link cannot keep to.
@@ -34,6 +35,8 @@ struct Clients {
     downloads: HttpClient,
     uploads: HttpClient,
     silence: Duration,
+    /// Each upload in flight holds a clone.
+    link: Arc<()>,
 }
 
 pub fn open(url: &Url) -> Result<Arc<dyn ObjectStore>> {
@@ -89,6 +92,7 @@ impl HttpConnector for SilenceLimit {
             uploads: connector.connect(&options)?,
             downloads: connector.connect(&options.with_read_timeout(self.0))?,
             silence: self.0,
+            link: Arc::default(),
         }))
     }
 }
@@ -104,8 +108,24 @@ impl HttpService for Clients {
             let (head, body) = self.uploads.execute(request).await?.into_parts();
             Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
         };
-        let answer = tokio::time::timeout(self.silence + Duration::from_secs(seconds), upload).await;
-        answer.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?
+        tokio::select! {
+            answer = upload => answer,
+            () = self.time_of_upload(seconds) => {
+                Err(HttpError::new(HttpErrorKind::Timeout, io::Error::from(io::ErrorKind::TimedOut)))
+            }
+        }
+    }
+}
+
+impl Clients {
+    /// Takes as long as an upload may that needs so many seconds on a link of its own.
+    async fn time_of_upload(&self, seconds: u64) {
+        let (link, mut left) = (self.link.clone(), seconds as f64);
+        while left > 0.0 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            left -= 1.0 / (Arc::strong_count(&link) - 1) as f64;
+        }
+        tokio::time::sleep(self.silence).await;
     }
 }
 
@@ -174,6 +194,23 @@ pub mod tests {
             socket.write_all(reply.as_bytes()).unwrap();
         });
         put(&*bucket, 0);
+    }
+
+    #[test]
+    fn uploads_that_share_a_slow_link_are_not_repeated() {
+        const UPLOADS: usize = 10;
+        let (sender, numbers) = mpsc::channel();
+        let bucket = mock_bucket(&[], move |number, _, body, mut socket| {
+            sender.send(number).unwrap();
+            _ = io::copy(body, &mut io::sink());
+            std::thread::sleep(if number < UPLOADS { SILENCE / 4 } else { Duration::ZERO });
+            _ = socket.write_all(DONE.as_bytes());
+        });
+        let put =
+            async |_| bucket.put(&"file".into(), vec![0; SLOWEST_BYTES_PER_SECOND as usize].into()).await;
+        let uploads = futures_util::future::try_join_all((0..UPLOADS).map(put));
+        super::super::runtime().unwrap().block_on(uploads).unwrap();
+        assert_eq!(numbers.try_iter().count(), UPLOADS);
     }
 
     #[test]

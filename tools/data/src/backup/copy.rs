@@ -18,7 +18,7 @@ use super::place::{Upload, patiently};
 use super::purged_links::PurgedLinks;
 use super::resume::{self, Copied, Plan};
 use super::unsaved_links::UnsavedLinks;
-use crate::cluster::Shard;
+use crate::cluster::{ReadView, Shard};
 use crate::files::{OutputFile, json};
 use crate::parallel::{self, Failure, lock};
 use crate::progress::Progress;
@@ -58,6 +58,8 @@ enum Output<'t> {
 
 pub struct Copier<'c> {
     pub plan: &'c Plan,
+    /// The plan's views, in the order in which they are to be copied.
+    pub order: Vec<ReadView>,
     pub leaders: &'c Leaders<'c>,
     pub purged: &'c PurgedLinks,
     pub target: &'c Target<'c>,
@@ -85,7 +87,8 @@ impl Copier<'_> {
         std::thread::scope(|scope| {
             let (_is_copying, end) = mpsc::channel();
             scope.spawn(|| self.write_notes(&copied, &runtime, end));
-            parallel::map_shards(self.plan.cut.views.len() as Shard, self.threads.into(), |shard, failure| {
+            parallel::map_shards(self.order.len() as Shard, self.threads.into(), |place, failure| {
+                let shard = self.order[usize::from(place)].shard;
                 runtime.block_on(copy(shard, failure)).with_context(|| format!("shard {shard}"))
             })
         })?;

@@ -272,8 +272,9 @@ impl FullBackup<'_> {
         let keepers = [&plan.cut.views, &plan.earlier_views].map(|views| Keeper::new(cluster, views.clone()));
         let leaders = &Leaders::find(cluster, self.connect, &plan.histories, self.speed.rate).await?;
         let purged = &PurgedLinks::read(cluster, &plan.cut).await?;
+        let order = leaders.in_turns(&plan.cut.views).await?;
         let Copied { files, unsaved, .. } =
-            Copier { plan, leaders, purged, target, threads: self.speed.threads, progress }
+            Copier { plan, order, leaders, purged, target, threads: self.speed.threads, progress }
                 .copy_all(copied)?;
         one_sided::check_copy(cluster, leaders, unsaved, &plan.earlier_views, progress).await?;
         drop(keepers);

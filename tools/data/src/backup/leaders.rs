@@ -3,11 +3,12 @@
 //! Every replica gives the same pages. So a page that no leader of the follower's region gives is read through the follower, which
 //! knows how to wait for a failover. That also serves a machine that cannot reach the leaders, and leaders of an earlier release.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::future::try_join_all;
 use liana_admin::ConnectArgs;
 use liana_client::{Error, Link, LinkType, Object};
 use liana_health::Member;
@@ -116,6 +117,24 @@ impl<'c> Leaders<'c> {
             nearest,
             through_follower,
         })
+    }
+
+    /// The views in an order that keeps every leader busy. A leader's shards tend to have consecutive numbers.
+    pub async fn in_turns(&self, views: &[ReadView]) -> Result<Vec<ReadView>> {
+        let mut by_leader = BTreeMap::<_, Vec<_>>::new();
+        for (&view, replicas) in
+            views.iter().zip(try_join_all(views.iter().map(|&it| self.replicas(it))).await?)
+        {
+            by_leader.entry(replicas.first().map(|it| &it.member.name)).or_default().push(view);
+        }
+        // Each leader's views are spread evenly, so that one with more of them is not left alone at the end.
+        let mut spread = Vec::new();
+        for own in by_leader.into_values() {
+            spread
+                .extend(own.iter().enumerate().map(|(place, &view)| (place * views.len() / own.len(), view)));
+        }
+        spread.sort_by_key(|&(place, _)| place);
+        Ok(spread.into_iter().map(|(_, view)| view).collect())
     }
 
     async fn replicas(&self, view: ReadView) -> Result<Vec<&Leader>> {

@@ -142,7 +142,7 @@ impl Store {
 
     /// Returns `None` if there is no such file.
     pub async fn read(&self, name: &str) -> Result<Option<Bytes>> {
-        if_found(async { self.files.get(&name.into()).await?.bytes().await }.await)
+        if_found(twice(|| async { self.files.get(&name.into()).await?.bytes().await }).await)
     }
 
     /// As [`Store::read`], but the inner result fails if the file itself is unreadable.
@@ -187,7 +187,7 @@ impl Store {
     pub async fn read_start(&self, name: &str, bytes: usize) -> Result<Option<Bytes>> {
         let path = name.into();
         let read = || async {
-            match if_found(self.files.get_range(&path, 0..bytes as u64).await) {
+            match if_found(twice(|| self.files.get_range(&path, 0..bytes as u64)).await) {
                 // An empty file has no range to give.
                 Err(_) if self.files.head(&path).await.is_ok_and(|file| file.size == 0) => {
                     Ok(Some(Bytes::new()))
@@ -264,7 +264,7 @@ impl Store {
 
     async fn list_folder(&self, folder: &str) -> Result<ListResult> {
         let folder = folder.into();
-        listing(|| self.files.list_with_delimiter(Some(&folder))).await
+        Ok(twice(|| self.files.list_with_delimiter(Some(&folder))).await?)
     }
 
     /// The files below a folder whose names sort after `after`, in no particular order.
@@ -274,7 +274,7 @@ impl Store {
             "" => self.files.list(folder.as_ref()),
             _ => self.files.list_with_offset(folder.as_ref(), &after.into()),
         };
-        listing(|| files().try_collect()).await
+        Ok(twice(|| files().try_collect()).await?)
     }
 
     /// A file that is already gone is no error.
@@ -366,11 +366,13 @@ pub fn modified(file: &ObjectMeta) -> Time {
     std::time::SystemTime::from(file.last_modified).into()
 }
 
-/// The library repeats a request that fails, but not a listing whose body breaks off.
-async fn listing<T, F: Future<Output = object_store::Result<T>>>(list: impl Fn() -> F) -> Result<T> {
-    match list().await {
-        Err(Error::Generic { .. }) => Ok(list().await?),
-        result => Ok(result?),
+/// The library repeats a request that fails, but not a listing or a refusal whose body breaks off.
+async fn twice<T, F: Future<Output = object_store::Result<T>>>(
+    ask: impl Fn() -> F,
+) -> object_store::Result<T> {
+    match ask().await {
+        Err(Error::Generic { .. }) => ask().await,
+        result => result,
     }
 }
 
@@ -430,6 +432,18 @@ mod tests {
         let (store, runtime) = (Store { files, folder: None }, super::super::runtime().unwrap());
         assert_eq!(runtime.block_on(store.folders("")).unwrap(), ["full"]);
         assert_eq!(runtime.block_on(store.files("full", "")).unwrap(), []);
+    }
+
+    #[test]
+    fn so_is_the_answer_that_a_file_is_missing() {
+        let files = bucket::tests::mock_bucket(&[], |number, _, _, mut socket| {
+            let sent = ["<Err", "<Error/>"][number % 2];
+            write!(socket, "HTTP/1.1 404 Not Found\r\nConnection: close\r\nContent-Length: 8\r\n\r\n{sent}")
+                .unwrap();
+        });
+        let (store, runtime) = (Store { files, folder: None }, super::super::runtime().unwrap());
+        assert_eq!(runtime.block_on(store.read("file")).unwrap(), None);
+        assert_eq!(runtime.block_on(store.read_start("file", 8)).unwrap(), None);
     }
 
     #[test]

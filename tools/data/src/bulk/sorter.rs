@@ -27,6 +27,8 @@ use crate::row::Row;
 const SORTING_THREADS: usize = 4;
 /// This many runs of one size are merged into one, which bounds the open files and the memory of the last merge.
 const FAN_IN: usize = if cfg!(test) { 3 } else { 128 };
+/// An [`Entry`] has offsets of 32 bits, and a buffer's last row may go beyond this.
+const MAX_BUFFER_BYTES: usize = 2 << 30;
 /// The most files that are read at once. Their sorters share [`FAN_IN`]'s bounds, so each merges sooner.
 const MAX_LANES: usize = 16;
 const LANE_FAN_IN: usize = if cfg!(test) { 3 } else { 16 };
@@ -216,7 +218,7 @@ impl Sorter {
             types: self.types.clone(),
             positions: self.positions.clone(),
             buffer: Buffer::default(),
-            buffer_bytes: self.buffer_bytes * (SORTING_THREADS + 1) / count,
+            buffer_bytes: MAX_BUFFER_BYTES.min(self.buffer_bytes * (SORTING_THREADS + 1) / count),
             is_lane: true,
             sorting: VecDeque::new(),
             runs: Vec::new(),
@@ -339,6 +341,14 @@ mod tests {
         assert_eq!((expected.len(), keys(&first)?), (4000, expected));
         assert_eq!(first.fingerprint, at_once(1)?.fingerprint);
         assert_ne!(first.fingerprint, at_once(2)?.fingerprint);
+        Ok(())
+    }
+
+    #[test]
+    fn no_lane_gets_more_memory_than_its_offsets_reach() -> Result<()> {
+        let sorter = Sorter::new(3, &BTreeMap::new(), &BulkArgs { sort_dir: None, sort_memory: 8192 })?;
+        let (_, sizes) = sorter.sort_files(1, |_, lane, _| Ok(lane.buffer_bytes))?;
+        assert!(u32::try_from(sizes[0] + 2 * object::MAX_DATA).is_ok(), "{sizes:?}");
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Reads a cluster's shards, and writes rows to it in bulk.
 
 mod conditions;
+mod keep_open;
 mod key_registry;
 mod loader;
 mod shards;

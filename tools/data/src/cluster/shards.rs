@@ -2,17 +2,13 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::{join_all, select_ok, try_join_all};
+use futures_util::future::{select_ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use liana_model::cluster::Topology;
-use liana_model::scan::{KEEP_OPEN_INTERVAL, KEEP_OPEN_WHILE_IDLE_INTERVAL};
 use redis::{FromRedisValue, Value, cmd};
 use serde::{Deserialize, Serialize};
 
@@ -25,13 +21,6 @@ const CONCURRENT_SHARDS: usize = 8;
 const CONCURRENT_FENCES: usize = 128;
 /// A follower takes 8 MiB of writes from a connection before it has answered them, which is 20 MB a second to distant shards.
 const LOAD_CLIENTS: usize = 8;
-const KEEP_OPEN_EVERY: Duration = Duration::from_millis(KEEP_OPEN_INTERVAL);
-const IDLE_TURNS_PER_TOUCH: u64 = KEEP_OPEN_WHILE_IDLE_INTERVAL / KEEP_OPEN_INTERVAL;
-const CONCURRENT_KEEP_OPENS: usize = 32;
-/// The views of other shards would expire if each of a dead leader's were asked for as long as a command is repeated.
-const KEEP_OPEN_PATIENCE: Duration = Duration::from_secs(2);
-/// The cursor of an empty last page.
-const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
 
 /// A client, with the facts that the commands need about its cluster.
 #[derive(Clone)]
@@ -262,36 +251,6 @@ impl Cluster {
     /// Opens a read view of the shard, for a caller that fetches the pages itself.
     pub async fn start_scan(&self, shard: Shard) -> Result<Scan<'_>> {
         Ok(self.scan_view(self.open_read_view(shard).await?))
-    }
-
-    /// Keeps the views open on every replica, so that a scan that starts late, or that loses its replica, can go on.
-    pub async fn keep_open(&self, views: &[ReadView]) -> ! {
-        self.keep_open_if(views, || true).await
-    }
-
-    /// The same, but while a count of the output stands still, only on the disks that have room.
-    pub async fn keep_open_for_reader(&self, view: ReadView, output: &AtomicU64) -> ! {
-        let (mut seen, mut idle_turns) = (0, 0);
-        let is_reading = || {
-            let count = output.load(Relaxed);
-            idle_turns = if std::mem::replace(&mut seen, count) == count { idle_turns + 1 } else { 0 };
-            idle_turns % IDLE_TURNS_PER_TOUCH == 0
-        };
-        self.keep_open_if(&[view], is_reading).await
-    }
-
-    async fn keep_open_if(&self, views: &[ReadView], mut is_wanted: impl FnMut() -> bool) -> ! {
-        let touch = async |&view: &ReadView| {
-            let replicas = self.replicas(view.shard).await.unwrap_or_default();
-            let touch_replica = async |node: &String| self.page(view, END_OF_SHARD, &["REPLICA", node]).await;
-            _ = tokio::time::timeout(KEEP_OPEN_PATIENCE, join_all(replicas.iter().map(touch_replica))).await;
-        };
-        loop {
-            tokio::time::sleep(KEEP_OPEN_EVERY).await;
-            if is_wanted() {
-                stream::iter(views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
-            }
-        }
     }
 
     /// Scans the objects and lists of a read view that is already open.

@@ -641,11 +641,43 @@ fn remove_returning_follower(cluster: &mut Cluster) {
 #[test]
 fn a_restored_leader_whose_config_has_overtaken_the_clusters_stops_when_a_newer_leader_reaches_it() {
     let env = TestEnv::new();
-    let mut cluster = overtake_grown_cluster(&env);
+    assert_fork_stops(overtake_grown_cluster(&env));
+}
+
+#[test]
+fn a_fork_that_has_added_nodes_stops_as_a_whole() {
+    let env = TestEnv::new();
+    let mut cluster = restore_first_nodes(Cluster::start(&env, 1, "nothing"));
+    cluster.add("a-leader-3", "");
+    assert_fork_stops(cluster);
+}
+
+#[test]
+fn a_fork_stops_although_its_shards_were_recovered_before_the_cluster_grew() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env, 1, "nothing");
+    cluster.await_health();
+    cluster.attempt("recover --restored --all --accept-loss --allow-duplicates").unwrap();
+    cluster.await_health();
+    let cluster = restore_first_nodes(cluster);
+    change_config(&cluster, 10..30);
+    assert_fork_stops(cluster);
+}
+
+/// Starts the leader that the running nodes have forgotten. They must all stop, and the first must not start again.
+fn assert_fork_stops(mut cluster: Cluster) {
+    let forked = std::mem::take(&mut cluster.running);
     cluster.serve("a-leader-2", "a-leader-2.toml");
-    let forked = cluster.running.get_mut("a-leader-1").unwrap();
-    eventually("the fork is found", || forked.output().contains("gone back to before a-leader-2 joined"));
-    assert!(!forked.wait().success());
+    let assert_stops = |mut process: Process| {
+        eventually("the fork is found", || {
+            process.output().contains("gone back to before a-leader-2 joined")
+        });
+        assert!(!process.wait().success());
+    };
+    forked.into_values().for_each(assert_stops);
+    cluster.kill("a-leader-2");
+    cluster.serve("a-leader-1", "a-leader-1.first");
+    assert_stops(cluster.running.remove("a-leader-1").unwrap());
 }
 
 #[test]
@@ -659,11 +691,21 @@ fn a_forgotten_leader_does_not_stop_a_cluster_that_was_recovered_without_it() {
     std::thread::sleep(Duration::from_secs(5));
     assert!(!cluster.running["a-leader-1"].output().contains("gone back"));
     cluster.client("a-follower-1").write_with_retries("OBJ.PUT 1 note new");
+    let is_named = |status: String| status.contains("another branch of the cluster, which has a-leader-2");
+    eventually("the status names it", || cluster.attempt("status").is_err_and(is_named));
+    cluster.kill("a-leader-2");
+    cluster.await_health();
 }
 
 /// Restores the nodes from before a second leader joined, and changes their config more often than the growth has.
 fn overtake_grown_cluster(env: &TestEnv) -> Cluster<'_> {
-    let mut cluster = Cluster::start(env, 1, "nothing");
+    let cluster = restore_first_nodes(Cluster::start(env, 1, "nothing"));
+    change_config(&cluster, 10..30);
+    cluster
+}
+
+/// Adds a second leader, and then stops it and takes the other nodes back to before it joined.
+fn restore_first_nodes(mut cluster: Cluster) -> Cluster {
     let first = ["a-leader-1", "a-follower-1", "a-follower-2"];
     first.into_iter().for_each(|name| cluster.copy_disk(name));
     cluster.add("a-leader-2", "");
@@ -672,9 +714,6 @@ fn overtake_grown_cluster(env: &TestEnv) -> Cluster<'_> {
     cluster.reboots = true;
     first.into_iter().for_each(|name| cluster.restore_machine(name));
     cluster.await_health();
-    for minutes in 10..30 {
-        cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
-    }
     cluster
 }
 

@@ -87,6 +87,16 @@ pub fn missing_connections(reports: &[(&Member, &Report)]) -> Option<String> {
     line("these leaders cannot connect to each other; see their logs", "pair", &Vec::from_iter(pairs))
 }
 
+/// Each side of a fork may look healthy by itself.
+pub fn rivals(reports: &[(&Member, &Report)]) -> Option<String> {
+    let rival = reports.iter().find_map(|(_, report)| report.rival.as_ref())?;
+    let reached = reports.iter().filter(|(_, report)| report.rival.is_some()).map(|(it, _)| it.name.clone());
+    let problem = format!(
+        "reached by another branch of the cluster, which has {rival}, and may take writes too; stop one branch's nodes"
+    );
+    line(&problem, "node", &Vec::from_iter(reached))
+}
+
 /// The controller neither begins a change that was recorded with `--no-wait`, nor removes a leader.
 pub fn unfinished_change(reports: &[(&Member, &Report)]) -> Option<String> {
     let warning = "a change of the cluster is unfinished; unless `liana reconfigure` is running, \

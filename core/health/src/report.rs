@@ -54,6 +54,9 @@ pub struct Report {
     /// The history of the catalog that this config belongs to, if it names one.
     #[serde(default)]
     pub config_history: HistoryId,
+    /// A leader of a [rival](liana_model::cluster::Rivalry) config, if the node has lately been offered one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival: Option<String>,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
     /// How long the process has run.

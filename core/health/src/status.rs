@@ -108,7 +108,7 @@ impl Status {
         if !awaits_bootstrap {
             problems.extend(restarts::problems(&shards, &reports));
         }
-        problems.splice(..0, upgrade.problem());
+        problems.splice(..0, problems::rivals(&reports).into_iter().chain(upgrade.problem()));
         let keys: Vec<_> =
             nodes.iter().filter_map(|node| Some((&*node.member.name, node.keys.as_ref()?))).collect();
         let controllers = reports.iter().filter(|(_, report)| report.controller.is_some());

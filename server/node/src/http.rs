@@ -50,7 +50,7 @@ pub async fn serve(
     let node_routes = reports
         .with_state(reporter.clone())
         .merge(admin::routes(context.admin.clone(), has_leader))
-        .merge(admin::config_route(context.lifecycle.clone(), context.me));
+        .merge(admin::config_route(context));
     let guarded = liana_http::router(endpoint, node_routes, connect, context.keys.clone());
     // The probes and the metrics reveal no item, so they need no protection from other web pages.
     let lifecycle = context.lifecycle.clone();

@@ -38,8 +38,7 @@ pub struct Lifecycle {
     config: watch::Sender<Arc<Topology>>,
     /// The id of another cluster, whose node has dialled this process as one of its own leaders.
     claimant: watch::Sender<Option<String>>,
-    /// Why this process's config does not lead to the cluster's, and what to do.
-    fork: watch::Sender<Option<String>>,
+    fork: watch::Sender<Option<Fork>>,
     leaving: AtomicBool,
     /// It is set only once a node that may start again has left gracefully.
     save_deadline: OnceLock<Instant>,
@@ -47,7 +46,16 @@ pub struct Lifecycle {
     leader_is_busy: AtomicBool,
 }
 
-async fn first_value(sender: &watch::Sender<Option<String>>) -> String {
+/// The process's config does not lead to the cluster's, so it must stop.
+#[derive(Clone)]
+pub struct Fork {
+    /// Why, and what to do.
+    pub reason: String,
+    /// The config that has shown it, if the other nodes must be told.
+    pub rival: Option<Arc<Topology>>,
+}
+
+async fn first_value<T: Clone>(sender: &watch::Sender<Option<T>>) -> T {
     let value = sender.subscribe().wait_for(Option::is_some).await.map(|it| it.clone());
     value.ok().flatten().expect("the sender outlives the wait")
 }
@@ -94,28 +102,27 @@ impl Lifecycle {
         )
     }
 
-    /// A visitor has [shown a fork](liana_protocol::peer::Visitor::forked_shards) to this leader.
-    pub fn note_fork(&self, witness: &str) {
-        self.fork.send_replace(Some(format!(
+    /// A config that has the leader `witness` has [outgrown](liana_model::cluster::Rivalry) this node's.
+    pub fn note_fork(&self, witness: &str, rival: Arc<Topology>) {
+        let reason = format!(
             "this node has gone back to before {witness} joined the cluster, and its cluster config has been changed since. \
              Keep this data folder, which may have writes that the cluster lacks. Start the node with a new folder, without \
              its record of the config, and with a file from `liana reconfigure file` on the side of {witness}"
-        )));
+        );
+        self.fork.send_replace(Some(Fork { reason, rival: Some(rival) }));
     }
 
     /// Another node's config has left this one [stranded](liana_model::cluster::Succession::Stranded).
     pub fn note_stranded(&self) {
-        self.fork.send_replace(Some(
-            "this node's cluster config has a change that the node cannot take back, and a recovery has lost that. Start it \
+        let reason = "this node's cluster config has a change that the node cannot take back, and a recovery has lost that. Start it \
              with a new data folder, and with a file from `liana reconfigure file`. If it is a leader, remove its record of \
-             the config, and keep the old folder, which may have writes that the cluster lacks"
-                .into(),
-        ));
+             the config, and keep the old folder, which may have writes that the cluster lacks";
+        self.fork.send_replace(Some(Fork { reason: reason.into(), rival: None }));
     }
 
-    /// Returns the error with which a node must stop, once its config is known not to lead to the cluster's.
-    pub async fn found_on_fork(&self) -> anyhow::Error {
-        anyhow!(first_value(&self.fork).await)
+    /// Returns once the node's config is known not to lead to the cluster's.
+    pub async fn found_on_fork(&self) -> Fork {
+        first_value(&self.fork).await
     }
 
     pub fn set_leader_ready_to_stop(&self, is_ready: bool) {

@@ -12,9 +12,9 @@
 //! The visitor sees an ordinary connection and ordinary [gossip](super::gossip), so it may run any release. The
 //! leader's workers never hear of it.
 
+use liana_model::ShardId;
 use liana_model::cluster::{Role, Topology};
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::{NodeId, ShardId};
 
 use super::message::{HeartbeatEntry, Message};
 use super::stream::Health;
@@ -54,25 +54,17 @@ impl Visitor {
 
     /// The config in the visitor's message, if the leader should adopt it.
     pub fn later_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
-        self.fuller_config(message, topology).filter(|config| config.version().follows(topology.version()))
+        self.own_config(message, topology).filter(|config| topology.is_succeeded_by(config))
     }
 
-    /// The shards that the message shows to have voters of which the leader would never learn. A config names every node of all
-    /// earlier ones, so if one names more without a later epoch, the leader's own is on a fork.
-    pub fn forked_shards(&self, message: &Message, topology: &Topology) -> Vec<ShardId> {
-        let overtaken = self.fuller_config(message, topology).filter(|it| it.epoch() <= topology.epoch());
-        let Some(config) = overtaken else { return Vec::new() };
-        let is_unknown = |&voter: &NodeId| usize::from(voter) >= topology.nodes().len();
-        config.shards().filter(|&shard| config.group(shard).voters.iter().any(is_unknown)).collect()
-    }
-
-    /// The config in the message, if it adds the visitor as a leader to the nodes of `topology`.
-    fn fuller_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
+    /// The config in the message, if the visitor is one of its leaders, and none of `topology`'s. Unless it is a later one, it is a
+    /// [rival](Topology::rivalry).
+    pub fn own_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
         let Message::ClusterConfig(bytes) = message else { return None };
         let is_asked = self.is_asked_for_config() && topology.find_node(&self.name).is_none();
         let config = is_asked.then(|| Topology::decode(bytes))?.ok()?;
         let is_its_leader = config.present_nodes().any(|it| it.name == self.name && it.role == Role::Leader);
-        (is_its_leader && topology.check_successor(&config).is_ok()).then_some(config)
+        is_its_leader.then_some(config)
     }
 
     /// The reply to an announcement of a config. If only a lost one can have added the visitor, it is sent the present one. A

@@ -20,8 +20,10 @@ use liana_model::cluster::{ClusterSpec, ConfigVersion, InvalidCluster, Role, Suc
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 
+use super::forks;
 use crate::context::NodeContext;
 use crate::lifecycle::Lifecycle;
+use crate::metrics::Metrics;
 
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// A follower may lose its data folder at any time, and a vacant seat may be running, cut off. So every follower has a turn
@@ -32,14 +34,15 @@ const POST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONFIG_BYTES: usize = 16 << 20;
 
 /// The route at which a node takes a config. The caller wraps it in the origin check and the login. If the process has
-/// both tiers, `me` is its leader.
-pub fn config_route(lifecycle: Arc<Lifecycle>, me: NodeId) -> Router {
+/// both tiers, the context is its leader's.
+pub fn config_route(context: &NodeContext) -> Router {
     let route = post(take_config).layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES));
-    Router::new().route(CONFIG_PATH, route).with_state((lifecycle, me))
+    let state = (context.lifecycle.clone(), context.metrics.clone(), context.me);
+    Router::new().route(CONFIG_PATH, route).with_state(state)
 }
 
 async fn take_config(
-    State((lifecycle, me)): State<(Arc<Lifecycle>, NodeId)>,
+    State((lifecycle, metrics, me)): State<(Arc<Lifecycle>, Arc<Metrics>, NodeId)>,
     Json(spec): Json<ClusterSpec>,
 ) -> Result<Json<u64>, (StatusCode, String)> {
     let own = lifecycle.config();
@@ -49,7 +52,11 @@ async fn take_config(
         lifecycle.note_claim(offered.spec().id.clone());
     }
     match own.succession(&offered, me) {
-        Succession::Keep => own.check_successor(&offered).map_err(conflict)?,
+        Succession::Keep => {
+            let checked = own.check_successor(&offered);
+            forks::judge_rival(offered, &lifecycle, &metrics);
+            checked.map_err(conflict)?
+        }
         Succession::Adopt => lifecycle.observe_config(&Arc::new(offered)),
         Succession::CarryOver(carried) => lifecycle.observe_config(&carried.into()),
         Succession::Stranded => lifecycle.note_stranded(),
@@ -116,7 +123,9 @@ async fn inform(id: NodeId, config: &Topology, client: &NodeClient) -> Option<No
     let node = config.node(id);
     let reports: Vec<Report> = client.get(node, REPORT_PATH).await.ok()?;
     let report = reports.iter().find(|report| report.node == node.name)?;
-    if config.version().follows(ConfigVersion { history: report.config_history, epoch: report.epoch }) {
+    let theirs = ConfigVersion { history: report.config_history, epoch: report.epoch };
+    // A removed node that runs with a later epoch is on a fork, and no leader dials it.
+    if config.version().follows(theirs) || config.is_removed(id) {
         client.post_within::<u64>(POST_TIMEOUT, node, CONFIG_PATH, config.spec()).await.ok()?;
     }
     Some(id)

@@ -11,11 +11,13 @@
 mod auto_bootstrap;
 mod channel;
 mod config_push;
+mod forks;
 mod notices;
 mod routes;
 
 pub use auto_bootstrap::bootstrap_if_new;
 pub use channel::{AdminChannel, Request};
 pub use config_push::{config_route, push_configs};
+pub use forks::{judge_rival, stop_on_fork};
 pub use notices::log_needed_actions;
 pub use routes::routes;

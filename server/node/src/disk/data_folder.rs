@@ -36,6 +36,8 @@ const NEW_CONFIG: &str = "shape.tmp";
 const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
 /// A marker that keeps a leader from starting again once another process has taken its place.
 const REPLACED: &str = "replaced";
+/// A marker that keeps a leader from starting again once it was found on a fork. It holds the reason.
+const FORKED: &str = "forked";
 const WRITE_PROBE: &str = "probe.tmp";
 
 /// A data folder that this process has locked. Dropping the value releases the lock.
@@ -67,6 +69,9 @@ impl DataFolder {
     pub fn check(path: &Path, topology: &Topology, me: NodeId) -> Result<()> {
         Identity::check_format(path)?;
         ensure!(!path.join(REPLACED).exists(), explain_replacement(path));
+        if path.join(FORKED).exists() {
+            bail!(explain_fork(&fs::read_to_string(path.join(FORKED)).unwrap_or_default(), path));
+        }
         Formats::KNOWN.check(topology.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
         let Some(found) = Identity::read(path)? else { return check_has_no_foreign_files(path) };
         found.check_matches(&Identity::new(topology, me), path)?;
@@ -138,6 +143,15 @@ impl DataFolder {
     pub fn mark_replaced(&self) -> anyhow::Error {
         _ = self.write_durably(REPLACED, &[]);
         anyhow!(explain_replacement(&self.path))
+    }
+
+    /// Records why this leader's cluster config does not lead to the cluster's, and returns the error with which to stop.
+    /// Without the marker, it would take writes after each restart, until the other side had reached it again.
+    pub fn mark_forked(&self, reason: &str) -> anyhow::Error {
+        if let Err(error) = self.write_durably(FORKED, reason.as_bytes()) {
+            tracing::error!("cannot mark the data folder, so do not start this node again: {error}");
+        }
+        anyhow!(explain_fork(reason, &self.path))
     }
 
     /// Returns the paths of the folders that keep the originals of damaged files.
@@ -259,6 +273,13 @@ fn explain_replacement(path: &Path) -> String {
     )
 }
 
+fn explain_fork(reason: &str, path: &Path) -> String {
+    format!(
+        "{reason}. To serve from this folder instead, stop every node of the other side, and delete {}",
+        path.join(FORKED).display()
+    )
+}
+
 /// Puts a comment with the text's checksum on the first line.
 pub(super) fn with_checksum(toml: &str) -> String {
     format!("{CHECKSUM_LINE}{:016x}\n{toml}", xxh3_64(toml.as_bytes()))
@@ -288,6 +309,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             NEW_CONFIG,
             BOOTSTRAP_PENDING,
             REPLACED,
+            FORKED,
             UNAPPLIED_WRITES,
             WRITE_PROBE,
         ];

@@ -19,12 +19,17 @@ use crate::mutex::lock;
 /// How often a tier publishes its report.
 pub const REPORT_INTERVAL: Millis = 500;
 
+/// A rival's leaders dial again every few seconds.
+const RIVAL_REPORTED_FOR: Millis = 10_000;
+
 pub struct LatestReports {
     /// The last report of each tier, by the name of its role, with the time at which it was published.
     reports: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
     /// A leader's latest cluster config.
     config: Mutex<Option<Arc<PublishedConfig>>>,
     record: Mutex<Option<ConfigRecordReport>>,
+    /// The last [rival](Report::rival) that was heard of, and when.
+    rival: Mutex<Option<(Millis, String)>>,
     /// Whether the leader has closed its store since its last report.
     is_reopening: AtomicBool,
     lag: GaugeVec,
@@ -51,6 +56,7 @@ impl LatestReports {
             reports: Mutex::default(),
             config: Mutex::default(),
             record: Mutex::default(),
+            rival: Mutex::default(),
             is_reopening: AtomicBool::new(false),
             lag: register(registry, GaugeVec::new(lag, &["tier", "home"])),
             clock_offset: register(
@@ -80,7 +86,11 @@ impl LatestReports {
     /// Adds the node's name, its formats and the number of shards to what the tier's logic has reported, and publishes the result.
     pub fn publish_report(&self, topology: &Topology, me: NodeId, report: Report) {
         let node = topology.node(me);
+        let is_current = |(at, name): &(Millis, String)| {
+            clock::now().since(*at) < RIVAL_REPORTED_FOR && topology.find_node(name).is_none()
+        };
         let report = Report {
+            rival: lock(&self.rival).clone().filter(is_current).map(|(_, name)| name),
             node: node.name.clone(),
             cluster: Some(topology.spec().id.clone()),
             shards: topology.shards().len(),
@@ -95,6 +105,11 @@ impl LatestReports {
         if node.role == Role::Leader {
             self.is_reopening.store(false, Relaxed);
         }
+    }
+
+    /// Notes that a config which has this leader has been offered, and cannot be adopted.
+    pub fn note_rival(&self, leader: &str) {
+        *lock(&self.rival) = Some((clock::now().steady, leader.into()));
     }
 
     /// Notes that the leader will publish no report until it has opened its store again.

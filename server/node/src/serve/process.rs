@@ -178,7 +178,7 @@ async fn supervise(
         stopped = wait_for_shutdown(context, folder, signals) => stopped,
         failed = http::serve(http, context, has_follower.then_some(acceptor)) => failed.context("serving HTTP"),
         claimed = context.lifecycle.claimed_by_another_cluster(), if context.is_standalone => Err(claimed),
-        forked = context.lifecycle.found_on_fork() => Err(forked),
+        fork = context.lifecycle.found_on_fork() => Err(admin::stop_on_fork(fork, context, folder).await),
         Some(ended) = running.join_next() => ended?,
     };
     context.stop.store(true, Ordering::Relaxed);

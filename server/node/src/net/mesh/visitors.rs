@@ -6,12 +6,12 @@ use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
 
-use liana_health::{Condition, ReplicaReport};
-use liana_model::ShardId;
+use liana_health::ReplicaReport;
 use liana_protocol::buffer::discard;
 use liana_protocol::peer::{self, LostHistories, Visitor};
 
 use super::Mesh;
+use crate::admin;
 
 /// The most input and output that wait on the connection of a visitor that is only told of losses.
 const MAX_BUFFERED: usize = 64 << 10;
@@ -59,14 +59,6 @@ impl Mesh {
             };
             replicas.filter_map(lost).collect()
         });
-        // By a recovery, an operator has chosen this branch.
-        let unrecovered = LazyCell::new(|| -> Vec<ShardId> {
-            let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
-            replicas
-                .filter(|it| it.condition == Condition::Current && !it.is_recovered)
-                .map(|it| it.shard)
-                .collect()
-        });
         // A visitor has nothing larger to send than a follower has.
         let mut rest = &connection.input[..];
         while let Some(message) = peer::decode_from_follower(&mut rest).map_err(io::Error::other)? {
@@ -76,12 +68,8 @@ impl Mesh {
                     "a leader that this node did not know has a later config"
                 );
                 self.later_config = Some(Arc::new(config));
-            } else if visitor
-                .forked_shards(&message, &self.topology)
-                .iter()
-                .any(|it| unrecovered.contains(it))
-            {
-                self.lifecycle.note_fork(&visitor.name);
+            } else if let Some(config) = visitor.own_config(&message, &self.topology) {
+                admin::judge_rival(config, &self.lifecycle, &self.metrics);
             } else if connection.greeting.len() < MAX_BUFFERED
                 && let Some(notice) = Visitor::notice_of_loss(&message, &lost_shards)
                     .or_else(|| visitor.reply_to_announcement(&message, &self.topology))

@@ -113,6 +113,24 @@ fn the_status_warns_of_each_node_that_a_reboot_would_wait_for_and_one_command_ex
 }
 
 #[test]
+fn the_absent_nodes_are_not_excused_if_a_voter_that_runs_was_excused_before() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start_with(&env, &THREE, 10, &format!("{SMALL} --shards 3"), WITH_PROOFS);
+    dev.fault("kill c-leader-1");
+    eventually("it is excused", || admin(&env, "reconfigure excuse c-leader-1").0);
+    dev.fault("start c-leader-1");
+    eventually("it runs", || admin(&env, "reconfigure excuse c-leader-1").1.contains("is running"));
+    dev.fault("kill b-leader-1");
+    let excuse = || admin(&env, "reconfigure excuse --absent");
+    eventually("no peer hears it", || {
+        !admin(&env, "reconfigure excuse b-leader-1 --dry-run").1.contains("refused")
+    });
+    assert!(matches!(excuse(), (false, error) if error.contains("without an intact majority")));
+    dev.fault("start b-leader-1");
+    await_writes_on_every_shard(&dev);
+}
+
+#[test]
 fn a_power_cut_needs_no_operator_once_the_dead_nodes_are_forgotten() {
     let env = TestEnv::new();
     let flags = format!("{SMALL} --shards 3 --forget-after 1h");

@@ -49,6 +49,9 @@ pub struct Inventory {
     /// The nodes to which this one is connected, by their numbers in the cluster config.
     #[serde(default)]
     pub connected: Vec<NodeId>,
+    /// The nodes that a leader knows to be excused. Its report shows that only a moment later.
+    #[serde(default)]
+    pub excused: Vec<NodeId>,
     /// The copies from which a leader has recovered shards since it opened its store.
     #[serde(default)]
     pub kept_copies: Vec<liana_model::recovery::KeptCopy>,

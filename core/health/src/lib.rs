@@ -25,6 +25,7 @@ mod shards;
 mod status;
 mod traffic;
 mod upgrade;
+mod voters;
 mod waits;
 
 pub use controller::{AwayLeader, Busiest, ControllerReport, Decision, Outlook};
@@ -43,6 +44,7 @@ pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};
 pub use upgrade::{Release, UpgradeStatus};
+pub use voters::lost_without;
 pub use waits::{ByReadStage, LATE_AFTER, Stage, Waits};
 
 #[cfg(test)]

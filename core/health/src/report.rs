@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{Role, Survive};
 use liana_model::format::{Format, Formats};
 use liana_model::history::HistoryId;
 use liana_model::recovery::Loss;
@@ -57,6 +57,9 @@ pub struct Report {
     /// A leader of a [rival](liana_model::cluster::Rivalry) config, if the node has lately been offered one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rival: Option<String>,
+    /// What that config is set to survive. The release of format 13 does not give it.
+    #[serde(default)]
+    pub survive: Option<Survive>,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
     /// How long the process has run.
@@ -187,7 +190,7 @@ pub struct ReplicaReport {
     pub may_answer: bool,
     /// The replica's term, if it is the primary.
     pub primary_term: Option<u64>,
-    /// If it is the primary, the names of the voters. While they change there are two sets, and each needs a majority.
+    /// The names of the voters, unless the replica follows a primary or is being rebuilt. While they change there are two sets, and each needs a majority.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<Vec<String>>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
@@ -242,6 +245,11 @@ pub enum Condition {
     ReadOnly,
     /// The replica refuses to serve its shard.
     Lost(Loss),
+}
+
+/// The nodes that have answered, each with its report.
+pub(crate) fn answered(answers: &[(Member, Result<Report, String>)]) -> Vec<(&Member, &Report)> {
+    answers.iter().filter_map(|(member, report)| Some((member, report.as_ref().ok()?))).collect()
 }
 
 impl ReplicaReport {

@@ -6,8 +6,9 @@ use liana_model::ShardId;
 use liana_model::cluster::Role;
 
 use crate::problems::{TOO_FAR_BEHIND, line, name_shards};
-use crate::report::{Condition, Member, Report};
+use crate::report::{Condition, Member, Report, answered};
 use crate::shards::{self, ShardState, ShardStatus};
+use crate::voters::Voters;
 
 /// Names the nodes that keep shards from having a primary, each with its remedy. They may hold none of those shards.
 pub fn problems(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> Vec<String> {
@@ -85,26 +86,16 @@ fn sorted<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
 
 /// Says why some shard might stop serving without the nodes of these names. The result is empty if they may be stopped.
 pub fn reasons_not_to_stop(answers: &[(Member, Result<Report, String>)], stopping: &[String]) -> Vec<String> {
-    let reports: Vec<_> =
-        answers.iter().filter_map(|(member, report)| Some((member, report.as_ref().ok()?))).collect();
+    let reports = answered(answers);
     // The two nodes of a former standalone server are one process, with one HTTP address.
     let named = answers.iter().filter(|(member, _)| stopping.contains(&member.name));
     let processes: Vec<_> = named.map(|(member, _)| &member.http).collect();
     let stays = |member: &Member| !processes.contains(&&member.http);
     let serving = || reports.iter().filter(|(_, report)| report.is_serving());
-    let mut current = BTreeMap::<ShardId, Vec<(&Member, &Report)>>::new();
-    for &(member, report) in serving().filter(|(_, report)| !report.may_lack_rows && !report.disk_hangs()) {
-        for replica in report.replicas.iter().filter(|it| it.condition == Condition::Current && it.may_answer)
-        {
-            current.entry(replica.shard).or_default().push((member, report));
-        }
-    }
     let shards = shards::from_reports(&reports);
     let mut risks = BTreeMap::<&str, Vec<ShardId>>::new();
-    for status in &shards {
-        if let Some(risk) =
-            risk(status, &reports, current.get(&status.shard).map_or(&[], Vec::as_slice), stays)
-        {
+    for (status, voters) in shards.iter().zip(Voters::of_all(&shards, &reports)) {
+        if let Some(risk) = risk(status, &voters, stays) {
             risks.entry(risk).or_default().push(status.shard);
         }
     }
@@ -116,31 +107,24 @@ pub fn reasons_not_to_stop(answers: &[(Member, Result<Report, String>)], stoppin
     reasons
 }
 
-/// `current` has the nodes that have a current replica of the shard.
-fn risk(
-    status: &ShardStatus,
-    reports: &[(&Member, &Report)],
-    current: &[(&Member, &Report)],
-    stays: impl Fn(&Member) -> bool,
-) -> Option<&'static str> {
-    let primary = reports.iter().find(|(member, _)| Some(&member.name) == status.primary.as_ref());
-    let Some((_, primary)) = primary.filter(|_| status.state >= ShardState::UnderReplicated) else {
+fn risk(status: &ShardStatus, voters: &Voters, stays: impl Fn(&Member) -> bool) -> Option<&'static str> {
+    if status.state < ShardState::UnderReplicated {
         return Some("no writes even now");
-    };
-    let voter_sets =
-        &primary.replicas.iter().find(|it| it.shard == status.shard).expect("a primary is a replica").voters;
+    }
+    let current = voters.replicas.values().filter(|(_, report, replica)| {
+        let is_sound = report.is_serving() && !report.may_lack_rows && !report.disk_hangs();
+        is_sound && replica.condition == Condition::Current && replica.may_answer
+    });
     let majority_of = |counts: &dyn Fn(&Member, &Report) -> bool| {
-        has_majority(
-            voter_sets,
-            &Vec::from_iter(current.iter().copied().filter(|(member, report)| counts(member, report))),
-        )
+        let counted = current.clone().filter(|(member, report, _)| counts(member, report));
+        can_elect(voters, &Vec::from_iter(counted.map(|&(member, report, _)| (member, report))))
     };
     // If the voters that are fit are no majority even now, a stop makes that no worse, and may be its remedy.
     let loses_majority_of = |is_fit: fn(&Report) -> bool| {
         majority_of(&|_, report| is_fit(report))
             && !majority_of(&|member, report| stays(member) && is_fit(report))
     };
-    if voter_sets.is_empty() {
+    if !voters.are_known() {
         Some("the primary's release does not report its voters; wait until `liana status` passes instead")
     } else if !majority_of(&|member, _| stays(member)) {
         Some("no majority of current voters would be left")
@@ -154,15 +138,14 @@ fn risk(
 }
 
 /// Whether one of these nodes could be elected by the others.
-fn has_majority(voter_sets: &[Vec<String>], nodes: &[(&Member, &Report)]) -> bool {
+fn can_elect(voters: &Voters, nodes: &[(&Member, &Report)]) -> bool {
     nodes.iter().any(|(Member { name: candidate, .. }, report)| {
-        let is_in_reach = |voter: &&String| {
+        let is_in_reach = |voter: &str| {
             nodes
                 .iter()
-                .any(|(other, theirs)| other.name == **voter && !theirs.missing_peers.contains(candidate))
-                && !report.missing_peers.contains(voter)
+                .any(|(other, theirs)| other.name == voter && !theirs.missing_peers.contains(candidate))
+                && !report.missing_peers.iter().any(|missing| missing == voter)
         };
-        voter_sets.iter().any(|voters| voters.contains(candidate))
-            && voter_sets.iter().all(|voters| 2 * voters.iter().filter(is_in_reach).count() > voters.len())
+        voters.has(candidate) && voters.have_majority(is_in_reach)
     })
 }

@@ -11,7 +11,7 @@ use crate::hot::HotItem;
 use crate::key_warnings;
 use crate::keys::KeysReport;
 use crate::problems;
-use crate::report::{DamageReport, Member, Report};
+use crate::report::{DamageReport, Member, Report, answered};
 use crate::restarts;
 use crate::shards::{self, ShardState, ShardStatus};
 use crate::upgrade::UpgradeStatus;
@@ -83,8 +83,7 @@ pub struct NodeStatus {
 impl Status {
     /// Combines the reports. Each member comes with its report, or with the reason why there is none.
     pub fn new(answers: &[(Member, Result<Report, String>)]) -> Status {
-        let reports: Vec<_> =
-            answers.iter().filter_map(|(member, report)| Some((member, report.as_ref().ok()?))).collect();
+        let reports = answered(answers);
         let mut region_names: Vec<&str> = Vec::new();
         for (member, _) in answers {
             if !region_names.contains(&member.region.as_str()) {
@@ -107,6 +106,7 @@ impl Status {
         problems.extend(problems::missing_connections(&reports));
         if !awaits_bootstrap {
             problems.extend(restarts::problems(&shards, &reports));
+            problems.extend(crate::voters::problem(&shards, &reports));
         }
         problems.splice(..0, problems::rivals(&reports).into_iter().chain(upgrade.problem()));
         let keys: Vec<_> =

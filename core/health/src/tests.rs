@@ -1,5 +1,5 @@
 use liana_model::Key;
-use liana_model::cluster::Role;
+use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
 use liana_model::recovery::Loss;
 
 use super::*;
@@ -368,4 +368,32 @@ fn the_leaders_that_hold_up_an_election_are_named_with_their_remedies() {
     let problems = Status::new(&cluster).problems.join("\n");
     assert!(problems.contains("run `liana reconfigure excuse east-leader`"), "{problems}");
     assert!(problems.contains("node south-leader: holds up an election"), "{problems}");
+}
+
+#[test]
+fn the_status_fails_while_a_shard_has_too_few_voters_for_what_it_must_survive() {
+    let mut cluster = cluster();
+    cluster.iter_mut().for_each(|node| report(node).survive = Some(Survive::Region));
+    assert_eq!(Status::new(&cluster).problems, [""; 0]);
+    cluster[1].0.region = "east".into();
+    assert_eq!(Status::new(&cluster).problems, ["shard 0: too few voters to survive the loss of a region"]);
+    cluster.iter_mut().for_each(|node| report(node).survive = Some(Survive::Node));
+    assert_eq!(Status::new(&cluster).problems, [""; 0]);
+    report(&mut cluster[0]).replicas[0].voters[0].pop();
+    assert_eq!(Status::new(&cluster).problems, ["shard 0: too few voters to survive the loss of a node"]);
+}
+
+#[test]
+fn an_excuse_is_judged_by_the_present_voters_and_not_by_those_of_a_moves_target() {
+    let mut spec = ClusterSpec { shards: 1, ..ClusterSpec::uniform(1, 3, 1, Survive::Node) };
+    for (node, name) in spec.nodes.iter_mut().zip(["east-leader", "west-leader", "successor"]) {
+        node.name = name.into();
+    }
+    let (config, mut cluster) = (Topology::new(spec).unwrap(), cluster());
+    report(&mut cluster[0]).replicas[0].condition = Condition::CatchingUp;
+    (cluster[1].1, cluster[2].1) = (Err("no answer".into()), Err("no answer".into()));
+    let is_lost = |gone: &[&str], cluster: &[_]| lost_without(gone, cluster, &config).contains(&0);
+    assert!(is_lost(&["west-leader", "south-leader"], &cluster) && !is_lost(&["south-leader"], &cluster));
+    report(&mut cluster[0]).damage.rebuilding = 1;
+    assert!(is_lost(&["south-leader"], &cluster) && !is_lost(&["r0-follower-1"], &cluster));
 }

@@ -134,6 +134,8 @@ pub fn of_replica(
         Some(primary) if replica.is_primary() => Some(primary.term),
         _ => None,
     };
+    let names_voters =
+        replica.is_primary() || (replica.health(now) != Health::Current && !replica.is_rebuilding());
     ReplicaReport {
         shard,
         home: topology.regions()[usize::from(topology.primary_region(shard))].clone(),
@@ -147,7 +149,7 @@ pub fn of_replica(
         format: replica.format(),
         may_answer: replica.may_answer(now),
         primary_term,
-        voters: if replica.is_primary() { voters_of(replica, topology) } else { Vec::new() },
+        voters: if names_voters { voters_of(replica, topology) } else { Vec::new() },
         awaits_voters: replica.members().awaits_voters,
         history: replica.history(),
         is_recovered: replica.is_recovered(),

@@ -62,7 +62,12 @@ impl Members {
 
     /// Whether the nodes that `agrees` accepts are a majority of the voters, and during joint consensus of both sets.
     pub fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
-        let has_majority = |set: &[NodeId]| 2 * set.iter().filter(|&&node| agrees(node)).count() > set.len();
+        let has_majority = |set: &[NodeId]| is_majority(set, |&node| agrees(node));
         has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }
+}
+
+/// Whether `counts` accepts more than half of the voters.
+pub fn is_majority<T>(voters: &[T], counts: impl Fn(&T) -> bool) -> bool {
+    2 * voters.iter().filter(|voter| counts(voter)).count() > voters.len()
 }

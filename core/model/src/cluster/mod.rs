@@ -54,7 +54,7 @@ pub use edit::Edit;
 pub use group::Group;
 pub use lineage::{ConfigVersion, LOST_CONFIG, Succession};
 pub use machine::Machine;
-pub use members::Members;
+pub use members::{Members, is_majority};
 pub use repairs::Repair;
 pub use rivals::Rivalry;
 pub use slowness::{LENT_PARTS, SlowStage, Slowness, Vitals, is_lent};

@@ -9,6 +9,7 @@ use super::changes::ConfigChanges;
 use super::edit::Draft;
 use super::failure_domains::FailureDomains;
 use super::group::Group;
+use super::members::is_majority;
 use super::suspended_moves::SuspendedMoves;
 use super::topology::Topology;
 use super::upkeep::Rebalance;
@@ -203,7 +204,7 @@ impl Topology {
     }
 
     pub(super) fn are_most_voters_away(&self, Group { voters, .. }: &Group) -> bool {
-        2 * voters.iter().filter(|&&voter| self.upkeep().is_away(voter)).count() >= voters.len()
+        !is_majority(voters, |&voter| !self.upkeep().is_away(voter))
     }
 
     /// An operator's change is not done without such a move, so it counts as wanted even if it cannot be made.

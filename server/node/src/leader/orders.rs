@@ -71,6 +71,7 @@ impl<'a> OrderHandler<'a> {
             damaged_folders: self.folder.damaged_folders(),
             unapplied_writes: unapplied_writes.exists().then(|| unapplied_writes.display().to_string()),
             connected: self.node.leaders[0].lock().connections().connected(),
+            excused: self.node.leaders[0].lock().store().excused().collect(),
             kept_copies: self.kept_copies.borrow().values().flatten().cloned().collect(),
         })
     }

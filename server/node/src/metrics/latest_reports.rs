@@ -97,6 +97,7 @@ impl LatestReports {
             format: topology.format(),
             epoch: topology.epoch(),
             config_history: topology.version().history,
+            survive: Some(topology.spec().survive),
             known_formats: Formats::KNOWN,
             clock_offset_ms: clock::offset_ms(),
             ..report

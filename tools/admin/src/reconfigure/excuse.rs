@@ -6,7 +6,7 @@
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use liana_health::admin::Action;
-use liana_health::name_shards;
+use liana_health::{lost_without, name_shards};
 use liana_model::cluster::{Role, Topology};
 use liana_model::{NodeId, ShardId};
 
@@ -18,15 +18,32 @@ use crate::nodes::Survey;
 pub async fn run(names: &[String], config: &Topology, nodes: &Nodes, is_dry_run: bool) -> Result<()> {
     let survey = nodes.survey().await?;
     let gone = match names {
-        [] => absent_nodes(config, &survey)?,
+        [] => absent_nodes(config, &survey),
         _ => names.iter().map(|name| find_node(name, config)).collect::<Result<_>>()?,
     };
     if gone.is_empty() {
         println!("Every node answers, so none is excused.");
         return Ok(());
     }
+    let gone_names = Vec::from_iter(gone.iter().map(|&absent| &*config.node(absent).name));
+    let mut answers = nodes.reports().await;
+    // A report may be half a second old, and a script may excuse one node straight after another.
+    let excused = survey.answered.iter().flat_map(|node| &node.inventory.excused);
+    if let Some(report) = answers.iter_mut().find_map(|(_, report)| report.as_mut().ok()) {
+        report
+            .elections
+            .excused
+            .extend(excused.filter_map(|&it| Some(config.nodes().get(usize::from(it))?.name.clone())));
+    }
+    let stopped = lost_without(&gone_names, &answers, config);
+    // An excuse cannot be undone, so one that stops a shard takes names.
+    ensure!(
+        stopped.is_empty() || !names.is_empty(),
+        "refused: that would leave {} without an intact majority. Start the leaders that you can, or name the nodes",
+        name_shards(&stopped)
+    );
     gone.iter().try_for_each(|&absent| check_is_gone(absent, config, &survey))?;
-    warn(&gone, config);
+    warn(&stopped);
     if is_dry_run {
         gone.iter().for_each(|&absent| println!("{} would be excused.", config.node(absent).name));
         return Ok(());
@@ -48,25 +65,9 @@ pub async fn run(names: &[String], config: &Topology, nodes: &Nodes, is_dry_run:
     Ok(())
 }
 
-/// An excuse cannot be undone, so one that stops a shard takes names.
-fn absent_nodes(config: &Topology, survey: &Survey) -> Result<Vec<NodeId>> {
+fn absent_nodes(config: &Topology, survey: &Survey) -> Vec<NodeId> {
     let answers = |&node: &NodeId| survey.answered.iter().any(|it| it.member.name == config.node(node).name);
-    let absent = Vec::from_iter(config.possible_witnesses().filter(|node| !answers(node)));
-    let stopped = shards_without_majority(&absent, config);
-    ensure!(
-        stopped.is_empty(),
-        "refused: that would leave {} without an intact majority. Start the leaders that you can, or name the nodes",
-        name_shards(&stopped)
-    );
-    Ok(absent)
-}
-
-fn shards_without_majority(gone: &[NodeId], config: &Topology) -> Vec<ShardId> {
-    let loses_majority = |&shard: &_| {
-        let voters = &config.group(shard).voters;
-        2 * voters.iter().filter(|voter| gone.contains(voter)).count() >= voters.len()
-    };
-    config.shards().filter(loses_majority).collect()
+    config.possible_witnesses().filter(|node| !answers(node)).collect()
 }
 
 fn check_is_gone(absent: NodeId, config: &Topology, survey: &Survey) -> Result<()> {
@@ -78,15 +79,14 @@ fn check_is_gone(absent: NodeId, config: &Topology, survey: &Survey) -> Result<(
     Ok(())
 }
 
-fn warn(gone: &[NodeId], config: &Topology) {
+fn warn(stopped: &[ShardId]) {
     eprintln!(
         "warning: this trusts the other voters' disks to be up to date. If they have been rolled back, acknowledged writes will be lost"
     );
-    let stopped = shards_without_majority(gone, config);
     if !stopped.is_empty() {
         eprintln!(
             "warning: this leaves {} without an intact majority, which only `liana recover` ends",
-            name_shards(&stopped)
+            name_shards(stopped)
         );
     }
 }

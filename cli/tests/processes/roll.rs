@@ -146,3 +146,16 @@ fn a_roll_ends_at_a_node_that_does_not_return_and_goes_on_from_there() {
     assert!(roll.wait_up_to(Duration::from_secs(60)).success());
     assert!(roll.output().contains("Restarted 1 node "));
 }
+
+#[test]
+fn a_roll_ends_at_a_node_that_dies_after_it_was_back() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::new(&env);
+    let mut roll = cluster.roll("--run ./restart --role leader --timeout 60");
+    let (first, second) = (cluster.restart_next(), cluster.stop_next());
+    cluster.nodes.remove(first).unwrap().stop(Signal::KILL);
+    cluster.nodes.extend([first, second].map(|name| (name, serve(&env, name))));
+    assert!(!roll.wait_up_to(Duration::from_secs(30)).success());
+    assert!(roll.output().contains(&format!("{first} has ")), "{}", roll.output());
+    assert!(NODES.iter().all(|name| !env.path(&format!("restart-{name}")).exists()));
+}

@@ -6,7 +6,9 @@
 //! 1. `waves` chooses nodes that may stop together, from one survey of all nodes.
 //! 2. `restarter` has them restarted, and the command waits until each is back and has caught up.
 //! 3. `warmth` says when the region reads as well as it did before.
+//! 4. `relapses` ends the roll if a node that was back goes down again.
 
+mod relapses;
 mod restarter;
 #[cfg(test)]
 mod tests;
@@ -14,6 +16,7 @@ mod warmth;
 mod waves;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -22,6 +25,7 @@ use liana_health::{Member, Report};
 use liana_model::cluster::{Role, Topology};
 use tokio::time::{sleep, timeout};
 
+use self::relapses::Restarted;
 use self::restarter::Restarter;
 use self::warmth::{Reading, Warming};
 use crate::poller::Poller;
@@ -80,6 +84,8 @@ struct View {
     config: Topology,
     /// The survey began at this time.
     asked_at: SystemTime,
+    /// Its beginning and its end, as times since the roll began.
+    during: Range<Duration>,
     answers: Vec<(Member, Result<Report, String>)>,
 }
 
@@ -98,6 +104,8 @@ struct Roll<'a> {
     client: &'a Client,
     nodes: Nodes,
     view: View,
+    began: Instant,
+    restarted: Restarted,
     /// The nodes that have yet to be restarted.
     pending: BTreeSet<String>,
     /// The regions and roles of which a node has come back from a restart.
@@ -113,10 +121,16 @@ pub fn run(args: Args) -> Result<()> {
         let config = Session::new(&client).fetch().await?;
         let nodes = args.connect.nodes_of(config.spec())?;
         ensure!(*since <= SystemTime::now(), "--since is in the future");
-        let view = View { asked_at: SystemTime::now(), answers: nodes.reports().await, config };
+        let view = View {
+            asked_at: SystemTime::now(),
+            during: Range::default(),
+            answers: nodes.reports().await,
+            config,
+        };
         let pending = choose_nodes(&args, &view.config)?;
-        let (tried, usual) = Default::default();
-        let mut roll = Roll { args: &args, client: &client, nodes, view, pending, tried, usual };
+        let (began, (restarted, tried, usual)) = (Instant::now(), Default::default());
+        let mut roll =
+            Roll { args: &args, client: &client, nodes, view, began, restarted, pending, tried, usual };
         if args.dry_run {
             return roll.list_waves();
         }
@@ -152,7 +166,7 @@ fn choose_nodes(args: &Args, config: &Topology) -> Result<BTreeSet<String>> {
 
 impl Roll<'_> {
     async fn restart_all(&mut self) -> Result<()> {
-        let (began, mut count) = (Instant::now(), 0);
+        let mut count = 0;
         while let Some(wave) = self.await_wave().await? {
             count += wave.len();
             eprintln!(
@@ -162,10 +176,11 @@ impl Roll<'_> {
             );
             self.restart(&wave).await?;
             self.note_restarted(&wave);
-            self.await_warmth(&wave).await;
+            wave.iter().for_each(|it| self.restarted.add(&it.name, &self.view));
+            self.await_warmth(&wave).await?;
         }
         let nodes = if count == 1 { "node" } else { "nodes" };
-        eprintln!("Restarted {count} {nodes} in {:.0} s.", began.elapsed().as_secs_f64());
+        eprintln!("Restarted {count} {nodes} in {:.0} s.", self.began.elapsed().as_secs_f64());
         Ok(())
     }
 
@@ -215,16 +230,17 @@ impl Roll<'_> {
         let (began, mut poller) = (Instant::now(), Poller::default());
         loop {
             self.drop_finished();
-            if self.pending.is_empty() {
-                return Ok(None);
-            }
-            let reasons = match self.next_wave() {
-                Ok(wave) => return Ok(Some(wave)),
-                Err(reasons) => reasons,
+            let reasons = match self.restarted.silent(&self.view) {
+                Some(name) => format!("{name} has ceased to answer"),
+                None if self.pending.is_empty() => return Ok(None),
+                None => match self.next_wave() {
+                    Ok(wave) => return Ok(Some(wave)),
+                    Err(reasons) => reasons,
+                },
             };
             ensure!(began.elapsed().as_secs() < self.args.timeout, "no node may stop: {reasons}");
             poller.wait(|| format!("Waiting: {reasons}.")).await;
-            self.survey().await;
+            self.survey().await?;
         }
     }
 
@@ -234,7 +250,7 @@ impl Roll<'_> {
         let (began, mut poller) = (Instant::now(), Poller::default());
         let mut restarter = Restarter::start(self.args.run.as_deref(), wave)?;
         loop {
-            self.survey().await;
+            self.survey().await?;
             let has_finished = restarter.has_finished()?;
             let away = wave.iter().filter_map(|it| {
                 Some(format!("{} {}", it.name, waves::why_not_back(&self.view, it, began.elapsed())?))
@@ -251,25 +267,25 @@ impl Roll<'_> {
         }
     }
 
-    async fn await_warmth(&mut self, wave: &[Member]) {
+    async fn await_warmth(&mut self, wave: &[Member]) -> Result<()> {
         let region = &wave[0].region;
         sleep(SETTLING_TIME).await;
-        self.survey().await;
+        self.survey().await?;
         let (mut warming, mut poller) = (Warming::new(Instant::now()), Poller::default());
         loop {
             let reading = Reading::of(&self.view, region);
-            let Some(lack) = reading.lack(&self.usual[region], wave) else { return };
+            let Some(lack) = reading.lack(&self.usual[region], wave) else { return Ok(()) };
             if !warming.goes_on(&lack, Instant::now()) {
                 eprintln!("Going on, although {lack} in {region}, since that has ceased to improve.");
                 self.usual.insert(region.clone(), reading);
-                return;
+                return Ok(());
             }
             poller.wait(|| format!("Waiting: {lack} in {region}.")).await;
-            self.survey().await;
+            self.survey().await?;
         }
     }
 
-    async fn survey(&mut self) {
+    async fn survey(&mut self) -> Result<()> {
         sleep(SURVEY_INTERVAL).await;
         if let Ok(Ok(config)) = timeout(CONFIG_TIMEOUT, Session::new(self.client).fetch()).await
             && config.version().follows(self.view.config.version())
@@ -279,7 +295,10 @@ impl Roll<'_> {
             self.view.config = config;
         }
         self.view.asked_at = SystemTime::now();
+        let start = self.began.elapsed();
         self.view.answers = self.nodes.reports().await;
+        self.view.during = start..self.began.elapsed();
+        self.restarted.check(&self.view)
     }
 }
 

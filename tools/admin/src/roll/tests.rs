@@ -29,7 +29,12 @@ fn healthy() -> View {
         (report.traffic.hits, report.traffic.misses) = (900.0, 100.0);
         (Member { name, role, region, client, http }, Ok(report))
     };
-    View { asked_at: SystemTime::now(), answers: (0..).zip(config.nodes()).map(answer).collect(), config }
+    View {
+        asked_at: SystemTime::now(),
+        during: Range::default(),
+        answers: (0..).zip(config.nodes()).map(answer).collect(),
+        config,
+    }
 }
 
 fn answer<'a>(view: &'a mut View, node: &str) -> &'a mut Result<Report, String> {
@@ -136,4 +141,34 @@ fn the_roll_waits_for_hits_and_clients_to_return_but_only_while_they_do() {
     let steps = [(&cold, 0), (&warmer, 19), (&cold, 38), (&warmer, 39)];
     let goes_on = steps.map(|(lack, seconds)| warming.goes_on(lack, began + Duration::from_secs(seconds)));
     assert_eq!(goes_on, [true, true, true, false]);
+}
+
+#[test]
+fn a_restarted_node_that_falls_silent_or_starts_again_ends_the_roll() {
+    let (mut view, mut restarted, node) = (healthy(), Restarted::default(), "r0-follower-1");
+    let mut survey = |view: &mut View, second, uptime: Option<u64>| {
+        let with_uptime = |uptime_seconds| Report { uptime_seconds, ..Report::default() };
+        *answer(view, node) = uptime.map(with_uptime).ok_or("no answer".into());
+        view.during = Duration::from_secs(second)..Duration::from_secs(second);
+        if second == 0 {
+            restarted.add(node, view);
+        }
+        restarted.check(view).map(|()| restarted.silent(view).is_some()).map_err(|error| error.to_string())
+    };
+    assert_eq!(survey(&mut view, 0, Some(1)), Ok(false));
+    assert_eq!(survey(&mut view, 1, None), Ok(true));
+    assert_eq!(survey(&mut view, 2, Some(3)), Ok(false));
+    assert!(survey(&mut view, 3, Some(0)).unwrap_err().contains("started again"));
+    assert!(survey(&mut view, 9, Some(4)).unwrap_err().contains("started again"));
+    assert!(survey(&mut view, 9, None).unwrap_err().contains("gone down"));
+}
+
+#[test]
+fn a_roll_that_is_continued_does_not_take_the_last_follower_beside_one_that_it_has_lost() {
+    let mut view = healthy();
+    (2..=20).for_each(|n| *answer(&mut view, &format!("r0-follower-{n}")) = Err("no answer".into()));
+    assert!(
+        largest_wave(&view, &["r0-follower-1", "r0-follower-2"]).unwrap_err().contains("no other follower")
+    );
+    assert_eq!(largest_wave(&view, &["r0-follower-1"]).unwrap(), "r0-follower-1");
 }

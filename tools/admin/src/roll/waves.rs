@@ -35,7 +35,7 @@ pub fn next(
     let mut refused = BTreeMap::<String, Vec<&Member>>::new();
     for (at, &first) in candidates.iter().enumerate() {
         let mut wave = vec![first];
-        if let Some(reason) = why_not_stop(view, &wave) {
+        if let Some(reason) = why_not_stop(view, &wave, pending) {
             refused.entry(reason).or_default().push(first);
             continue;
         }
@@ -46,7 +46,7 @@ pub fn next(
                 break;
             }
             wave.push(other);
-            if why_not_stop(view, &wave).is_some() {
+            if why_not_stop(view, &wave, pending).is_some() {
                 wave.pop();
             }
         }
@@ -57,7 +57,7 @@ pub fn next(
 }
 
 /// The wave without its last node is known to be safe.
-fn why_not_stop(view: &View, wave: &[&Member]) -> Option<String> {
+fn why_not_stop(view: &View, wave: &[&Member], pending: &BTreeSet<String>) -> Option<String> {
     let last = wave.last()?;
     let Some(report) = view.report(&last.name) else { return Some("no answer".into()) };
     if report.uptime_seconds < MIN_UPTIME_SECONDS {
@@ -70,7 +70,14 @@ fn why_not_stop(view: &View, wave: &[&Member]) -> Option<String> {
     let stays = |member: &Member| !wave.iter().any(|it| it.http == member.http);
     let in_region = Vec::from_iter(view.reports().filter(|(member, _)| member.region == last.region));
     let followers = in_region.iter().filter(|(member, _)| member.role == Role::Follower);
-    if is_left_without(followers.map(|&(member, report)| (stays(member), report.is_serving()))) {
+    // A follower that the roll has yet to restart may be down because an earlier attempt has restarted it.
+    let silent = view.answers.iter().filter(|(it, report)| {
+        report.is_err()
+            && (it.role, &it.region) == (Role::Follower, &last.region)
+            && pending.contains(&it.name)
+    });
+    let followers = followers.map(|&(member, report)| (stays(member), report.is_serving()));
+    if is_left_without(followers.chain(silent.map(|_| (true, false)))) {
         return Some("no other follower of the region serves yet".into());
     }
     let mut copies = BTreeMap::<ShardId, Vec<(bool, bool)>>::new();

@@ -184,7 +184,10 @@ impl PartitionContext {
         let topology = self.shared.schema().topology.clone();
         let keeps_connections = !self.shared.settings.stream_policy.connects_lazily();
         for shard in self.active_shards.shards() {
-            self.sources[usize::from(shard)] = Source::new(&topology, shard, self.me, keeps_connections, now);
+            let source = &mut self.sources[usize::from(shard)];
+            let earlier =
+                std::mem::replace(source, Source::new(&topology, shard, self.me, keeps_connections, now));
+            source.inherit(earlier.furthest_ever());
         }
     }
 

@@ -72,6 +72,9 @@ impl Source {
         if is_first && let Some(position) = replica.unsaved_evidence {
             connections.send(from, &Message::FurthestSeen { shard: self.shard, position });
         }
+        if is_first && replica.is_muted {
+            self.pass_on_evidence_of_muted(connections);
+        }
         if is_first || status.health != Health::Current || status.position.history < self.furthest().history {
             self.send_furthest_seen(from, connections);
         }
@@ -114,12 +117,14 @@ impl Source {
         self.replicas.iter().map(|replica| replica.reported.history).fold(self.furthest().history, Ord::max)
     }
 
-    /// Keeps a position for a read-only replica, which gets it back on each new connection.
-    pub fn keep_evidence(&mut self, from: NodeId, position: ShardPosition) {
+    /// Keeps a position that a replica has only in its memory. The replica gets it back on each new connection.
+    pub fn keep_evidence(&mut self, from: NodeId, position: ShardPosition, connections: &mut Connections) {
         if let Some(replica) = self.replica_mut(from)
             && position.is_possible()
+            && replica.unsaved_evidence.replace(position) != Some(position)
+            && replica.is_muted
         {
-            replica.unsaved_evidence = Some(position);
+            self.pass_on_evidence_of_muted(connections);
         }
     }
 
@@ -204,7 +209,7 @@ impl Source {
     /// Lets the replica detect that its history does not pass through the position that this follower has
     /// seen.
     pub(crate) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
-        for position in self.own_evidence() {
+        for position in self.own_evidence().chain(self.evidence_of_muted()) {
             connections.send(replica, &Message::FurthestSeen { shard: self.shard, position });
         }
     }

@@ -58,6 +58,7 @@ mod forks;
 mod health;
 mod heartbeats;
 mod keeping_pace;
+mod muted;
 mod poll;
 mod progress;
 mod replica;

@@ -6,6 +6,7 @@ use liana_model::seal::SealedPosition;
 use liana_model::{Millis, NodeId, Now, RegionId, ShardId, Version};
 use liana_protocol::peer::{Health, HeartbeatEntry};
 
+use crate::muted::Consultation;
 use crate::timeouts::{HEARTBEAT_EVERY, OLD_REMINDER_AFTER, SILENT_AFTER};
 
 /// One replica's place in the cluster config, and what it has told this follower.
@@ -25,13 +26,16 @@ pub struct Replica {
     /// The replica is the first of the shard's local replicas. Clients send a slot's reads to a follower that
     /// is paired with it.
     pub is_paired: bool,
+    /// The other leaders tell the replica nothing, and may not wait for it.
+    pub is_muted: bool,
+    pub consultation: Option<Consultation>,
     /// The last heartbeat on the present connection.
     pub heartbeat: Option<Heartbeat>,
     /// The furthest position that the replica has reported while it was allowed to answer.
     pub reported: ShardPosition,
     /// The furthest position that the replica has sealed. Each seal comes first, so it is not behind `reported`.
     pub sealed: Option<SealedPosition>,
-    /// A position that may show a loss, which the replica could not save because its disk took no writes.
+    /// A position that may show a loss, which the replica has only in its memory.
     pub unsaved_evidence: Option<ShardPosition>,
     /// The number of the period in which the replica was last asked for a heartbeat.
     pub asked_in: Option<u64>,
@@ -82,6 +86,8 @@ impl Replica {
                 is_voter: !topology.group(shard).learners.contains(&node),
                 is_at_home: topology.region_of(node) == topology.primary_region(shard),
                 is_paired: Some(node) == paired,
+                is_muted: topology.is_muted(node),
+                consultation: known.and_then(|known| known.consultation),
                 heartbeat: known.and_then(|known| known.heartbeat),
                 reported: known.map(|known| known.reported).unwrap_or_default(),
                 sealed: known.and_then(|known| known.sealed),
@@ -145,6 +151,8 @@ impl Replica {
                 && holds_reported
                 && !self.may_predate_close,
         };
+        // The replica was given the position back at its first heartbeat, and has judged it by now.
+        self.unsaved_evidence.take_if(|kept| heartbeat.current_streak > 2 && reaches(&status.position, kept));
         *self.heartbeat.insert(heartbeat)
     }
 

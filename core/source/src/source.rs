@@ -21,6 +21,8 @@ pub struct Source {
     /// For the catalog, where it has committed the follower's previous cluster config and its present one. A catalog that has
     /// gone back in time may replace the config before it has heard from this follower.
     pub(crate) config_positions: [Option<ShardPosition>; 2],
+    /// How far the follower's previous process had seen the shard, by its saved cache.
+    pub(crate) inherited: ShardPosition,
     /// How many regions the cluster has besides the follower's.
     pub(crate) other_regions: usize,
     /// In a small cluster, connections to remote leaders are kept open, so that a failover need not wait for
@@ -65,6 +67,7 @@ impl Source {
                 None,
                 topology.catalog_position().filter(|_| shard == topology.catalog_shard()),
             ],
+            inherited: ShardPosition::default(),
             other_regions: topology.regions().len() - 1,
             keeps_remote_connections,
             stream: Stream::default(),
@@ -115,7 +118,8 @@ impl Source {
         self.close(connections);
         let forks = self.forks.after_leaving((self.furthest(), self.timers.at(Timer::Furthest)), is_fork);
         let fresh = Source::new(topology, shard, me, self.keeps_remote_connections, now);
-        *self = Source { stream: std::mem::take(&mut self.stream), forks, ..fresh };
+        *self =
+            Source { stream: std::mem::take(&mut self.stream), forks, inherited: self.inherited, ..fresh };
         true
     }
 
@@ -159,7 +163,7 @@ impl Source {
     /// Leaves the present stream, and asks for the one that [`Source::poll`] has chosen.
     ///
     /// `saved` is the position of a cache from an earlier process. It has no part in the choice, and is named only to a
-    /// replica that has come as far in that history, so it can neither delay a stream nor pass for evidence.
+    /// replica that has come as far in that history, so it cannot delay a stream.
     pub fn subscribe(
         &mut self,
         choice: Choice,

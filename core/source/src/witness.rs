@@ -97,9 +97,24 @@ impl Source {
         }
     }
 
+    /// Takes a position that the follower's previous process has seen.
+    pub fn inherit(&mut self, position: ShardPosition) {
+        fail::fail_point!("saved-cache-is-no-witness", |_| ());
+        if reaches(&position, &self.inherited) {
+            self.inherited = position;
+        }
+    }
+
+    /// The furthest position that this process or an earlier one has seen. A stream passes the inherited one only after its replica
+    /// has judged that.
+    pub fn furthest_ever(&self) -> ShardPosition {
+        if reaches(&self.furthest(), &self.inherited) { self.furthest() } else { self.inherited }
+    }
+
     /// The positions that the follower's cache and its cluster configs come from.
     pub fn own_evidence(&self) -> impl Iterator<Item = ShardPosition> {
-        let positions = self.config_positions.into_iter().flatten().chain([self.furthest()]);
+        let inherited = Some(self.furthest_ever()).filter(|it| *it != self.furthest());
+        let positions = self.config_positions.into_iter().flatten().chain(inherited).chain([self.furthest()]);
         positions.filter(|it| it.version > 0 && it.is_possible())
     }
 
@@ -107,7 +122,8 @@ impl Source {
     pub fn evidence(&self, history: HistoryId) -> Vec<ShardPosition> {
         let reported = self.replicas.iter().map(|it| it.reported).filter(|it| it.history == history);
         let kept = self.replicas.iter().filter_map(|it| it.unsaved_evidence);
-        let mut positions = Vec::from_iter(reported.chain(kept).chain(self.own_evidence()));
+        let mut positions =
+            Vec::from_iter(reported.chain(kept).chain(self.evidence_of_muted()).chain(self.own_evidence()));
         positions.retain(|it| it.version > 0 && it.is_possible());
         positions.dedup();
         positions
@@ -121,14 +137,13 @@ impl Source {
         connections: &mut Connections,
         now: Now,
     ) {
+        let furthest = self.furthest_ever();
         for replica in self.replicas.iter_mut().filter(|replica| replica.is_local()) {
             if !leaders.cell.contains(&replica.node) {
-                let holds_all_evidence = reaches(&replica.reported, &self.progress.furthest())
+                let holds_all_evidence = reaches(&replica.reported, &furthest)
                     && replica.unsaved_evidence.is_none()
                     && !self.forks.awaits_judgement();
-                if self.progress.furthest().version == 0
-                    || (holds_all_evidence && leaders.is_still_sound(replica))
-                {
+                if furthest.version == 0 || (holds_all_evidence && leaders.is_still_sound(replica)) {
                     replica.has_rested = true;
                     continue;
                 }

@@ -2,7 +2,7 @@
 //!
 //! A store that can write soon turns its evidence into a saved verdict. A read-only one cannot, so its caller keeps the
 //! evidence outside the engine, and gives it back when the store is opened again. The disk may take no write at all, so the
-//! store also tells its peers, and [its followers](crate::Replica::unsaved_witness).
+//! store also tells its peers, and [its followers](crate::Replica::evidence_in_memory).
 
 use liana_engine::Result;
 use liana_model::ShardId;

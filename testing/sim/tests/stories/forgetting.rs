@@ -133,6 +133,65 @@ fn old_disks_serve_nothing_although_the_only_witness_of_their_loss_is_forgotten(
     Ok(())
 }
 
+/// [`FAR`]'s leader is forgotten, and learns of a write from its follower. Every other node then loses that write, and is started
+/// again. Only the nodes `in_reach` can talk to that leader.
+fn lose_write_that_a_forgotten_leader_knows_of(in_reach: &[NodeId]) -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = start()?;
+    cluster.world.isolate(&[FAR.leader]);
+    connect_to_witness(&mut cluster, &[FAR.follower]);
+    await_forgotten(&mut cluster, &[FAR.leader])?;
+    let old = back_up(&cluster, &[HOME.leader, NEAR.leader]);
+    save(&mut cluster, FAR.follower, put(id, "lost"))?;
+    cluster.run_for(3 * SECOND)?;
+    cluster.world.isolate(&[FAR.leader]);
+    let others = cluster.world.others(&[FAR.leader]);
+    others.iter().for_each(|&node| cluster.world.kill(node));
+    restore_old_disks(&mut cluster, old)?;
+    others.iter().try_for_each(|&node| cluster.world.start(node))?;
+    connect_to_witness(&mut cluster, in_reach);
+    Ok((cluster, id))
+}
+
+fn connect_to_witness(cluster: &mut Cluster, nodes: &[NodeId]) {
+    cluster.world.reconnect(&[FAR.leader], nodes);
+    cluster.world.reconnect(nodes, &[FAR.leader]);
+}
+
+fn assert_never_serves(cluster: &mut Cluster, id: Id) -> Checked {
+    for _ in 0..10 {
+        let shown = data_or_error(cluster.read(HOME.follower, get_fresh(id))?);
+        assert_eq!(shown, "UNAVAILABLE", "the defect: the old disks serve");
+        cluster.run_for(SECOND)?;
+    }
+    assert!(cluster.lost_shards(&[HOME.leader, NEAR.leader]).contains(&SHARD));
+    Ok(())
+}
+
+#[test]
+fn old_disks_serve_nothing_while_any_follower_can_reach_a_forgotten_witness() -> Checked {
+    for follower in [FAR.follower, HOME.follower] {
+        let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[follower])?;
+        assert_never_serves(&mut cluster, id)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn old_disks_stop_as_soon_as_a_follower_reaches_a_forgotten_witness() -> Checked {
+    let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[])?;
+    cluster.run_for(15 * SECOND)?;
+    connect_to_witness(&mut cluster, &[FAR.follower]);
+    cluster.run_for(5 * SECOND)?;
+    assert_never_serves(&mut cluster, id)
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn old_disks_serve_nothing_although_no_node_can_reach_a_forgotten_witness() -> Checked {
+    let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[])?;
+    assert_never_serves(&mut cluster, id)
+}
+
 #[test]
 fn one_old_disk_from_the_time_of_a_lapse_loses_no_write_of_the_returned_voter() -> Checked {
     let (mut cluster, id) = start()?;

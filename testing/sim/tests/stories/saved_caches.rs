@@ -136,10 +136,9 @@ fn a_saved_cache_of_a_lost_shard_answers_nothing() -> Checked {
     assert_refuses(&mut cluster, id)
 }
 
-/// The history is the same, and the next primary goes on beyond the saved version.
-#[test]
-fn a_saved_write_that_every_disk_has_lost_is_not_served() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
+/// Every disk and every other follower has lost a write, and [`FAR`]'s follower has just been stopped with it in its cache.
+fn lose_all_but_saved_cache(setup: Setup) -> Checked<(Cluster, Id, Vec<Vec<u8>>)> {
+    let (mut cluster, id) = start_cluster(setup)?;
     save(&mut cluster, HOME.follower, put(id, "kept"))?;
     cluster.run_for(SECOND)?;
     let disks = back_up(&cluster, &VOTERS);
@@ -150,11 +149,36 @@ fn a_saved_write_that_every_disk_has_lost_is_not_served() -> Checked {
     restart_followers(&mut cluster)?;
     restore_old_disks(&mut cluster, disks)?;
     restart_followers(&mut cluster)?;
-    cluster.run_for(10 * SECOND)?;
+    Ok((cluster, id, saved))
+}
+
+/// The history is the same, and the next primary has gone on beyond the saved version.
+#[test]
+fn a_saved_write_that_every_disk_has_lost_stops_its_shard() -> Checked {
+    for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 60_000 }] {
+        let (mut cluster, id, saved) = lose_all_but_saved_cache(Setup { stream_policy, ..three_regions() })?;
+        cluster.run_for(10 * SECOND)?;
+        cluster.world.kill(FAR.follower);
+        *cluster.world.saved_cache(FAR.follower) = saved;
+        assert_eq!(start_and_read(&mut cluster, id)?.0, "UNAVAILABLE");
+        assert_refuses(&mut cluster, id)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_saved_position_outlasts_further_restarts_and_is_heard_before_old_disks_serve() -> Checked {
+    let (mut cluster, id, saved) = lose_all_but_saved_cache(three_regions())?;
     cluster.world.kill(FAR.follower);
     *cluster.world.saved_cache(FAR.follower) = saved;
-    assert_eq!(start_and_read(&mut cluster, id)?, ("kept".into(), false));
-    Ok(())
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.world.start(FAR.follower)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.stop(FAR.follower);
+    cluster.world.reconnect_all();
+    cluster.world.start(FAR.follower)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "UNAVAILABLE");
+    assert_refuses(&mut cluster, id)
 }
 
 #[test]

@@ -6,8 +6,11 @@
 //! very position, and still has every change since, replays them, and the entries are revealed. After any other answer they are
 //! dropped. So **the proof is that of a failover**, and a recovery, a restore or a bulk load needs no rule of its own here.
 //!
+//! The file also has the furthest position of every shard, whether or not any of its entries are saved. The next process is a
+//! witness of those, as this one was.
+//!
 //! ```text
-//!  [ Header ] [ a SavedShard for each shard ] [ entries that were read ] ... [ other entries ] ...
+//!  [ Header, positions ] [ a SavedShard for each shard ] [ entries that were read ] ... [ other entries ] ...
 //! ```
 
 mod blocks;
@@ -90,7 +93,9 @@ pub(super) fn save(
     let shards = Vec::from_iter(context.active_shards.shards().filter(has_entries));
     let mut out = BlockWriter::new(out);
     let (cluster, node) = identity(view);
-    out.write(&encode(&(LAYOUT, Header { cluster, node, wall_us: now.wall_us, shards: shards.clone() })))?;
+    let header = Header { cluster, node, wall_us: now.wall_us, shards: shards.clone() };
+    let seen = view.topology.shards().map(|shard| (shard, context.source(shard).furthest_ever()));
+    out.write(&encode(&(LAYOUT, header, Vec::from_iter(seen.filter(|(_, position)| position.version > 0)))))?;
     for &shard in &shards {
         out.write(&encode(&SavedShard {
             position: context.source(shard).position(),
@@ -136,7 +141,7 @@ pub(super) fn restore(
 
 /// Adds to `shards` those that this partition takes from the file.
 fn restore_shards(
-    context: &PartitionContext,
+    context: &mut PartitionContext,
     view: &mut PartitionView,
     blocks: &mut BlockReader<impl Read>,
     shards: &mut BTreeSet<ShardId>,
@@ -147,25 +152,36 @@ fn restore_shards(
     if layout != LAYOUT {
         return Err(UnusableCache::OtherLayout);
     }
-    let (header, _) = take::<Header>(header)?;
+    let (header, seen) = take::<Header>(header)?;
     if (header.cluster, header.node) != identity(view) {
         return Err(UnusableCache::Foreign);
+    }
+    // The release of format 13 saves only the positions of its entries.
+    if !seen.is_empty() {
+        take::<Vec<_>>(seen)?.0.into_iter().for_each(|(shard, position)| inherit(context, shard, position));
     }
     if now.wall_us.abs_diff(header.wall_us) / 1000 > SAVED_CACHE_LIFETIME {
         return Err(UnusableCache::Old);
     }
-    let is_own = |&shard: &ShardId| shard < context.catalog_shard() && context.owns(shard);
-    if !header.shards.iter().any(is_own) {
+    let is_own = |context: &PartitionContext, shard| shard < context.catalog_shard() && context.owns(shard);
+    if !header.shards.iter().any(|&shard| is_own(context, shard)) {
         return Ok(());
     }
     for shard in header.shards {
         let Some(block) = blocks.next()? else { break };
         let (SavedShard { position, subscriptions, gaps }, _) = take(block)?;
-        if is_own(&shard) && view.begin_restore(shard, position, subscriptions, gaps) {
+        inherit(context, shard, position);
+        if is_own(context, shard) && view.begin_restore(shard, position, subscriptions, gaps) {
             shards.insert(shard);
         }
     }
     Ok(())
+}
+
+fn inherit(context: &mut PartitionContext, shard: ShardId, position: ShardPosition) {
+    if shard <= context.catalog_shard() && context.owns(shard) {
+        context.sources[usize::from(shard)].inherit(position);
+    }
 }
 
 fn restore_entries(

@@ -10,6 +10,7 @@ use liana_protocol::peer::{FollowerAnswer, HeartbeatEntry, Message};
 use liana_source::Source;
 
 use super::PartitionState;
+use crate::context::PartitionContext;
 use crate::gate::Refusal;
 use crate::shared::PartitionView;
 
@@ -57,14 +58,17 @@ impl PartitionState {
                 .writes
                 .abandon_routes(|route| (route.via, route.primary.node) == (from, leader), &mut self.context),
             Message::CatalogWord { leader, mark } => self.context.catalog_words.note(leader, mark, now),
-            Message::FurthestSeen { shard, position } => {
-                self.context.sources[usize::from(shard)].keep_evidence(from, position)
-            }
+            Message::FurthestSeen { shard, position } => self.context.sources[usize::from(shard)]
+                .keep_evidence(from, position, &mut self.context.connections),
             Message::FollowerQuestion(asked) if asked.follower == self.context.me => {
-                let positions =
-                    self.context.sources[usize::from(asked.question.source)].evidence(asked.question.history);
-                let answer = FollowerAnswer { asked, epoch: view.topology.epoch(), positions };
-                self.context.connections.send(from, &Message::FollowerAnswer(Box::new(answer)));
+                let PartitionContext { sources, heartbeat_requests, connections, .. } = &mut self.context;
+                let source = &mut sources[usize::from(asked.question.source)];
+                // The asker repeats its question.
+                if source.consult_muted(heartbeat_requests, connections, now) {
+                    let positions = source.evidence(asked.question.history);
+                    let answer = FollowerAnswer { asked, epoch: view.topology.epoch(), positions };
+                    connections.send(from, &Message::FollowerAnswer(Box::new(answer)));
+                }
             }
             Message::FeedPage { request, page } => {
                 self.feed_reads.page_arrived(request, page, Default::default(), &[], &mut self.context)

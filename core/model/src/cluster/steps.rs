@@ -139,13 +139,18 @@ impl Topology {
         let mut is_any_queued = upkeep.is_held;
         for (shard, target) in self.required_moves(&layout, stalled) {
             let present = self.group(shard);
-            let passed_on = votes::pass_on(self, shard, votes::give_back(self, present.clone(), &target));
+            let restored = votes::with_lapsed_vote_restored(self, present, &target);
+            // A new voter's copy may take long, and the shard would survive no failure meanwhile.
+            let votes_come_first = restored.is_some() && target.voters.iter().any(|&it| !present.has(it));
+            let given_back = votes::give_back(self, restored.unwrap_or_else(|| present.clone()), &target);
+            let passed_on = votes::pass_on(self, shard, given_back);
+            let may_copy = !(votes_come_first && passed_on.voters.len() > present.voters.len());
             if stalled.contains(&shard) && !moving.contains(&shard) {
                 plan.leaves_any_behind = true;
             } else if moving.contains(&shard) {
                 // A shard that is already moving is always redirected, because its present target may include a dead node.
                 allowance.chosen.insert(shard);
-            } else if allowance.left > 0 && (self.is_repair(shard, &target) || !upkeep.is_held) {
+            } else if may_copy && allowance.left > 0 && (self.is_repair(shard, &target) || !upkeep.is_held) {
                 allowance.left -= 1;
                 allowance.chosen.insert(shard);
             } else {

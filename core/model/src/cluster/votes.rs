@@ -25,7 +25,7 @@ pub(super) fn pass_on(topology: &Topology, shard: ShardId, mut group: Group) -> 
     let mut absent: Vec<_> =
         group.voters.iter().copied().filter(|&it| fitness(it) > Fitness::Present).collect();
     absent.sort_by_key(|&voter| std::cmp::Reverse(fitness(voter)));
-    let home = group.voters[0];
+    let (home, ranked) = (group.voters[0], Vec::from_iter(group.replicas()));
     for voter in absent {
         let with = |learner: NodeId| -> Vec<NodeId> {
             group.voters.iter().copied().filter(|&other| other != voter).chain([learner]).collect()
@@ -40,17 +40,19 @@ pub(super) fn pass_on(topology: &Topology, shard: ShardId, mut group: Group) -> 
         }
     }
     group.voters.sort_by_key(|&voter| (!may_lead(topology, home, voter), fitness(voter) > Fitness::Present));
-    without_lapsed_votes(topology, home, &group).unwrap_or(group)
+    let voters = without_lapsed_votes(topology, home, &group.voters).unwrap_or(group.voters);
+    // The next layout ranks a region's copies as this group does, so a new order would be changed again, for ever.
+    Group { learners: ranked.into_iter().filter(|node| !voters.contains(node)).collect(), voters }
 }
 
-/// Makes the muted voters learners, so that restarted voters can be unanimous without them. That is an ordinary change of
+/// Leaves out the muted voters, so that restarted voters can be unanimous without them. That is an ordinary change of
 /// members: were they only left out of unanimity, one old disk could undo a write. Returns `None` if a commit would then be on
 /// one disk alone, or no voter could lead.
-fn without_lapsed_votes(topology: &Topology, home: NodeId, group: &Group) -> Option<Group> {
+fn without_lapsed_votes(topology: &Topology, home: NodeId, all: &[NodeId]) -> Option<Vec<NodeId>> {
     fail::fail_point!("vote-never-lapses", |_| None);
-    let mut voters = group.voters.clone();
+    let mut voters = all.to_vec();
     voters.retain(|&voter| !topology.is_muted(voter));
-    if voters.len() == group.voters.len() {
+    if voters.len() == all.len() {
         return None;
     }
     // A commit must still need a second region.
@@ -60,9 +62,7 @@ fn without_lapsed_votes(topology: &Topology, home: NodeId, group: &Group) -> Opt
     {
         voters.remove(rank);
     }
-    let mut learners = Vec::from_iter(group.replicas().filter(|node| !voters.contains(node)));
-    learners.sort_by_key(|&node| topology.upkeep().is_away(node));
-    (voters.len() >= 2 && may_lead(topology, home, voters[0])).then_some(Group { voters, learners })
+    (voters.len() >= 2 && may_lead(topology, home, voters[0])).then_some(voters)
 }
 
 /// How many of the voters are in the node's region.
@@ -92,6 +92,23 @@ pub(super) fn give_back(topology: &Topology, mut group: Group, target: &Group) -
         }
     }
     group
+}
+
+/// Returns the group with one more voter, if a vote has lapsed and some learner can now take it. The voters are otherwise odd in
+/// number. One of the `target`'s is preferred.
+pub(super) fn with_lapsed_vote_restored(topology: &Topology, group: &Group, target: &Group) -> Option<Group> {
+    let with = |learner| Vec::from_iter(group.voters.iter().copied().chain([learner]));
+    let can_vote = |&learner: &NodeId| {
+        group.voters.len().is_multiple_of(2)
+            && !topology.upkeep().is_away(learner)
+            && !topology.is_muted(learner)
+            && keeps_survive(topology, group.voters[0], &with(learner))
+    };
+    let heir = group.learners.iter().copied().filter(can_vote).min_by_key(|&it| target.rank(it).is_none())?;
+    Some(Group {
+        voters: with(heir),
+        learners: group.learners.iter().copied().filter(|&it| it != heir).collect(),
+    })
 }
 
 /// Where all voters belong in one region, that of the first voter, `home`, is the shard's home, and must not change.

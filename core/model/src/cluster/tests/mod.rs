@@ -1,6 +1,7 @@
 mod growth;
+mod rest;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::NodeId;

@@ -112,13 +112,20 @@ impl Consensus {
 
     /// More of the outgoing voters must know of the change than the new group may lose, or they could all be without it,
     /// and elect a primary unanimously. From three voters to five, that takes all three. A voter that is gone for good
-    /// is excused once the operator removes it.
+    /// is excused once the operator removes it, or the controller takes its vote. To replace it first and grow afterwards would
+    /// leave it just as ignorant.
     fn old_disks_cannot_undo_change(&self) -> bool {
         fail::fail_point!("growth-without-every-old-voter", |_| true);
         let Members { voters, outgoing, .. } = self.members();
         let change_index = self.as_primary.as_ref().map_or(0, |primary| primary.membership_change_index);
         let knows = |&node: &NodeId| node == self.node.id || self.raft.matched(node) > change_index;
-        let is_excused = |&node: &NodeId| !self.node.topology.changes().is_staying(node);
+        let topology = &self.node.topology;
+        let is_excused = |&node: &NodeId| {
+            let has_lost_vote =
+                topology.upkeep().is_away(node) && topology.group(self.shard).rank(node).is_none();
+            fail::fail_point!("growth-awaits-replaced-voter", has_lost_vote, |_| false);
+            !topology.changes().is_staying(node) || has_lost_vote
+        };
         outgoing.iter().filter(|node| knows(node)).count() > (voters.len() - 1) / 2
             || outgoing.iter().all(|node| knows(node) || is_excused(node))
     }

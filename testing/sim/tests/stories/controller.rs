@@ -410,3 +410,40 @@ fn a_drain_passes_over_the_nearest_region_if_that_is_full_or_dead() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_leader_that_dies_while_three_voters_become_five_is_repaired() -> Checked {
+    for delay in [0, 600 * MS, 1200 * MS] {
+        let mut spec = ClusterSpec { shards: 9, ..ClusterSpec::uniform(3, 3, 1, Survive::Region) };
+        spec.controller.repair_after_seconds = Some(5);
+        let mut cluster = start(spec)?;
+        write_to_every_shard(&mut cluster, "before")?;
+        let dead = cluster.world.topology().group(SHARD).voters[2];
+        edit(&mut cluster, &[Edit::Copies(2)])?;
+        cluster.run_for(delay)?;
+        cluster.world.destroy(dead);
+        let is_repaired = |config: &Topology| held_by(config, dead).is_empty() && !config.is_changing();
+        assert!(cluster.run_until(60 * SECOND, |it| is_repaired(it.world.topology()))?, "after {delay} us");
+        cluster.world.destroy(cluster.world.topology().group(SHARD).voters[1]);
+        cluster.run_for(5 * SECOND)?;
+        write_to_every_shard(&mut cluster, "after")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_is_repaired_beside_a_lost_region_and_the_config_then_rests() -> Checked {
+    let mut spec = ClusterSpec { shards: 48, copies: 2, ..ClusterSpec::uniform(5, 3, 1, Survive::Region) };
+    spec.controller.repair_after_seconds = Some(5);
+    let mut cluster = start(spec)?;
+    cluster.world.region(2).into_iter().for_each(|node| cluster.world.destroy(node));
+    cluster.run_for(20 * SECOND)?;
+    let dead = cluster.world.tier(Role::Leader)[1];
+    cluster.world.destroy(dead);
+    let is_repaired = |config: &Topology| held_by(config, dead).is_empty() && !config.is_changing();
+    assert!(cluster.run_until(60 * SECOND, |it| is_repaired(it.world.topology()))?);
+    let epoch = cluster.world.topology().epoch();
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(cluster.world.topology().epoch(), epoch);
+    Ok(())
+}

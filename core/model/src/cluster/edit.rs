@@ -219,6 +219,13 @@ impl Draft {
         Draft { spec: config.spec().clone(), changes: config.changes().clone() }
     }
 
+    /// Takes the controller's settings and the drains of a config that has no other regions than this one.
+    pub fn take_settings(&mut self, other: &Topology) {
+        self.spec.controller = other.spec().controller;
+        self.changes.drained.retain(|&region| usize::from(region) >= other.regions().len());
+        self.changes.drained.extend(&other.changes().drained - &self.changes.retired);
+    }
+
     fn differs_from(&self, config: &Topology) -> bool {
         self.spec != *config.spec() || self.changes != *config.changes()
     }

@@ -117,7 +117,8 @@ impl Topology {
         if is_lost && may_stop { Succession::Stranded } else { Succession::Keep }
     }
 
-    /// Returns `None` if that would undo something that cannot be undone.
+    /// Returns `None` if that would undo something that cannot be undone. The recovery has given up this config's settings, and
+    /// the recovered cluster's may have been acknowledged since, so those stand.
     fn carried_over(&self, recovered: &Topology) -> Option<Topology> {
         fail::fail_point!("overlooked-config-not-carried-over", |_| None);
         let keeps_move = |shard| {
@@ -128,6 +129,9 @@ impl Topology {
             && self.changes().removed.is_superset(&recovered.changes().removed)
             && self.shards().all(keeps_move);
         let start = ShardPosition { history: recovered.version().history, ..ShardPosition::default() };
-        keeps_all.then(|| self.begin_history(start))?
+        let mut draft = keeps_all.then(|| Draft::of(self))?;
+        draft.changes.committed_at = Some(start);
+        draft.take_settings(recovered);
+        self.successor(draft).ok()?
     }
 }

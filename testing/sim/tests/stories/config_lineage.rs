@@ -154,6 +154,36 @@ fn a_leader_that_was_silent_in_the_recovery_carries_its_config_over_with_its_mov
     Ok(())
 }
 
+/// Makes the edits in a recovered cluster, and returns its config once a silent leader has carried a lost one over.
+fn carry_over_after(edits: &[Edit]) -> Checked<Arc<Topology>> {
+    let mut cluster = start()?;
+    let machines = copy_machines(&cluster, &[HOME.leader, NEAR.leader]);
+    change_config(&mut cluster, 0..5)?;
+    restore(&mut cluster, machines, &[FAR.leader])?;
+    recover_restored(&mut cluster)?;
+    change(&mut cluster, edits)?;
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(10 * SECOND)?;
+    assert_all_have_one_config(&cluster);
+    Ok(config_at(&cluster, HOME.follower))
+}
+
+#[test]
+fn a_config_that_is_carried_over_keeps_the_recovered_clusters_settings_and_drains() -> Checked {
+    let policy = Policy { balancing_paused: true, ..Policy::default() };
+    let config = carry_over_after(&[Edit::Policy(policy), Edit::Drain(1)])?;
+    assert_eq!((config.spec().controller, config.changes().is_active(1)), (policy, false));
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_config_that_is_carried_over_keeps_a_home_that_the_recovered_cluster_has_changed() -> Checked {
+    let config = carry_over_after(&[Edit::Home(SHARD, 1)])?;
+    assert_eq!(config.home(SHARD), 1, "the defect: the change is undone");
+    Ok(())
+}
+
 #[test]
 fn a_silent_leader_stops_if_its_config_would_undo_a_removal() -> Checked {
     let mut cluster = start()?;

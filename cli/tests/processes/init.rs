@@ -36,3 +36,12 @@ fn systemd_never_gives_up_on_a_node_whose_address_is_not_up_yet() {
     let (unit, service) = include_str!("../../../deploy/liana@.service").split_once("[Service]").unwrap();
     assert!(unit.contains("\nStartLimitIntervalSec=0\n") && service.contains("\nRestart=on-failure\n"));
 }
+
+#[test]
+fn a_host_that_no_certificate_can_name_leaves_no_file_behind() {
+    let env = TestEnv::new();
+    let init = |host| format!("init --survive nothing --leader a=db1.example --follower a={host}");
+    env.run_failing(&init("zürich.example"));
+    assert!(!env.path("cluster.toml").exists() && !env.path("cluster.keys").exists());
+    env.run(&init("zurich.example"));
+}

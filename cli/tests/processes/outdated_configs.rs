@@ -874,6 +874,18 @@ fn leaders_with_a_folder_for_their_records_finish_a_change_with_no_new_file() {
 }
 
 #[test]
+fn a_node_is_not_added_if_its_cluster_file_cannot_be_written() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env, 1, "nothing");
+    let (peer, http) = (env.port + 30, env.port + 31);
+    let node =
+        format!("a-leader-2 --role leader --region a --address 127.0.0.1:{peer} --http 127.0.0.1:{http}");
+    let error = cluster.attempt(&format!("reconfigure add {node} --no-wait --write missing/new.toml"));
+    assert!(error.unwrap_err().contains("cannot write missing/new.toml"));
+    assert!(!cluster.attempt("reconfigure file").unwrap().contains("a-leader-2"));
+}
+
+#[test]
 fn shards_move_although_an_earlier_change_still_waits_for_a_record() {
     let env = TestEnv::new();
     fs::create_dir(env.path("cluster.toml.a-leader-3.latest")).unwrap();

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("Wrote {file}. Copy it to every machine, and run there:\n");
         "--insecure".to_owned()
     } else {
-        let passwords = keys.create(&cluster)?;
+        let passwords = keys.create(&cluster).inspect_err(|_| _ = std::fs::remove_file(&args.cluster))?;
         println!(
             "Wrote {file} and {folder}. These users' passwords are not stored anywhere, so save them now:\n"
         );

@@ -36,6 +36,10 @@ impl KeyFolder {
     pub fn create(&self, cluster: &ClusterSpec) -> Result<Vec<(Access, String)>> {
         let made = DirBuilder::new().mode(0o700).create(&self.0);
         made.with_context(|| format!("cannot make {}", self.0.display()))?;
+        self.fill(cluster).inspect_err(|_| _ = fs::remove_dir_all(&self.0))
+    }
+
+    fn fill(&self, cluster: &ClusterSpec) -> Result<Vec<(Access, String)>> {
         self.write(ISSUED, "")?;
         self.create_authority()?;
         cluster.nodes.iter().try_for_each(|node| self.certify(node, DEFAULT_VALIDITY))?;

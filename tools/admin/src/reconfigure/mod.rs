@@ -101,6 +101,7 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     if args.dry_run {
         return Ok(());
     }
+    args.request.check_cluster_file()?;
     let recorded = session.record(change).await?;
     if matches!(args.request, Request::Add(_) | Request::AddRegion(_)) {
         // Only the committed config has its lineage.

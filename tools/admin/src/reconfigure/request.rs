@@ -1,5 +1,7 @@
 //! The changes that an operator can request, and their translation into edits of the cluster config.
 
+use std::fs::File;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -242,19 +244,43 @@ impl Request {
         }
     }
 
+    /// Where the cluster file of the nodes that are added goes.
+    fn file_for_new_nodes(&self) -> Option<PathBuf> {
+        let (Request::Add(NewNode { name, write, .. }) | Request::AddRegion(NewRegion { name, write, .. })) =
+            self
+        else {
+            return None;
+        };
+        Some(write.clone().unwrap_or_else(|| format!("{name}.toml").into()))
+    }
+
+    /// Fails if that file cannot be written, and leaves it as it was. A leader that is added and never started holds up the
+    /// cluster after a power cut.
+    pub fn check_cluster_file(&self) -> Result<()> {
+        let Some(path) = self.file_for_new_nodes() else { return Ok(()) };
+        let tried = match File::create_new(&path) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                File::options().append(true).open(&path).map(drop)
+            }
+            created => created.and_then(|_| std::fs::remove_file(&path)),
+        };
+        tried.with_context(|| format!("cannot write {}; name another file with --write", path.display()))
+    }
+
     /// Writes a cluster file for the nodes that have been added, since a node cannot start from a file that lacks it.
     pub fn write_cluster_file(&self, config: &Topology) -> Result<()> {
-        let (name, write, nodes) = match self {
-            Request::Add(NewNode { name, write, .. }) => (name, write, vec![name]),
-            Request::AddRegion(NewRegion { name, write, .. }) => {
-                let nodes = config.present_nodes().filter(|node| node.region == *name);
-                (name, write, nodes.map(|node| &node.name).collect())
-            }
-            _ => return Ok(()),
+        let Some(path) = self.file_for_new_nodes() else { return Ok(()) };
+        let is_new = |node: &&NodeSpec| match self {
+            Request::AddRegion(region) => node.region == region.name,
+            _ => matches!(self, Request::Add(new) if new.name == node.name),
         };
-        let path = write.clone().unwrap_or_else(|| format!("{name}.toml").into());
-        std::fs::write(&path, toml::to_string(config.spec())?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let nodes = config.present_nodes().filter(is_new).map(|node| &node.name);
+        std::fs::write(&path, toml::to_string(config.spec())?).with_context(|| {
+            format!(
+                "the change has been recorded, but {} cannot be written; run this command again with another --write",
+                path.display()
+            )
+        })?;
         let file = path.display();
         for name in nodes {
             println!(

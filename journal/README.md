@@ -43,6 +43,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Two branches with acknowledged writes stop the shard](two-branches.md): why no date chooses between forks or between recoveries, and how an operator declares a restore.
 - [Configs, repairs and recoveries name what they descend from](config-lineage.md): why no epoch or count decides after a loss, and why a leader carries its config over.
 - [Forgetting a node without losing its evidence](forgetting.md): how the config stands in for a seat or an absent node, and why the farewell lost.
+- [Two losses that follow from an operator's choice](losses-by-choice.md): a destroyed home region, and a node that was wrongly called stopped.
 - [Restarts while another leader is down](restarts-beside-a-dead-leader.md): a proof in tmpfs, the catalog's word on the config, and an operator's excuse.
 - [A controller that repairs and balances the cluster](controller.md): why it only records what it observes, how it asks, and what keeps shards from swinging.
 - [Trying the controller on a fleet](fleet-trial.md): 140 processes under load, three ways in which shards swung after all, and the cost of planning.

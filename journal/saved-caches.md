@@ -23,6 +23,8 @@ Three things needed care:
 
 The entries are saved one by one, and not as the arena's segments. So the number of threads, the memory, the hash seed and the arena's layout may all change across the restart.
 
+The saved positions [have since become evidence](bugs/saved-cache-is-no-witness.md) after all, since promise 9 covers anything that survives.
+
 ## The place
 
 | Option | Verdict |

@@ -16,5 +16,5 @@ The test is `a_forgotten_leader_does_not_stop_a_cluster_that_was_recovered_witho
 
 **Cost.** A whole config is sent in place of a difference.
 
-**What is left.** The stop is not saved, so a restarted leader serves until it is dialled again. If the fork has added nodes of its own, neither config has all of the other's nodes. Nothing then says which side is the fork, and both go on.
+**What was left.** The stop was not saved, and a fork that had added nodes or had once been recovered went on. [A later fix](fork-with-added-node-serves.md) ends those.
 A fork's changes of the config are dropped when it adopts a later one. They are no client's writes, and the controller makes them by itself, so to stop the catalog for them would stop it for every idle fork.

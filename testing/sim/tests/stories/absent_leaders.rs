@@ -427,3 +427,24 @@ fn an_excused_disk_shows_that_the_others_were_old_and_the_shard_is_recovered_fro
     assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "only on the excused disk");
     save(&mut cluster, FAR.follower, put(id, "after"))
 }
+
+#[test]
+#[ignore = "a known issue"]
+fn a_write_outlasts_the_home_region_of_a_cluster_that_survives_only_a_node() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
+    let (home, [inside, outside]) =
+        (cluster.world.region(0), cluster.world.tier(Role::Follower)[..].try_into().unwrap());
+    save(&mut cluster, inside, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&home);
+    save(&mut cluster, inside, put(id, "new"))?;
+    home.into_iter().for_each(|node| cluster.world.destroy(node));
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(
+        data_or_error(cluster.read(outside, get(id))?),
+        "new",
+        "the defect: no other region has the write"
+    );
+    Ok(())
+}

@@ -1220,6 +1220,24 @@ fn a_forked_catalog_alone_shows_that_a_link_type_was_defined() -> Checked {
 }
 
 #[test]
+#[ignore = "a known issue"]
+fn a_setting_that_a_forked_catalog_has_acknowledged_is_kept_or_stops_the_catalog() -> Checked {
+    let (mut cluster, old_disks, _) = grown_from(Survive::Nothing)?;
+    restore_first_region(&mut cluster, old_disks, 0)?;
+    let policy = liana_model::cluster::Policy { balancing_paused: true, ..Default::default() };
+    let next =
+        cluster.world.config_at(HOME.follower).unwrap().edited(&[Edit::Policy(policy)]).unwrap().unwrap();
+    assert_eq!(cluster.admin(HOME.follower, &[b"CONFIG.SET", &next.encode()])?.code(), None);
+    cluster.run_for(5 * SECOND)?;
+    HOME.nodes().into_iter().for_each(|node| cluster.world.cut_power(node));
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    let is_kept = cluster.world.config_at(HOME.follower).unwrap().spec().controller == policy;
+    assert!(is_kept || !cluster.lost_shards(&FAR.nodes()).is_empty(), "the defect: the setting is dropped");
+    Ok(())
+}
+
+#[test]
 fn a_follower_that_alone_remembers_a_forks_write_stops_the_shard() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     fork_first_region(&mut cluster, old_disks, id, 0)?;

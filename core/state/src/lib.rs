@@ -47,6 +47,7 @@ pub mod large_entries;
 mod link_checks;
 mod link_watches;
 mod links;
+mod list_caps;
 mod list_repair;
 mod list_replacement;
 pub(crate) mod list_rows;

@@ -6,7 +6,7 @@
 // A new kind of write must not get a silent default.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use liana_engine::Result;
 use liana_model::block::{BlockWrite, WriteIndex};
@@ -16,6 +16,7 @@ use liana_model::{Id, Key, Map};
 
 use super::applier::Applier;
 use super::assignments::{LinkId, both_directions};
+use super::list_caps::MAX_SEARCHED;
 use super::list_rows::Head;
 
 /// The lists as the block's writes so far would leave them.
@@ -33,6 +34,9 @@ struct ScratchList {
     /// The written links, and the last `reach` stored ones unless they have been written.
     positions: BTreeSet<LinkPosition>,
     reach: usize,
+    /// The first `doomed_reach` stored links that a purge has yet to delete, less some that have been written.
+    doomed: VecDeque<LinkPosition>,
+    doomed_reach: usize,
 }
 
 impl Applier<'_> {
@@ -146,11 +150,44 @@ impl ScratchLists<'_> {
             let stored = self.stored.tail_of(key, &head, list.reach)?.positions;
             list.positions.extend(stored.iter().filter(|position| !list.written.contains_key(&position.id2)));
         }
-        let excess = excess(head.list.count.saturating_add_signed(list.growth), keep);
-        for last in std::iter::from_fn(|| list.positions.pop_last()).take(excess) {
-            list.written.insert(last.id2, None);
-            list.growth -= 1;
+        let count = head.list.count.saturating_add_signed(list.growth);
+        let mut excess = excess(count, keep);
+        match self.stored.purge_before_cap(key).filter(|_| excess > 0) {
+            Some(_) if count > MAX_SEARCHED => {
+                let last = list.positions.iter().rev().take(std::mem::take(&mut excess));
+                for link in Vec::from_iter(last.copied()) {
+                    if !list.written.contains_key(&link.id2) && self.stored.is_reset(key, link.id2)? {
+                        list.delete(link);
+                    }
+                }
+            }
+            Some(purge) => {
+                if list.doomed_reach < needed {
+                    list.doomed_reach = 2 * needed;
+                    list.doomed = self.stored.first_doomed(key, &head, purge, list.doomed_reach)?.into();
+                }
+                while excess > 0
+                    && let Some(link) = list.doomed.pop_front()
+                {
+                    if !list.written.contains_key(&link.id2) {
+                        list.delete(link);
+                        excess -= 1;
+                    }
+                }
+            }
+            None => {}
+        }
+        for last in Vec::from_iter(list.positions.iter().rev().take(excess).copied()) {
+            list.delete(last);
         }
         Ok(())
+    }
+}
+
+impl ScratchList {
+    fn delete(&mut self, link: LinkPosition) {
+        self.positions.remove(&link);
+        self.written.insert(link.id2, None);
+        self.growth -= 1;
     }
 }

@@ -10,14 +10,12 @@
 //!
 //! The head and the link times also hold each link's version. [`super::list_rows`] has their formats.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 use liana_engine::Result;
 use liana_model::change::{Change, Effect};
 use liana_model::command::LinkAssignment;
 use liana_model::feed::FeedChange;
-use liana_model::list::{Capacity, Link, LinkPosition, List, excess};
+use liana_model::list::{Capacity, Link, LinkPosition, List};
 use liana_model::{Id, Key, TypeId, Version};
 
 use super::applier::Applier;
@@ -93,44 +91,6 @@ impl Applier<'_> {
         let head = self.change_list(key, &old, removed, added, (version, link_version));
         self.rows.put(self.prefix.item(key), with_tail(head, &tail));
         Ok(removed.is_some())
-    }
-
-    /// Sets a link that has no inverse, and deletes the links that then [exceed](excess) the cap. Returns whether the link
-    /// existed before.
-    pub fn set_link_and_cap(
-        &mut self,
-        key: Key,
-        (position, data): (LinkPosition, Bytes),
-        keep: u64,
-        version: Version,
-    ) -> Result<bool> {
-        let row = self.head(key)?;
-        let old = Head::decode(&row);
-        let replaced = self.locate(key, &old, position.id2)?.map(|(position, _)| position);
-        let excess = excess(old.list.count + u64::from(replaced.is_none()), keep);
-        // One link more, since the replaced link may leave the tail.
-        let mut tail = if excess > 0 { self.tail_of(key, &old, excess + 1)? } else { Tail::decode(old.tail) };
-        tail.patch(replaced, Some(position));
-        self.note_type_used(key.kind)?;
-        self.end_watch(key, position.id2);
-        let mut added = Some((position, data));
-        self.mark_if_spared(key.id);
-        self.record_in_feed(version, feed_change(key, position.id2, &added));
-
-        // The deletes are stored first. Otherwise a list that just fills its head would outgrow it at every add.
-        let mut head = Cow::Borrowed(&row[..]);
-        for last in std::iter::from_fn(|| tail.positions.pop_back()).take(excess) {
-            *self.cost += COST_PER_DELETED_LINK;
-            self.end_watch(key, last.id2);
-            self.record_in_feed(version, feed_change(key, last.id2, &None));
-            if added.take_if(|_| last == position).is_none() {
-                head =
-                    self.change_list(key, &Head::decode(&head), Some(last), None, (version, version)).into();
-            }
-        }
-        let head = self.change_list(key, &Head::decode(&head), replaced, added, (version, version));
-        self.rows.put(self.prefix.item(key), with_tail(head, &tail));
-        Ok(replaced.is_some())
     }
 
     /// Changes the link rows and tells the caches. Returns the new head, which the caller must save.

@@ -1,12 +1,13 @@
 //! The [purges](super::purges) that a shard has begun and not yet finished.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_engine::row_versions::Fields;
 use liana_engine::{CopyPrefix, Read, Result, Space, keys};
 use liana_model::origin::Origin;
 use liana_model::purge::Purge;
-use liana_model::{Id, Key, Version};
+use liana_model::{Id, Key, TypeId, Version};
 
 /// Objects wait to expire while a shard has this many of their purges. The limit is apart from that of the clients' purges.
 const MAX_EXPIRY_PURGES: usize = 65_536;
@@ -21,6 +22,9 @@ pub struct Purges {
     /// The origins of those that began in format 11 or later.
     pub(crate) origins: BTreeMap<Version, Origin>,
     by_id: BTreeSet<(Id, Version)>,
+    /// For a purge and the type of a long capped list, the id2 before which no link is doomed, or `None` if none is. This only
+    /// shortens [a cap's search](super::list_caps), so it is not saved.
+    searched: BTreeMap<(Version, TypeId), Option<Id>>,
     /// How many commands with steps this replica has applied since it was opened.
     pub commands_applied: u64,
     /// The same for the commands with expiries.
@@ -62,6 +66,24 @@ impl Purges {
     pub(crate) fn note_ended(&mut self, version: Version, id: Id) {
         self.by_id.remove(&(id, version));
         self.origins.remove(&version);
+        self.searched.extract_if((version, 0)..=(version, TypeId::MAX), |_, _| true).for_each(drop);
+    }
+
+    pub(crate) fn note_search(&mut self, version: Version, list: Key, resume_at: Option<Id>) {
+        self.searched.insert((version, list.kind), resume_at);
+    }
+
+    /// The id2 from which the list may have links that this purge has yet to delete, if it may have any.
+    pub(crate) fn first_unsearched(&self, version: Version, list: Key) -> Option<Id> {
+        let Purge { cursor, has_sent_deletes, .. } = self.unfinished[&version];
+        let passed = match cursor.kind.cmp(&list.kind) {
+            // A delete that has met a lock counts as sent, and its link is still there.
+            _ if has_sent_deletes => 0,
+            Ordering::Less => 0,
+            Ordering::Equal => cursor.id2,
+            Ordering::Greater => return None,
+        };
+        Some(self.searched.get(&(version, list.kind)).copied().unwrap_or(Some(0))?.max(passed))
     }
 
     /// The version of the newest purge of this list, if it has any.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, Operation};
+use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId};
 
 use super::items::{Link, WriteId, with_link};
@@ -20,7 +21,7 @@ impl Model {
         link @ (id1, kind, id2): (Id, LinkType, Id),
         edit: &LinkEdit,
         links_of: impl Fn(Key) -> &'a [Link],
-        is_reset: bool,
+        is_reset: impl Fn(Id) -> bool,
     ) -> (u64, Vec<ListEdit>, Vec<ListEdit>) {
         // The near shard decides by its own lists, but a delete may still find the link on the far one. A list and its
         // inverse disagree only after data was lost.
@@ -44,13 +45,18 @@ impl Model {
             LinkEdit::AddWith { if_absent: true, .. } if found => (0, only_look()),
             LinkEdit::AddWith { time, keep, .. } => {
                 let links = with_link(links_of(Key::list(id1, kind.id)), id2, added(time));
-                let beyond = links.iter().skip(keep.map_or(usize::MAX, |keep| keep as usize)).rev().take(16);
-                let deletes = beyond.flat_map(|last| list_edits((id1, kind, last.id2), None));
+                let excess = links.len().saturating_sub(keep.map_or(usize::MAX, |keep| keep as usize)).min(16);
+                let is_new_format = self.shards[usize::from(shard)].format >= Some(Format::BOUNDED);
+                let is_doomed = |other: Id| is_new_format && other != id2 && is_reset(other);
+                // No list of the model is too long to be searched.
+                let mut order = Vec::from_iter(links.iter().rev().map(|link| link.id2).filter(|_| excess > 0));
+                order.sort_by_cached_key(|&other| if is_doomed(other) { (0, other) } else { (1, 0) });
+                let deletes = order.into_iter().take(excess).flat_map(|last| list_edits((id1, kind, last), None));
                 ((!found).into(), list_edits(link, added(time)).chain(deletes).collect())
             }
             LinkEdit::Increment(delta) => {
                 let old = old
-                    .filter(|_| !is_reset)
+                    .filter(|_| !is_reset(id2))
                     .unwrap_or_else(|| self.registry.link(0, id2, b"").expect("this write has that data"));
                 let time = (i128::from(old.time) + i128::from(delta)).clamp(0, i64::MAX.into()) as u64;
                 (time, set(Some(Link { time, ..old })))
@@ -79,8 +85,8 @@ impl Model {
             }
             let stored = |list| self.items.latest(list).links();
             let links_of = |list| lists.get(&list).map_or(stored(list), Vec::as_slice);
-            let named = (Key::list(id1, kind.id), id2);
-            let is_reset = !written.contains(&named) && self.is_reset(shard, named);
+            let named = Key::list(id1, kind.id);
+            let is_reset = |id2| !written.contains(&(named, id2)) && self.is_reset(shard, (named, id2));
             let (result, edits, _) =
                 self.plan_link_write(write, shard, (id1, kind, id2), edit, links_of, is_reset);
             if *edit == (LinkEdit::Check { exists: result == 0 }) {

@@ -63,7 +63,7 @@ impl Model {
         let is_check = matches!(edit, LinkEdit::Check { .. });
         let named = Key::list(id1, kind.id);
         let (links_of, is_reset) =
-            (|list| self.items.latest(list).links(), self.is_reset(shard, (named, id2)));
+            (|list| self.items.latest(list).links(), |id2| self.is_reset(shard, (named, id2)));
         let (result, near_edits, far_edits) =
             self.plan_link_write(write, shard, (id1, kind, id2), &edit, links_of, is_reset);
         let version = self.next_version(shard);

@@ -117,11 +117,11 @@ fn a_clear_of_another_list_resets_no_counter_and_a_second_purge_resets_it_again(
     Ok(())
 }
 
-/// The counter falls to the end of its list, so the cap deletes it. One that the block has written first counts on.
+/// The counter falls to the end of its list, so the cap of format 13 deletes it. One that the block has written first counts on.
 #[test]
 fn a_check_sees_that_an_increment_of_its_block_has_started_a_counter_again() -> Checked {
     for is_written_first in [false, true] {
-        let (mut cluster, id) = start_with_counters(NEW_FORMAT)?;
+        let (mut cluster, id) = start_with_counters(Format::EXACT)?;
         save(&mut cluster, HOME.follower, Operation::Purge(PurgeTarget { id, kind: Some(TAG.id) }))?;
         let writes = [
             link(id, TAG, if is_written_first { 1000 } else { 999 }, add(5000)),
@@ -130,6 +130,25 @@ fn a_check_sees_that_an_increment_of_its_block_has_started_a_counter_again() -> 
             link(id, TAG, 1000, LinkEdit::Check { exists: is_written_first }),
         ];
         assert_eq!(cluster.write(HOME.follower, block(writes))?.code(), None);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cap_deletes_the_links_that_await_a_purge_before_any_new_one() -> Checked {
+    for kind in [Some(TAG.id), None] {
+        let (mut cluster, id) = start_with_counters(NEW_FORMAT)?;
+        save(&mut cluster, HOME.follower, Operation::Purge(PurgeTarget { id, kind }))?;
+        // The new links have the lowest times, and the last is one that was doomed.
+        let new = |n, keep| link(id, TAG, n, add_with(n % 100, false, Some(keep)));
+        let check = |n, exists| link(id, TAG, n, LinkEdit::Check { exists });
+        let writes = [new(2001, 100), new(2002, 100), new(1000, 100), check(2001, true), check(40, false)];
+        assert_eq!(cluster.write(HOME.follower, block(writes))?.code(), None);
+        pipeline(&mut cluster, (2003..2090).map(|n| new(n, 100)));
+        assert!(cluster.run_until(300 * SECOND, |cluster| cluster.model.doomed_links() == 0)?);
+        let list = cluster.read(HOME.follower, Read::whole(Key::list(id, TAG.id)))?;
+        assert_eq!(list.parts()[2].parts().len(), 90);
+        cluster.audit()?;
     }
     Ok(())
 }

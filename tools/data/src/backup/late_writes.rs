@@ -33,6 +33,8 @@ struct CappedList {
     /// How many of the view's links have been read, and how many of those have not been held back.
     read: u64,
     passed: u64,
+    /// How many of those that have passed are doomed.
+    doomed: u64,
 }
 
 /// The shards' read views are from different moments, so a link and its inverse may disagree. Only the side on the shard
@@ -90,7 +92,9 @@ impl<'c> Redo<'c> {
             if capped.read + capped.reach > list.count {
                 self.links.entry((id1, link.id2, kind)).or_default();
             }
-            capped.passed += u64::from(!self.links.contains_key(&(id1, link.id2, kind)));
+            let passes = !self.links.contains_key(&(id1, link.id2, kind));
+            capped.passed += u64::from(passes);
+            capped.doomed += u64::from(passes && is_doomed);
         }
         let of_pair = self.links.range_mut((list.id, link.id2, "")..);
         let mut of_pair = of_pair.take_while(|(key, _)| (key.0, key.1) == (list.id, link.id2));
@@ -171,9 +175,14 @@ impl<'c> Redo<'c> {
     fn cap(&mut self, list @ (id1, kind): (Id, &'c str), keep: u64) {
         let of_id = self.links.range_mut((id1, 0, "")..).take_while(|(key, _)| key.0 == id1);
         let mut held: Vec<_> = of_id.filter(|(key, held)| key.2 == kind && held.is_some()).collect();
-        held.sort_unstable_by_key(|(key, held)| (held.as_ref().map(|(link, _)| link.time), key.1));
-        let count = self.capped[&list].passed + held.len() as u64;
-        held.into_iter().take(excess(count, keep)).for_each(|(_, held)| *held = None);
+        let rank = |(link, is_doomed): &(Link, bool)| (!is_doomed, if *is_doomed { 0 } else { link.time });
+        held.sort_unstable_by_key(|(key, held)| (held.as_ref().map(rank), key.1));
+        let capped = self.capped.get_mut(&list).expect("every capped list has been noted");
+        let excess = excess(capped.passed + held.len() as u64, keep) as u64;
+        // Doomed links go before any other. Those that have passed are not saved anyway.
+        let gone = excess.min(capped.doomed);
+        (capped.passed, capped.doomed) = (capped.passed - gone, capped.doomed - gone);
+        held.into_iter().take((excess - gone) as usize).for_each(|(_, held)| *held = None);
     }
 
     /// The saved sides that the write empties, and those that it then sets.

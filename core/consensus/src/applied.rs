@@ -17,6 +17,11 @@ impl Consensus {
         former.map_or(Ok(()), |former| self.members_changed(&former))
     }
 
+    /// Must be called in each flush, before entries are applied and after. The owner may apply those up to `committed`.
+    pub fn renew_held_entries(&mut self, committed: u64) -> Result<()> {
+        self.raft.renew_held_entries(committed, !self.standing.diverged)
+    }
+
     /// Must be called when a flush has applied its last entry. The log then drops those entries from memory.
     pub fn finish_applying(&mut self) {
         self.raft.set_applied(self.applied);

@@ -118,6 +118,7 @@ impl Consensus {
             }
             TimeoutNow if message.term == term => self.note_predecessor(from, now),
             Append if message.term >= term => {
+                self.drop_entries_without_room(&mut message);
                 self.replicated = message.replicated;
                 if let Some(timestamp) = message.stamp {
                     self.freshness.note_commit(message.commit, timestamp.min(now.steady));

@@ -141,7 +141,8 @@ impl Consensus {
         is_trusted: bool,
     ) -> Result<Consensus> {
         let Checkpoint { prefix, applied, members, is_recovered } = state;
-        let raft = RaftNode::open(node.id, engine, prefix, members, applied, node.settings.append_bytes)?;
+        let limits = (node.settings.append_bytes, &node.log_memory);
+        let raft = RaftNode::open(node.id, engine, prefix, members, applied, limits)?;
         let mut consensus = Consensus {
             shard: prefix.shard,
             node,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_log::LogMemory;
 use liana_model::cluster::Topology;
 use liana_model::{Millis, NodeId};
 
@@ -13,6 +14,7 @@ pub struct LocalNode {
     /// The latest cluster config that the store has adopted.
     pub topology: Arc<Topology>,
     pub settings: LogSettings,
+    pub log_memory: LogMemory,
     /// The node is shutting down, so its replicas hand the primary's role over and do not accept it.
     pub is_stopping: bool,
     /// The connected leaders that are known to have had no later cluster config than this node's when they connected.

@@ -15,7 +15,7 @@ impl Consensus {
             && primary.last_entry_at.is_none()
         {
             // The first entry of a term follows an entry of an earlier primary.
-            primary.previous_nonce = match self.raft.log().last_unapplied_with_payload() {
+            primary.previous_nonce = match self.raft.log().last_unapplied_with_payload()? {
                 Some(entry) => EntryHeader::decode(&entry.data)?.nonce,
                 None => applied_nonce,
             };

@@ -13,7 +13,6 @@
 pub(crate) mod syncs;
 
 use liana_engine::WriteBatch;
-use liana_log::LogEntry;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
@@ -48,8 +47,9 @@ impl Work {
         self.ready.entries().first().map(|entry| entry.index)
     }
 
-    pub fn take_committed(&mut self) -> Vec<LogEntry> {
-        self.ready.take_committed_entries()
+    /// The index up to which entries may now be applied, if it has risen.
+    pub fn take_committed(&mut self) -> Option<u64> {
+        self.ready.take_committed_entries().last().map(|entry| entry.index)
     }
 }
 

@@ -1,13 +1,13 @@
 //! A replica's Raft log, term and vote, on the engine.
 //!
 //! Each entry is one row in the log's key space, and a *header* row holds the term and the vote ([`rows`]). Memory
-//! holds only the entries that have not been applied, and a [`SpanIndex`] that knows the term and size of all the
-//! others. Applied entries are read from the engine only for a peer that is behind.
+//! holds a [`SpanIndex`] that knows the term and size of every entry, and as many of the [`unapplied`] entries as fit.
+//! Applied entries are read from the engine only for a peer that is behind.
 //!
 //! ```text
-//!   truncated   |   applied: on the engine   |   unapplied: on the engine and in memory
-//!  .............+----------------------------+------------------------------------------+
-//!             base                        applied                                     last
+//!   truncated   |   applied: on the engine   |   unapplied: on the engine, and usually in memory
+//!  .............+----------------------------+---------------------------------------------------+
+//!             base                        applied                                              last
 //! ```
 //!
 //! The commit index is not saved. After a restart the applied index stands in for it, and the primary supplies the
@@ -17,25 +17,28 @@
 #![allow(rustdoc::private_intra_doc_links, reason = "the documentation is built with the private items")]
 
 mod entry;
+mod memory;
 mod rows;
 mod spans;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod unapplied;
 
-use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use liana_engine::{CopyPrefix, DiskError, Engine, Result, Space, WriteBatch};
 use liana_model::cluster::LogPosition;
 use liana_model::{Millis, ShardId};
 pub use raft::eraftpb::Entry as LogEntry;
-use raft::eraftpb::{ConfState, Entry, EntryType, HardState};
+use raft::eraftpb::{ConfState, Entry, HardState};
 
 pub use self::entry::{changes_members, snapshot_at, with_entry_type};
+pub use self::memory::LogMemory;
 pub use self::rows::{Header, create, read_entries, read_recent, read_tail, read_term};
 use self::spans::{Size, Span, SpanIndex};
+use self::unapplied::Unapplied;
 
 /// A restart must read every entry after the log's summary, so the summary is saved sooner if the entries are larger
 /// than this on average.
@@ -64,7 +67,10 @@ pub struct Log {
     /// The last entry that the state machine has applied.
     applied: LogPosition,
     /// The entries after `applied`.
-    unapplied: VecDeque<Entry>,
+    unapplied: Unapplied,
+    /// How much raft-rs may read from the engine for its next append, and whether it has wanted to while it could not.
+    sendable_bytes: Cell<Option<u64>>,
+    has_deferred_send: Cell<bool>,
     /// raft-rs would panic on a failed read, so it is told to try later, and the error waits here for the replica.
     read_error: RefCell<Option<DiskError>>,
 }
@@ -76,6 +82,7 @@ impl Log {
         prefix: CopyPrefix,
         initial_members: ConfState,
         applied: LogPosition,
+        memory: &LogMemory,
     ) -> Result<Log> {
         let Header { term, vote, summary, led_term } = rows::read_header(&*engine, prefix)?;
         let last_summarized = summary.last();
@@ -89,13 +96,15 @@ impl Log {
             spans: summary,
             summarized_at: 0,
             applied,
-            unapplied: VecDeque::new(),
+            unapplied: Unapplied::new(memory),
+            sendable_bytes: Cell::new(None),
+            has_deferred_send: Cell::new(false),
             read_error: RefCell::new(None),
         };
         let mut is_consecutive = true;
         rows::read_entries(&*engine, prefix, last_summarized + 1..u64::MAX, |entry| {
             is_consecutive = entry.index == log.last() + 1;
-            log.push(entry);
+            log.push(entry, true);
             is_consecutive
         })?;
         if !is_consecutive || !(last_summarized..=log.last()).contains(&applied.index) {
@@ -113,16 +122,17 @@ impl Log {
     }
 
     /// The last entry that has a payload, unless it has been applied.
-    pub fn last_unapplied_with_payload(&self) -> Option<&Entry> {
-        self.unapplied.iter().rev().find(|entry| !entry.data.is_empty())
-    }
-
-    pub fn unapplied_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.unapplied.range(self.unapplied.partition_point(|entry| entry.index <= index)..)
+    pub fn last_unapplied_with_payload(&self) -> Result<Option<Entry>> {
+        for index in (self.applied.index + 1..=self.last()).rev() {
+            if self.bytes_between(index - 1, index) > 0 {
+                return Ok(self.read(index..index + 1, 0)?.pop());
+            }
+        }
+        Ok(None)
     }
 
     pub fn unapplied_membership_changes(&self) -> impl DoubleEndedIterator<Item = &Entry> {
-        self.unapplied.iter().filter(|entry| entry.entry_type == EntryType::EntryConfChangeV2)
+        self.unapplied.membership_changes.iter()
     }
 
     pub fn has_unapplied_membership_change(&self) -> bool {
@@ -137,6 +147,11 @@ impl Log {
     /// The size of the entries from `index` on. Far back in a long log, the result may include a few entries more.
     pub fn bytes_from(&self, index: u64) -> usize {
         self.spans.size_from(index).bytes
+    }
+
+    /// The size of the unapplied entries after `after`, up to `through`.
+    pub fn bytes_between(&self, after: u64, through: u64) -> usize {
+        self.bytes_from(after + 1).saturating_sub(self.bytes_from(through + 1))
     }
 
     pub fn total_bytes(&self) -> usize {
@@ -172,30 +187,28 @@ impl Log {
         for entry in entries {
             debug_assert_eq!(entry.index, self.last() + 1, "entries are appended without a gap");
             rows::write_entry(self.prefix, &entry, batch);
-            self.push(entry);
+            self.push(entry, false);
         }
     }
 
     /// raft-rs is not told, so the log must be opened again.
     pub fn drop_unapplied_of_term(&mut self, term: u64, batch: &mut WriteBatch) {
         fail::fail_point!("reverted-primary-keeps-entries", |_| ());
-        while self.unapplied.back().is_some_and(|entry| entry.term == term) {
+        while self.last() > self.applied.index && self.term_at(self.last()) == Some(term) {
             self.remove_last_entry(batch);
         }
     }
 
     fn remove_last_entry(&mut self, batch: &mut WriteBatch) {
         batch.delete(Space::Log, self.prefix.log_entry(self.last()));
+        self.unapplied.drop_from(self.last());
         self.spans.remove_last_entry();
-        self.unapplied.pop_back();
     }
 
     pub fn set_applied(&mut self, applied: LogPosition) {
         debug_assert!(applied.index >= self.applied.index, "the applied index never falls");
         self.applied = applied;
-        while self.unapplied.front().is_some_and(|entry| entry.index <= applied.index) {
-            self.unapplied.pop_front();
-        }
+        self.unapplied.drop_through(applied.index);
     }
 
     /// Drops the entries up to `index`, which no peer needs, but keeps at least `tail_bytes` of log. Each truncation
@@ -243,24 +256,21 @@ impl Log {
         self.prefix = prefix;
         self.spans = SpanIndex::after(snapshot);
         self.applied = snapshot;
-        self.unapplied = VecDeque::new();
+        self.unapplied.drop_from(0);
         self.save_header(batch);
     }
 
-    /// Returns the error of any read that has failed inside raft-rs since the last call.
+    pub fn has_read_error(&self) -> bool {
+        self.read_error.borrow().is_some()
+    }
+
+    /// Returns the error of any read that has failed since the last call, inside raft-rs or an iterator.
     pub fn take_read_error(&self) -> Result<()> {
         self.read_error.take().map_or(Ok(()), Err)
     }
 
     fn last(&self) -> u64 {
         self.spans.last()
-    }
-
-    fn push(&mut self, entry: Entry) {
-        self.spans.push(entry.term, entry.data.len());
-        if entry.index > self.applied.index {
-            self.unapplied.push_back(with_entry_type(entry));
-        }
     }
 
     /// The condition is given the oldest span, and the size of the log without it. Unapplied entries always stay.

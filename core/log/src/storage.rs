@@ -1,4 +1,8 @@
 //! How raft-rs reads the [`Log`].
+//!
+//! It would read as much as it likes, whenever it hears from a peer, and would panic if a read of committed entries failed. So it
+//! gets entries from the engine only for an append that [has been allowed](Log::allow_send). For every other purpose it gets those
+//! that are not in memory without their data, which neither it nor the replica looks at.
 
 use std::ops::Range;
 
@@ -6,7 +10,7 @@ use liana_engine::Result;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::entry::snapshot_at;
+use super::entry::{snapshot_at, with_entry_type};
 use super::{Log, rows};
 
 /// An empty peer is sent a snapshot rather than a longer log than this. A snapshot is throttled, and cheap to take in,
@@ -23,6 +27,10 @@ struct BoundedEntries {
 }
 
 impl BoundedEntries {
+    fn new(max_bytes: u64) -> BoundedEntries {
+        BoundedEntries { entries: Vec::new(), bytes: 0, max_bytes }
+    }
+
     /// Returns whether the entry fitted. Once one has not, no later one does.
     fn push(&mut self, entry: Entry) -> bool {
         self.bytes += entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES;
@@ -37,7 +45,48 @@ impl BoundedEntries {
 impl Log {
     /// One entry, unless it has been truncated or cannot be read.
     pub fn entry(&self, index: u64) -> Option<Entry> {
-        self.entries(index, index + 1, None, GetEntriesContext::empty(false)).ok()?.pop()
+        self.read_or_keep_error(index..index + 1, 0)?.pop()
+    }
+
+    /// The first of these entries, and as many more as fit. Returns `None` if the first has been truncated, or if the read
+    /// [fails](Log::take_read_error).
+    pub fn read_or_keep_error(&self, indexes: Range<u64>, max_bytes: u64) -> Option<Vec<Entry>> {
+        let read = (indexes.start > self.spans.base()).then(|| self.read(indexes, max_bytes))?;
+        read.map_err(|error| self.read_error.replace(Some(error))).ok()
+    }
+
+    pub(crate) fn read(&self, indexes: Range<u64>, max_bytes: u64) -> Result<Vec<Entry>> {
+        let (mut found, end) = (BoundedEntries::new(max_bytes), indexes.end.min(self.last() + 1));
+        loop {
+            let next = indexes.start + found.entries.len() as u64;
+            if next >= end || (found.bytes > max_bytes) {
+                return Ok(found.entries);
+            }
+            match self.in_memory(next) {
+                Some(entry) => _ = found.push(entry.clone()),
+                None => self.read_engine(next..end.min(self.next_in_memory(next)), &mut found)?,
+            }
+        }
+    }
+
+    /// Lets raft-rs read about this much from the engine for its next append, or withdraws that.
+    pub fn allow_send(&self, max_bytes: Option<u64>) {
+        self.sendable_bytes.set(max_bytes);
+    }
+
+    /// Whether raft-rs has wanted to send entries that are only on the engine.
+    pub fn has_deferred_send(&self) -> bool {
+        self.has_deferred_send.get()
+    }
+
+    pub fn set_deferred_send(&self, is_deferred: bool) {
+        self.has_deferred_send.set(is_deferred);
+    }
+
+    fn without_data(&self, index: u64) -> Entry {
+        let change = self.unapplied_membership_changes().find(|entry| entry.index == index);
+        let term = self.term_at(index).expect("raft-rs asks only for entries that the log has");
+        change.cloned().unwrap_or_else(|| Entry { index, term, ..Entry::default() })
     }
 
     /// A membership change is proposed only when the one before it is committed. So if the log has two that are not
@@ -47,9 +96,8 @@ impl Log {
         self.unapplied_membership_changes().nth_back(1).map_or(self.applied.index, |entry| entry.index)
     }
 
-    /// Reads applied entries from the engine. A restart reads only the end of the log, so a gap further back is first
-    /// found here.
-    fn read_applied(&self, indexes: Range<u64>, found: &mut BoundedEntries) -> Result<()> {
+    /// A restart reads only the end of the log, so a gap further back is first found here.
+    fn read_engine(&self, indexes: Range<u64>, found: &mut BoundedEntries) -> Result<()> {
         let mut next = indexes.start;
         let mut is_done = false;
         rows::read_entries(&*self.engine, self.prefix, indexes.clone(), |entry| {
@@ -57,7 +105,7 @@ impl Log {
                 return false;
             }
             next += 1;
-            is_done = !found.push(entry) || next == indexes.end;
+            is_done = !found.push(with_entry_type(entry)) || next == indexes.end;
             !is_done
         })?;
         if is_done { Ok(()) } else { Err(rows::gap_error(self.prefix)) }
@@ -84,18 +132,25 @@ impl Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         let max_bytes = max_size.into().unwrap_or(u64::MAX);
-        let mut found = BoundedEntries { entries: Vec::new(), bytes: 0, max_bytes };
-        let first_unapplied = self.applied.index + 1;
-        let first_from_memory = first_unapplied.clamp(low, high);
-        if low < first_from_memory
-            && let Err(error) = self.read_applied(low..first_from_memory, &mut found)
-        {
-            self.read_error.replace(Some(error));
-            return Err(StorageError::LogTemporarilyUnavailable.into());
+        if purpose.can_async() && self.is_only_on_engine(low) {
+            let Some(allowed) = self.sendable_bytes.take() else {
+                self.has_deferred_send.set(true);
+                return Err(StorageError::LogTemporarilyUnavailable.into());
+            };
+            let entries = self.read_or_keep_error(low..high, allowed.min(max_bytes));
+            return entries.ok_or(StorageError::LogTemporarilyUnavailable.into());
         }
-        let skipped = first_from_memory.saturating_sub(first_unapplied) as usize;
-        for entry in self.unapplied.iter().skip(skipped).take((high - first_from_memory) as usize) {
-            if !found.push(entry.clone()) {
+        let mut found = BoundedEntries::new(max_bytes);
+        for index in low..high {
+            let entry = match self.in_memory(index) {
+                Some(entry) => entry.clone(),
+                None if purpose.can_async() => {
+                    self.has_deferred_send.set(true);
+                    break;
+                }
+                None => self.without_data(index),
+            };
+            if !found.push(entry) {
                 break;
             }
         }

@@ -10,19 +10,24 @@ const PREFIX: CopyPrefix = CopyPrefix { shard: 0, copy: 0 };
 struct Disk {
     batch: WriteBatch,
     log: Log,
+    memory: LogMemory,
 }
 
 impl Disk {
     fn new() -> Disk {
+        Disk::with_memory(LogMemory::new(1 << 20))
+    }
+
+    fn with_memory(memory: LogMemory) -> Disk {
         let engine = Arc::new(MemoryEngine::default());
-        let log = Log::open(engine.clone(), PREFIX, ConfState::default(), LogPosition::default()).unwrap();
-        Disk { batch: WriteBatch::new(engine), log }
+        let log = Log::open(engine.clone(), PREFIX, ConfState::default(), LogPosition::default(), &memory);
+        Disk { batch: WriteBatch::new(engine), log: log.unwrap(), memory }
     }
 
     fn restart(&mut self) {
         self.batch.write().unwrap();
         self.log =
-            Log::open(self.batch.engine().clone(), PREFIX, ConfState::default(), self.log.applied).unwrap();
+            Log::open(self.batch.engine().clone(), PREFIX, ConfState::default(), self.log.applied, &self.memory).unwrap();
     }
 
     /// Appends entries of 100 bytes each.
@@ -33,7 +38,8 @@ impl Disk {
     }
 
     fn indexes_in(&self, low: u64, high: u64, max_bytes: u64) -> raft::Result<Vec<u64>> {
-        let entries = self.log.entries(low, high, max_bytes, GetEntriesContext::empty(false))?;
+        self.log.allow_send(Some(u64::MAX));
+        let entries = self.log.entries(low, high, max_bytes, GetEntriesContext::empty(true))?;
         Ok(entries.iter().map(|entry| entry.index).collect())
     }
 }
@@ -114,4 +120,65 @@ fn a_log_with_two_membership_changes_knows_after_a_restart_that_the_first_is_com
 
     disk.restart();
     assert_eq!(disk.log.initial_state().unwrap().hard_state.commit, 2);
+}
+
+#[test]
+fn a_long_unapplied_log_stays_within_the_budget_and_is_applied_whole_also_after_a_restart() {
+    let mut disk = Disk::with_memory(LogMemory::new(64 << 10));
+    for first in (1..10_000).step_by(100) {
+        disk.append(1, first..first + 100);
+        disk.log.settle(first + 99);
+        assert!(disk.memory.used() <= 32 << 10);
+    }
+    assert_eq!(disk.log.last_unapplied_with_payload().unwrap().unwrap().index, 10_000);
+    for index in 1..=10_000 {
+        if index == 5000 {
+            disk.restart();
+            assert!(disk.log.unapplied_after(0).map(|entry| entry.index).eq(5000..=10_000));
+        }
+        disk.log.load(10_000).unwrap();
+        assert_eq!(disk.log.held(index).unwrap().data.len(), 100);
+        assert!(disk.memory.used() <= 64 << 10);
+        disk.log.set_applied(LogPosition { term: 1, index });
+    }
+    assert_eq!(disk.memory.used(), 0);
+}
+
+#[test]
+fn uncommitted_entries_leave_room_for_another_logs_committed_ones() {
+    let memory = LogMemory::new(64 << 10);
+    let [mut stuck, mut other] = [(); 2].map(|()| Disk::with_memory(memory.clone()));
+    for disk in [&mut stuck, &mut other] {
+        disk.append(1, 1..=1000);
+        disk.log.settle(1000);
+    }
+    (0..100).for_each(|_| stuck.log.load(0).unwrap());
+    assert!(other.log.held(1).is_none());
+    other.log.load(1).unwrap();
+    assert!(other.log.held(1).is_some());
+}
+
+#[test]
+fn a_peer_is_sent_nothing_from_the_engine_until_that_is_allowed_and_never_an_entry_without_its_data() {
+    let mut disk = Disk::with_memory(LogMemory::new(2000));
+    disk.append(1, 1..=50);
+    disk.log.settle(40);
+    let for_peer = |low| disk.log.entries(low, 51, None, GetEntriesContext::empty(true));
+    let held = disk.log.held_through();
+    assert_eq!(for_peer(1).unwrap().len() as u64, held);
+    assert_eq!(for_peer(held + 1), Err(StorageError::LogTemporarilyUnavailable.into()));
+    assert!(disk.log.has_deferred_send());
+    disk.log.allow_send(Some(u64::MAX));
+    let sent = for_peer(held + 1).unwrap();
+    assert!(sent.iter().map(|entry| (entry.index, entry.data.len())).eq((held + 1..=50).map(|it| (it, 100))));
+}
+
+#[test]
+fn entries_are_refused_while_too_many_have_yet_to_reach_the_disk() {
+    let memory = LogMemory::new(100_000);
+    let [mut flooded, mut quiet] = [(); 2].map(|()| Disk::with_memory(memory.clone()));
+    assert_eq!([(); 3].map(|()| flooded.log.admit([60_000].into_iter())), [true, true, false]);
+    assert_eq!([60_000, 100].map(|bytes| quiet.log.admit([bytes].into_iter())), [false, true]);
+    flooded.log.settle(0);
+    assert!(quiet.log.admit([60_000].into_iter()));
 }

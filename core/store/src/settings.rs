@@ -29,6 +29,8 @@ pub struct Settings {
     pub snapshot_table_bytes: usize,
     /// The rate at which the node sends snapshots, all together.
     pub snapshot_bytes_per_second: usize,
+    /// The node's memory for entries that are not applied yet. As much again may be on its way to the disk.
+    pub unapplied_bytes: usize,
     /// The node's memory for entries that are about to be applied, and for the rows that have been read for them.
     pub prefetch_bytes: usize,
     /// The node's memory for the filters that save it from looking up new `ONCE` keys.
@@ -97,6 +99,7 @@ impl Default for Settings {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_table_bytes: 64 << 20,
             snapshot_bytes_per_second: 32 << 20,
+            unapplied_bytes: 32 << 20,
             prefetch_bytes: 32 << 20,
             once_filter_bytes: 32 << 20,
             proposal_bytes: 64 << 20,

@@ -182,6 +182,11 @@ impl LeaderBudget {
         LeaderBudget { items, replay, proposals, prefetch, once_filters, store }
     }
 
+    /// The memory for unapplied entries, which is part of the margin. It is seldom used, so no cache gives way to it.
+    pub fn unapplied(&self, workers: usize) -> usize {
+        (2 * self.proposals).max(workers * 8 * MIB)
+    }
+
     /// The budget for a *scale model* of a leader with `scale` times the memory and the data. Its buffers and tables shrink
     /// alike, so that it has the same levels, and rewrites each row as often. See `journal/deep-stores.md`.
     pub fn of_model(setting: usize, available: usize, scale: usize) -> LeaderBudget {

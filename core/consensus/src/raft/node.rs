@@ -1,15 +1,16 @@
 //! One member of a Raft group: its role and term, its elections, its log's indexes, and the work that it asks for.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_engine::{CopyPrefix, DiskError, Engine, Result};
-use liana_log::{Log, LogEntry, changes_members, snapshot_at};
+use liana_log::{Log, LogEntry, LogMemory, changes_members, snapshot_at};
 use liana_model::NodeId;
 use liana_model::cluster::{LogPosition, Members};
 use liana_protocol::peer::raft::RaftMessage;
 use raft::eraftpb::{Message, MessageType};
-use raft::{Config, GetEntriesContext, RawNode, Ready, StateRole};
+use raft::{Config, RawNode, Ready, StateRole};
 
 use super::conf_change;
 use super::messages::{self, node_id, raft_id};
@@ -44,9 +45,9 @@ impl RaftNode {
         prefix: CopyPrefix,
         members: &Members,
         applied: LogPosition,
-        append_bytes: usize,
+        (append_bytes, memory): (usize, &LogMemory),
     ) -> Result<RaftNode> {
-        let log = Log::open(engine, prefix, conf_change::conf_state(members), applied)?;
+        let log = Log::open(engine, prefix, conf_change::conf_state(members), applied, memory)?;
         let config = Config {
             applied: applied.index,
             election_tick: LEASE_TICKS,
@@ -289,13 +290,11 @@ impl RaftNode {
     }
 
     /// The entry at that index, unless it has been applied.
-    pub(crate) fn unapplied_entry(&self, index: u64) -> Option<&LogEntry> {
-        let unwritten = &self.raw.raft.raft_log.unstable;
-        match index.checked_sub(unwritten.offset) {
-            Some(place) => unwritten.entries.get(place as usize),
-            None => {
-                self.log().unapplied_after(index.checked_sub(1)?).next().filter(|entry| entry.index == index)
-            }
+    pub(crate) fn unapplied_entry(&self, index: u64) -> Option<Cow<'_, LogEntry>> {
+        let log = &self.raw.raft.raft_log;
+        match index.checked_sub(log.unstable.offset) {
+            Some(place) => log.unstable.entries.get(place as usize).map(Cow::Borrowed),
+            None => self.log().unapplied_entry(index),
         }
     }
 
@@ -314,6 +313,15 @@ impl RaftNode {
             log.term(index).is_ok_and(|own_term| log.maybe_commit(index, own_term))
         });
         log.maybe_commit(entry.index, entry.term)
+    }
+
+    /// Drops from memory the entries that need not be there, and reads those that are soon to be applied.
+    pub(crate) fn renew_held_entries(&mut self, committed: u64, is_applying: bool) -> Result<()> {
+        let synced = self.synced_index();
+        let log = self.log_mut();
+        log.settle(synced);
+        if is_applying { log.load(committed)? } else { log.release(synced) }
+        Ok(())
     }
 
     /// Records how far the state machine has come.
@@ -335,8 +343,19 @@ impl RaftNode {
     /// The term of the entry at `index`, and the term and data of some entries that follow it, up to `last`.
     pub fn entries_after(&self, index: u64, last: u64, max_bytes: usize) -> Option<(u64, Vec<(u64, Bytes)>)> {
         let log = &self.raw.raft.raft_log;
-        let entries =
-            log.slice(index + 1, last + 1, max_bytes as u64, GetEntriesContext::empty(false)).ok()?;
+        let (first, unwritten) = (index + 1, &log.unstable);
+        if first < log.first_index() {
+            return None;
+        }
+        let end_of_written = unwritten.offset.clamp(first, last + 1);
+        let mut entries = match first < end_of_written {
+            true => self.log().read_or_keep_error(first..end_of_written, max_bytes as u64)?,
+            false => Vec::new(),
+        };
+        if first + entries.len() as u64 == end_of_written && end_of_written <= last {
+            entries.extend_from_slice(unwritten.slice(end_of_written, last + 1));
+            raft::util::limit_size(&mut entries, Some(max_bytes as u64));
+        }
         Some((log.term(index).ok()?, entries.into_iter().map(|entry| (entry.term, entry.data)).collect()))
     }
 

@@ -125,6 +125,22 @@ impl RaftNode {
         }
     }
 
+    /// Queues one append that reads up to `max_bytes` from the engine, or the entries in memory that follow such appends. Returns
+    /// the size of the entries, if there were any.
+    pub(crate) fn send_from_engine(&mut self, peer: NodeId, max_bytes: usize) -> Option<usize> {
+        let queued = self.raw.raft.msgs.len();
+        self.log().allow_send(Some(max_bytes as u64));
+        self.raw.raft.send_append(raft_id(peer));
+        self.log().allow_send(None);
+        let entries = &self.raw.raft.msgs.get(queued)?.entries;
+        (!entries.is_empty()).then(|| entries.iter().map(|entry| entry.data.len()).sum())
+    }
+
+    /// Whether the peer has room for an append, and lacks some entry that is not on its way.
+    pub(crate) fn has_unsent_entries(&self, peer: NodeId) -> bool {
+        self.peer(peer).is_some_and(|it| !it.0.is_paused() && it.next_index() <= self.last_index())
+    }
+
     /// Acts as if the peer had acknowledged the log up to `index` in `term`.
     pub(crate) fn acknowledge_for(&mut self, peer: NodeId, term: u64, index: u64) {
         self.step(Message {

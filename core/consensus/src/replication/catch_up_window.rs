@@ -14,6 +14,8 @@ const DISTANT: Millis = 50;
 
 #[derive(Default)]
 pub struct CatchUpWindow {
+    /// How many of the node's shards the peer is far behind in.
+    pub sharers: usize,
     extra_quarters: usize,
     /// The progress at the start of the present round, which ends when all that had been sent by then is acknowledged.
     round: Option<(Progress, Millis)>,

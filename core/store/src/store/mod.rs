@@ -55,6 +55,7 @@ use liana_consensus::LocalNode;
 use liana_consensus::election::disk_waits::Wait;
 use liana_consensus::recovery::resume::SyncedState;
 use liana_engine::{CopyPrefix, DiskError, Engine, Result, WriteBatch};
+use liana_log::LogMemory;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, LinkAssignment, Operation, OutboxWrite, Refusal};
@@ -127,6 +128,7 @@ pub struct Store {
     sending_snapshots: BTreeSet<ShardId>,
     receiving_snapshots: BTreeSet<ShardId>,
     awaiting_step_build: BTreeSet<ShardId>,
+    awaiting_log_memory: BTreeSet<ShardId>,
     /// The number of the latest sync that the store has asked for.
     sync: u64,
     /// The number of the latest sync that is done, and the wait for those that are not.
@@ -166,6 +168,7 @@ impl Store {
                 id: me,
                 topology,
                 settings: settings.of_log(),
+                log_memory: LogMemory::new(settings.unapplied_bytes / shards.workers()),
                 is_stopping: false,
                 leaders_not_ahead: BTreeSet::new(),
                 excused: BTreeSet::new(),
@@ -196,6 +199,7 @@ impl Store {
             sending_snapshots: BTreeSet::new(),
             receiving_snapshots: BTreeSet::new(),
             awaiting_step_build: BTreeSet::new(),
+            awaiting_log_memory: BTreeSet::new(),
             sync: 0,
             synced: 0,
             sync_wait: Wait::default(),
@@ -392,6 +396,10 @@ impl Store {
             self.quarantine_if_damaged(shard, result)?;
             self.quarantine_if_forked(shard)?;
         }
+        if self.node.log_memory.has_room_to_load() {
+            let waiting = std::mem::take(&mut self.awaiting_log_memory);
+            self.needs_flush.extend(waiting.into_iter().filter(|shard| self.replicas.contains_key(shard)));
+        }
         self.batch.write()?;
         Ok(std::mem::take(&mut self.events))
     }
@@ -419,6 +427,7 @@ impl Store {
             (&mut self.sending_snapshots, replica.is_transferring()),
             (&mut self.receiving_snapshots, replica.is_receiving_snapshot()),
             (&mut self.awaiting_step_build, replica.awaits_step_build()),
+            (&mut self.awaiting_log_memory, replica.awaits_log_memory()),
             (&mut self.needs_flush, replica.is_busy()),
         ] {
             if belongs {

@@ -53,6 +53,7 @@ impl Store {
             // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
             if (is_heartbeat && !replica.consensus().is_idle())
                 || replica.is_busy()
+                || replica.consensus().raft().log().has_deferred_send()
                 || replica.health(now) != Health::Current
             {
                 self.needs_flush.insert(shard);

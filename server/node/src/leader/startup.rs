@@ -58,6 +58,7 @@ pub fn run(
             feed: context.options.feed,
             max_feed_bytes: max_feed_bytes(context),
             proposal_bytes: budget.proposals,
+            unapplied_bytes: budget.unapplied(context.options.workers),
             prefetch_bytes: budget.prefetch,
             once_filter_bytes: budget.once_filters,
             ..Default::default()

@@ -35,6 +35,7 @@ impl Replica {
         position.nonce != self.position().nonce
             && unapplied().next().is_some_and(|entry| entry.term < position.entry.term)
             && unapplied().all(|it| EntryHeader::decode(&it.data).is_ok_and(|it| it.nonce != position.nonce))
+            && !log.has_read_error()
             && self.relation(position) == Relation::NotReached
     }
 }

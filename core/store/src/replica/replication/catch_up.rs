@@ -86,10 +86,7 @@ impl Replica {
 
     fn request_catch_up(&mut self, peer: NodeId, connections: &mut Connections, now: Now) {
         let least_index = self.consensus.raft().commit_index();
-        let log = self.consensus.raft().log();
-        let unapplied =
-            log.bytes_from(self.applied().index + 1).saturating_sub(log.bytes_from(least_index + 1));
-        if unapplied < BYTES_PER_REQUEST {
+        if self.consensus.raft().log().bytes_between(self.applied().index, least_index) < BYTES_PER_REQUEST {
             let (history, to) = (self.history(), self.node.id);
             let order = SnapshotOrder { history, term: 0, nonce: 0, number: 0, to, least_index };
             self.consensus.send(peer, GroupMessage::SendSnapshot(order), connections);

@@ -23,9 +23,6 @@ mod prefetch;
 mod proposals;
 mod propose;
 
-use std::collections::VecDeque;
-
-use liana_log::LogEntry;
 use liana_model::feed::EarlierEnd;
 use liana_model::{Millis, Now};
 
@@ -41,8 +38,8 @@ pub struct Writes {
     proposals: Proposals,
     notices: Notices,
     id_pace: IdPace,
-    /// Committed entries that wait for their rows to be prefetched, or for a later flush.
-    apply_backlog: VecDeque<LogEntry>,
+    /// The entries up to this index wait only to be read from the log, for their rows to be prefetched, or for a later flush.
+    committed: u64,
     feed_ends: FeedEnds,
     load_attended_at: Millis,
     step_work: StepWork,
@@ -51,7 +48,7 @@ pub struct Writes {
 impl Writes {
     /// A snapshot has taken their place.
     pub fn drop_committed_entries(&mut self) {
-        self.apply_backlog.clear();
+        self.committed = 0;
         self.step_work = StepWork::NotBegun;
     }
 

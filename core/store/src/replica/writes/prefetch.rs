@@ -1,6 +1,6 @@
 //! Keeps the state machine's lookahead in step with the log. [`liana_state::prefetch`] explains the method.
 
-use liana_engine::WriteBatch;
+use liana_engine::{Result, WriteBatch};
 use liana_model::cluster::LogPosition;
 use liana_state::{FetchedRows, PrefetchQueue};
 
@@ -14,12 +14,14 @@ const MAX_LATE_BYTES: usize = 32 << 10;
 
 impl Replica {
     /// Starts the reads for the entries that need them now, as far as memory allows. The next entry to be applied is always
-    /// prepared once it is committed, so the replica cannot get stuck.
-    pub(crate) fn prefetch(&mut self, queue: &mut PrefetchQueue, batch: &WriteBatch) {
-        let committed = self.writes.apply_backlog.back().map_or(0, |entry| entry.index);
+    /// prepared once it is committed and in memory, so the replica cannot get stuck.
+    pub(crate) fn prefetch(&mut self, queue: &mut PrefetchQueue, batch: &WriteBatch) -> Result<()> {
+        let committed = self.writes.committed;
+        self.consensus.renew_held_entries(committed)?;
         let state = &mut self.state;
         let last_prepared = state.lookahead.last().unwrap_or(state.applied());
-        for entry in self.consensus.raft().log().unapplied_after(last_prepared.index) {
+        let log = self.consensus.raft().log();
+        for entry in (last_prepared.index + 1..).map_while(|index| log.held(index)) {
             if entry.index > committed && entry.data.len() <= MAX_LATE_BYTES && queue.are_rows_in_memory() {
                 break;
             }
@@ -35,6 +37,7 @@ impl Replica {
             state.lookahead.finish_read(fetched);
         }
         queue.note_memory(self.shard, state.lookahead.memory());
+        Ok(())
     }
 
     /// Takes the result of one read. Returns whether a committed entry can be applied now.

@@ -26,8 +26,14 @@ impl Disk {
 
     fn restart(&mut self) {
         self.batch.write().unwrap();
-        self.log =
-            Log::open(self.batch.engine().clone(), PREFIX, ConfState::default(), self.log.applied, &self.memory).unwrap();
+        self.log = Log::open(
+            self.batch.engine().clone(),
+            PREFIX,
+            ConfState::default(),
+            self.log.applied,
+            &self.memory,
+        )
+        .unwrap();
     }
 
     /// Appends entries of 100 bytes each.

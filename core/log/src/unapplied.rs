@@ -154,7 +154,8 @@ impl Log {
     pub fn admit(&mut self, data_bytes: impl Iterator<Item = usize>) -> bool {
         let Unapplied { limit, unsynced, arrived, .. } = &mut self.unapplied;
         let bytes: usize = data_bytes.map(cost).sum();
-        let has_room = arrived.total() <= *limit || unsynced.charge.bytes + arrived.bytes + bytes <= RESERVED_BYTES;
+        let has_room =
+            arrived.total() <= *limit || unsynced.charge.bytes + arrived.bytes + bytes <= RESERVED_BYTES;
         arrived.add(if has_room { bytes } else { 0 });
         has_room
     }

@@ -66,7 +66,9 @@ impl Purges {
     pub(crate) fn note_ended(&mut self, version: Version, id: Id) {
         self.by_id.remove(&(id, version));
         self.origins.remove(&version);
-        self.searched.extract_if((version, 0)..=(version, TypeId::MAX), |_, _| true).for_each(drop);
+        while let Some((&key, _)) = self.searched.range((version, 0)..=(version, TypeId::MAX)).next() {
+            self.searched.remove(&key);
+        }
     }
 
     pub(crate) fn note_search(&mut self, version: Version, list: Key, resume_at: Option<Id>) {

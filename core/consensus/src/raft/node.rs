@@ -320,7 +320,11 @@ impl RaftNode {
         let synced = self.synced_index();
         let log = self.log_mut();
         log.settle(synced);
-        if is_applying { log.load(committed)? } else { log.release(synced) }
+        if is_applying {
+            log.load(committed)?
+        } else {
+            log.release(synced)
+        }
         Ok(())
     }
 

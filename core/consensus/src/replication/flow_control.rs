@@ -44,7 +44,8 @@ impl Consensus {
             let window = self.as_primary.as_ref().and_then(|primary| primary.catch_up_windows.get(&peer));
             let is_probed = !self.raft.peer(peer).is_some_and(PeerProgress::is_replicating);
             let parts = window.map_or(1, |window| window.sharers.div_ceil(CATCH_UP_WINDOW));
-            let max_bytes = self.node.settings.append_bytes / parts.max(if is_probed { PARTS_PER_PROBE } else { 1 });
+            let max_bytes =
+                self.node.settings.append_bytes / parts.max(if is_probed { PARTS_PER_PROBE } else { 1 });
             let mut queued = connections.pending(peer).len();
             while self.raft.has_unsent_entries(peer) && connections.is_up(peer) {
                 if queued >= MAX_QUEUED_BYTES || connections.is_congested(peer) {

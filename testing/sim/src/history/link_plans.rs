@@ -45,13 +45,16 @@ impl Model {
             LinkEdit::AddWith { if_absent: true, .. } if found => (0, only_look()),
             LinkEdit::AddWith { time, keep, .. } => {
                 let links = with_link(links_of(Key::list(id1, kind.id)), id2, added(time));
-                let excess = links.len().saturating_sub(keep.map_or(usize::MAX, |keep| keep as usize)).min(16);
+                let excess =
+                    links.len().saturating_sub(keep.map_or(usize::MAX, |keep| keep as usize)).min(16);
                 let is_new_format = self.shards[usize::from(shard)].format >= Some(Format::BOUNDED);
                 let is_doomed = |other: Id| is_new_format && other != id2 && is_reset(other);
                 // No list of the model is too long to be searched.
-                let mut order = Vec::from_iter(links.iter().rev().map(|link| link.id2).filter(|_| excess > 0));
+                let mut order =
+                    Vec::from_iter(links.iter().rev().map(|link| link.id2).filter(|_| excess > 0));
                 order.sort_by_cached_key(|&other| if is_doomed(other) { (0, other) } else { (1, 0) });
-                let deletes = order.into_iter().take(excess).flat_map(|last| list_edits((id1, kind, last), None));
+                let deletes =
+                    order.into_iter().take(excess).flat_map(|last| list_edits((id1, kind, last), None));
                 ((!found).into(), list_edits(link, added(time)).chain(deletes).collect())
             }
             LinkEdit::Increment(delta) => {

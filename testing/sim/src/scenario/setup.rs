@@ -35,7 +35,8 @@ pub fn draw(random: &mut Random, spec: impl FnOnce(&mut Random) -> ClusterSpec) 
     setup.leader.store.log_tail_bytes = log_random.pick(&[0, 256, 4 << 10, 128 << 10]);
     setup.leader.store.log_summary_entries = log_random.pick(&[1, 4, 1024]);
     setup.leader.store.min_relayed_bytes = log_random.clone().fork().pick(&[0, 0, 0, 64, 256]);
-    setup.leader.store.unapplied_bytes = log_random.clone().fork().fork().pick(&[2 << 10, 32 << 10, 32 << 20, 32 << 20]);
+    setup.leader.store.unapplied_bytes =
+        log_random.clone().fork().fork().pick(&[2 << 10, 32 << 10, 32 << 20, 32 << 20]);
     setup.leader.store.log_age = log_random.pick(&[3000, 3_600_000, 3_600_000]);
     if random.one_in(3) || setup.spec.cell_size.is_some() {
         setup.stream_policy = StreamPolicy::OnDemand { linger: 5000 };

@@ -688,7 +688,7 @@ components:
         - 409 `CONFLICT`: `if_version`, a `limit` or a check did not match.
         - 410 `TRIMMED`: the change feed no longer reaches back that far.
         - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
-        - 422 `EXECABORT`: the block is too large, or is isolated and an upgrade has not been finalised.
+        - 422 `EXECABORT`: the block is too large.
         - 429 `OVERLOADED`: try again later.
       content: {application/json: {schema: *error}}
     Failed:

@@ -11,9 +11,9 @@ SHORTER = [item for item, length in LONG.items() if length < 1000]
 
 class Planners(Workload):
     def query(self, item, single=False):
-        """Also reads lists from their ends, and counts their new links, if the format allows."""
+        """Also reads lists from their ends, and counts their new links."""
         query = super().query(item, single)
-        if self.plan.get("begins_in_old_format") or self.rng.random() < 0.5:
+        if self.rng.random() < 0.5:
             return query
         if query[0] == "TIMERANGE":
             return ["SINCE", *item, query[4], query[5]]

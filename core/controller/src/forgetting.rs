@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{AbsenteeStep, Edit, Role, Topology};
-use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId};
 use liana_protocol::peer::SurveyDetails;
@@ -56,9 +55,9 @@ impl Forgetting {
         let heard = BTreeSet::from_iter(connected.chain(seen.answers().map(|it| it.leader)));
         let unheard =
             (0..config.nodes().len() as NodeId).filter(|it| !heard.contains(it) && !config.is_removed(*it));
-        let step = if config.format() >= Format::EXACT { seen.step } else { 0 };
-        self.unheard_for =
-            unheard.map(|node| (node, self.unheard_for.get(&node).map_or(0, |time| time + step))).collect();
+        self.unheard_for = unheard
+            .map(|node| (node, self.unheard_for.get(&node).map_or(0, |time| time + seen.step)))
+            .collect();
         self.silent_leaders = leaders(config)
             .filter(|it| seen.answer(*it).is_none() && !excused.contains(it) && !config.is_muted(*it))
             .collect();

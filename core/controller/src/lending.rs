@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{Edit, LENT_PARTS, Role, Topology, Vitals};
-use liana_model::format::Format;
 use liana_model::owners::STEP_EVERY;
 use liana_model::{Millis, NodeId, RegionId};
 
@@ -39,9 +38,6 @@ struct Reports {
 
 impl Lending {
     pub fn next(&mut self, config: &Topology, seen: &Observations) -> Option<Change> {
-        if config.format() < Format::EXACT {
-            return None;
-        }
         let attending = seen.answers().flat_map(|answer| &answer.followers).copied().collect();
         let reports = Reports { attending, vitals: seen.vitals() };
         self.known.extend(reports.attending.keys());

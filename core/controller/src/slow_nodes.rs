@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::{Edit, Role, SlowStage, Slowness, Topology, Vitals};
-use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now, ShardId};
 
 use crate::controller::Change;
@@ -124,9 +123,6 @@ impl SlowNodes {
     }
 
     pub fn next(&self, config: &Topology, largest_shard_bytes: u64, now: Now) -> Option<Change> {
-        if config.format() < Format::EXACT {
-            return None;
-        }
         let (upkeep, since) = (config.upkeep(), now.wall_us / 1000);
         let copying_time = largest_shard_bytes / COPIED_BYTES_PER_MS;
         let lasting_after = (SLOW_AFTER + copying_time.max(*LASTING_AFTER.start())).min(*LASTING_AFTER.end());

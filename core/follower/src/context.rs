@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use liana_health::LagMeter;
 use liana_model::cluster::{Topology, Vitals};
 use liana_model::command::Command;
-use liana_model::format::Format;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
@@ -223,12 +222,10 @@ impl PartitionContext {
         if self.partition == 0 && self.local_leaders.takes_attendance(leader) {
             let keeps_up = self.shared.miss_wait() < HEDGE_AFTER;
             self.connections.send(leader, &Message::Attendance { keeps_up });
-            if self.shared.schema().topology.format() >= Format::EXACT {
-                let has_started_warm =
-                    self.now.steady < WARM_START_FOR && self.shared.kept_shards.load(Relaxed) > 0;
-                let vitals = Vitals { has_started_warm, ..*lock(&self.shared.vitals) };
-                self.connections.send(leader, &Message::Vitals(vitals));
-            }
+            let has_started_warm =
+                self.now.steady < WARM_START_FOR && self.shared.kept_shards.load(Relaxed) > 0;
+            let vitals = Vitals { has_started_warm, ..*lock(&self.shared.vitals) };
+            self.connections.send(leader, &Message::Vitals(vitals));
         }
     }
 

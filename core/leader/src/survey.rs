@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::Arrival;
-use liana_model::format::Format;
 use liana_model::{Now, ShardId};
 use liana_protocol::peer::{Health, PrimaryState, ReplicaLoad, SurveyAnswer, SurveyDetails};
 use liana_store::{Replica, Store};
@@ -34,7 +33,7 @@ pub fn part_of(store: &Store, disk: &DiskUsage, misses: Option<&[u64]>, now: Now
         room: if store.disk_is_nearly_full() { Some(0) } else { disk.room },
         primaries: store.replicas().filter(|replica| has_majority(replica, now)).map(state).collect(),
         loads: store.replicas().map(Replica::shard).map_while(load).collect(),
-        details: (store.topology().format() >= Format::EXACT).then(|| details(store, now)),
+        details: Some(details(store, now)),
         ..SurveyAnswer::default()
     }
 }

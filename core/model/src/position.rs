@@ -5,13 +5,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
-use crate::format::Format;
 
 /// How many terms an era has.
 pub const TERMS_PER_ERA: u64 = 1_000_000_000;
 
 /// A history is recognized as a sibling if it lacks at most this many of the other's recoveries. The count wraps, and the ids from
-/// releases before [`Format::FLEET`] have an arbitrary one, so distant counts say nothing.
+/// releases before format 11 have an arbitrary one, so distant counts say nothing.
 const MAX_RECOVERIES_MISSED: u8 = 7;
 
 /// What an id has above its time, if it is [marked](HistoryId::is_marked). The clock comes this far in the year 2112, and the sum
@@ -45,15 +44,15 @@ impl HistoryId {
         if self == HistoryId::NONE { id } else { id.raised_to_count(self.count().wrapping_add(1)) }
     }
 
-    /// The [successor](HistoryId::successor) with which a recovery begins in this format.
-    pub fn recovered(self, wall_us: u64, format: Format) -> HistoryId {
-        if format < Format::EXACT || self.is_marked() {
+    /// The [successor](HistoryId::successor) with which a recovery begins.
+    pub fn recovered(self, wall_us: u64) -> HistoryId {
+        if self.is_marked() {
             return self.successor(wall_us.saturating_add(self.0 - self.began_us()));
         }
         HistoryId(self.successor(wall_us).0 + MARK)
     }
 
-    /// Whether a recovery began the history in [`Format::EXACT`] or later. Every message that names a history thus shows that.
+    /// Whether a recovery began the history in format 13 or later. Every message that names a history thus shows that.
     pub fn is_marked(self) -> bool {
         self.0 >= MARK
     }

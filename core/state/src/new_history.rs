@@ -16,7 +16,6 @@ use liana_model::command::{OutboxPayload, OutboxWrite};
 use liana_model::history::HistoryId;
 use liana_model::purge::PurgeDelete;
 use liana_model::recovery::BacklogEnd;
-use liana_model::recovery::ConfigRemedies;
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
 use super::{OutboxBacklog, OutboxCursor, StateMachine, outbox_backlog};
@@ -37,8 +36,6 @@ pub struct NewHistory {
     pub highest_type: TypeId,
     /// The only voter, until the others have rejoined.
     pub voter: NodeId,
-    /// What a catalog's cluster config must allow for.
-    pub config: ConfigRemedies,
 }
 
 impl StateMachine {
@@ -90,7 +87,7 @@ impl StateMachine {
         self.restart_feed(format, batch);
         self.forget_earliest_deadline(batch);
         if self.prefix.shard == topology.catalog_shard() {
-            self.begin_configs(topology, &new.config, batch)?;
+            self.begin_configs(topology, batch)?;
             self.reserve_type_numbers(new.highest_type, batch)?;
         }
         self.terms.clear(batch);
@@ -166,19 +163,13 @@ impl StateMachine {
 
     /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must go on from
     /// that one. The first config of the new history then supersedes all that have been lost.
-    fn begin_configs(
-        &mut self,
-        adopted: &Topology,
-        remedies: &ConfigRemedies,
-        batch: &mut WriteBatch,
-    ) -> Result<()> {
+    fn begin_configs(&mut self, adopted: &Topology, batch: &mut WriteBatch) -> Result<()> {
         let row = self.prefix.cluster_config();
         let saved = if self.applied.config_epoch > adopted.epoch() { batch.get(row.clone())? } else { None };
         let saved = saved.and_then(|bytes| Topology::decode(&bytes).ok());
         let saved = saved.filter(|saved| saved.version().follows(adopted.version()));
         let latest = saved.as_ref().unwrap_or(adopted);
         let next = latest.begin_history(self.position());
-        let next = next.or_else(|| remedies.apply(adopted).filter(|_| saved.is_none()));
         let first = next.as_ref().unwrap_or(latest);
         self.applied.config_epoch = first.epoch();
         batch.put(Space::Graph, row, first.encode());

@@ -18,7 +18,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, Outline, RaftMessage, RaftMessageKind};
@@ -41,9 +40,7 @@ impl Consensus {
             return BTreeMap::new();
         };
         // A group that lacks a voter may need every acknowledgment, and a handover must not wait for a relay.
-        if topology.format() < Format::EXACT
-            || primary.handover.is_some()
-            || !self.members.all_voters().all(|voter| self.is_healthy_member(voter))
+        if primary.handover.is_some() || !self.members.all_voters().all(|voter| self.is_healthy_member(voter))
         {
             return BTreeMap::new();
         }

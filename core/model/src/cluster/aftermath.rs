@@ -1,7 +1,7 @@
 //! What a recovery in format 12 has left to do, as the cluster config records it.
 //!
-//! That format has neither a [lineage](super::lineage) nor a record of [repairs](super::repairs), and its nodes rely on this. A later
-//! recovery records nothing here. What is left to do at the finalising is still done.
+//! That format has neither a [lineage](super::lineage) nor a record of [repairs](super::repairs), and its nodes relied on this. A later
+//! recovery records nothing here. What was left to do at the upgrade is still done.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::Topology;
 use super::edit::Draft;
 use crate::ShardId;
-use crate::format::Format;
 
 /// No lost history of the catalog can have come half this far unseen by every leader.
 const SKIPPED_EPOCHS: u64 = 100_000;
@@ -40,18 +39,6 @@ impl Topology {
     /// What recoveries have left to do.
     pub fn aftermath(&self) -> &Aftermath {
         &self.changes().aftermath
-    }
-
-    /// Returns the next config, which records these losses, unless there are none or the format has no such record.
-    pub fn after_loss(&self, shards: &[ShardId], has_lost_configs: bool) -> Option<Topology> {
-        let mut draft = (self.format() < Format::EXACT).then(|| Draft::of(self))?;
-        let aftermath = &mut draft.changes.aftermath;
-        for &shard in shards.iter().filter(|&&shard| shard < self.catalog_shard()) {
-            aftermath.unrepaired.insert(shard);
-            aftermath.unrepaired_in = self.epoch() + 1;
-        }
-        aftermath.has_lost_configs |= has_lost_configs;
-        self.successor(draft).ok()?
     }
 
     /// The same config, at an epoch above those of all lost ones.

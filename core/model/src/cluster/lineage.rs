@@ -1,7 +1,7 @@
 //! Decides which of two cluster configs is the later.
 //!
 //! Epochs order the configs of one history of the catalog. A catalog that has lost writes uses epochs again, so from
-//! [`Format::EXACT`] on it records in each config the position at which it has committed that config. The position has two uses:
+//! format 13 on it records in each config the position at which it has committed that config. The position has two uses:
 //!
 //! - A config of a later history supersedes every config of an earlier one, whatever their epochs.
 //! - Whoever has a config is a witness of the catalog's position. So a catalog on old disks stops, as any other shard does.
@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::edit::Draft;
 use super::{Role, Topology};
 use crate::NodeId;
-use crate::format::Format;
 use crate::history::{HistoryId, ShardPosition};
 
 /// Why a change of the config is refused, if a follower's lost config is its base.
@@ -26,7 +25,7 @@ pub const LOST_CONFIG: &str = "the change is based on a cluster config that a re
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfigVersion {
     /// The history of the catalog that the config belongs to. A first cluster file has none, and nor has a config that was
-    /// committed before [`Format::EXACT`].
+    /// committed before format 13.
     pub history: HistoryId,
     /// See [`Topology::epoch`].
     pub epoch: u64,
@@ -74,16 +73,16 @@ impl Topology {
         self.changes().committed_at.is_some_and(|position| position.version == 0)
     }
 
-    /// The same config, as the catalog commits it at this position. Returns `None` if its format cannot record that.
+    /// The same config, as the catalog commits it at this position.
     pub fn committed_at(&self, position: ShardPosition) -> Option<Topology> {
-        let mut spec = (self.format() >= Format::EXACT).then(|| self.spec().clone())?;
+        let mut spec = self.spec().clone();
         spec.changes.as_mut()?.committed_at = Some(position);
         Topology::new(spec).ok()
     }
 
-    /// The next config, with which a history of the catalog begins at this position. Returns `None` if the format cannot record that.
+    /// The next config, with which a history of the catalog begins at this position.
     pub fn begin_history(&self, position: ShardPosition) -> Option<Topology> {
-        let mut draft = (self.format() >= Format::EXACT).then(|| Draft::of(self))?;
+        let mut draft = Draft::of(self);
         draft.changes.committed_at = Some(position);
         self.successor(draft).ok()?
     }

@@ -13,11 +13,10 @@ use super::edit::Draft;
 use crate::block::BlockWrite;
 use crate::catalog::LinkType;
 use crate::command::{LinkEdit, Operation};
-use crate::format::Format;
 use crate::history::HistoryId;
 use crate::{Id, ShardId};
 
-/// What a repair of all links has covered. Formats before [`Format::EXACT`] record none.
+/// What a repair of all links has covered. Formats before 13 record none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Repair {
@@ -37,7 +36,7 @@ impl Topology {
     pub fn after_repair(&self, earlier: &Topology, repair: &Repair) -> Option<Topology> {
         let mut draft = Draft::of(self);
         draft.changes.aftermath.note_repair(earlier.aftermath());
-        if self.format() >= Format::EXACT && !repair.histories.is_empty() {
+        if !repair.histories.is_empty() {
             draft.changes.repair = repair.clone();
         }
         self.successor(draft).ok()?

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Id;
-use crate::format::Format;
 use crate::list::{Capacity, FIRST_PAGE, LinkPosition, Links, List};
 
 /// The most links that one query may ask for.
@@ -121,14 +120,6 @@ impl Query {
             .into_iter()
             .map(|query| if let Query::ByIds(ids) = query { ids.len().max(1) } else { 1 })
             .sum()
-    }
-
-    /// The format that a peer must know in order to decode the query.
-    pub fn first_format(&self) -> Format {
-        match self {
-            Query::FromEnd { .. } | Query::Before { .. } | Query::Since { .. } => Format::EXACT,
-            _ => Format::STRICT,
-        }
     }
 
     /// Whether the answer runs from older links to newer ones.

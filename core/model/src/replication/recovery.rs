@@ -6,9 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogPosition;
-use crate::cluster::Topology;
 use crate::command::{Command, OutboxWrite};
-use crate::format::Format;
 use crate::history::{FailoverLog, HistoryId, ShardPosition};
 use crate::{Id, Millis, ShardId, TypeId, Version};
 
@@ -120,14 +118,14 @@ pub struct Remedies {
     pub skipped: Vec<BacklogEnd>,
     /// The histories that the new one supersedes. The command of format 12's release sends none. See [`histories_seen`].
     pub seen: Option<BTreeSet<HistoryId>>,
-    /// It concerns only the catalog. The previous release's command sends none, and records no loss in the config.
+    /// A node of format 13's release declines an order without this.
     pub config: Option<ConfigRemedies>,
 }
 
 impl Remedies {
-    /// Whether they come from the command of an earlier release, which leaves out something that this format relies on.
-    pub fn predate(&self, format: Format) -> bool {
-        self.config.is_none() || (self.seen.is_none() && format >= Format::EXACT)
+    /// Whether they come from the command of an earlier release, which leaves out something that a recovery relies on.
+    pub fn are_outdated(&self) -> bool {
+        self.seen.is_none()
     }
 }
 
@@ -144,7 +142,7 @@ pub fn histories_seen<'a>(
     all.into_iter().rev().take(KEPT).collect()
 }
 
-/// What the cluster config of a recovered catalog must allow for, in format 12.
+/// What the cluster config of a recovered catalog had to allow for, in format 12. It is now always empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfigRemedies {
     /// The shards that lose writes in this recovery.
@@ -153,19 +151,6 @@ pub struct ConfigRemedies {
     pub is_a_follower_silent: bool,
     /// Its config may be the only one that knows where a shard has moved, so nothing is superseded until it has been heard.
     pub is_a_leader_silent: bool,
-}
-
-impl ConfigRemedies {
-    /// The config with which the new history begins, unless that is `latest` itself.
-    pub fn apply(&self, latest: &Topology) -> Option<Topology> {
-        // A new epoch might be that of the silent leader's config, which would then never spread. Only a follower that could
-        // serve stale data for good is worth that risk.
-        if self.is_a_leader_silent {
-            return latest.after_loss(&self.unrepaired, true).filter(|_| self.is_a_follower_silent);
-        }
-        let next = latest.after_loss(&self.unrepaired, false);
-        if self.is_a_follower_silent { next.as_ref().unwrap_or(latest).above_lost_configs() } else { next }
-    }
 }
 
 /// The last row that a copy of one shard holds in its outbox for another shard.

@@ -456,40 +456,16 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
-            Message::DetailedSurveyAnswer(..)
-            | Message::ConfigVersion(_)
-            | Message::Vitals(_)
-            | Message::UnheardTimers(_) => Format::EXACT,
-            Message::Group {
-                message:
-                    GroupMessage::AskSuperseded(_)
-                    | GroupMessage::Superseded(..)
-                    | GroupMessage::Outline(_)
-                    | GroupMessage::RelayEntries { .. }
-                    | GroupMessage::RelayedEntries(_)
-                    | GroupMessage::RelayFailed { .. },
-                ..
-            } => Format::EXACT,
-            Message::ScanType { .. } | Message::TypeScanned { .. } => Format::EXACT,
-            Message::Query { queries, .. } | Message::Hedge(Hedge { queries, .. }) => {
-                first_format_of(queries)
-            }
-            Message::ClosedQuery { hedge, .. } => first_format_of(&hedge.queries),
-            Message::Propose(proposal) => proposal.command.format().max(Format::STRICT),
-            Message::Outcome { outcome, .. } => outcome.format().max(Format::STRICT),
+            Message::Propose(proposal) => proposal.command.format().max(Format::EXACT),
+            Message::Outcome { outcome, .. } => outcome.format().max(Format::EXACT),
             Message::Relay(relay) => match &relay.message {
-                Relayed::Propose(proposal) => proposal.command.format().max(Format::STRICT),
-                Relayed::Outcome { outcome, .. } => outcome.format().max(Format::STRICT),
-                Relayed::DeliveryWatch(_) => Format::STRICT,
+                Relayed::Propose(proposal) => proposal.command.format().max(Format::EXACT),
+                Relayed::Outcome { outcome, .. } => outcome.format().max(Format::EXACT),
+                Relayed::DeliveryWatch(_) => Format::EXACT,
             },
-            Message::FeedAllowance(_) | Message::OpenLedger { .. } => Format::EXACT,
-            _ => Format::STRICT,
+            _ => Format::EXACT,
         }
     }
-}
-
-fn first_format_of(queries: &[Query]) -> Format {
-    queries.iter().map(Query::first_format).fold(Format::STRICT, Format::max)
 }
 
 /// A message that leaders pass on.

@@ -3,7 +3,6 @@
 use liana_model::block::{self, Block, BlockWrite};
 use liana_model::cluster::Topology;
 use liana_model::command::{Digest, Operation};
-use liana_model::format::Format;
 use liana_model::once::{KeyHash, Once, secure_hash};
 use liana_model::token::Token;
 use liana_model::{Millis, ShardId};
@@ -31,12 +30,6 @@ pub enum InvalidBlock {
     /// The block has more reads than a connection with tickets may put in one.
     #[error("on a connection with tickets, a block reads at most 1,000 items")]
     TooManyItems,
-    /// The block is isolated, and some node may still be of a release that has no such blocks.
-    #[error(
-        "it has ISOLATED, or conditions (IFVERSION, KEEPTYPE, OBJ.MERGE, LINK.CHECK) that no one shard can judge, \
-         which needs format 13; see liana upgrade finalize"
-    )]
-    IsolationNotFinalised,
 }
 
 impl InvalidBlock {
@@ -141,7 +134,6 @@ impl BlockBuilder {
         }
         let operation = match self.is_isolated || block.needs_isolation(topology) {
             false => Operation::Block(block),
-            true if topology.format() < Format::EXACT => return Err(InvalidBlock::IsolationNotFinalised),
             true => Operation::Isolated(block),
         };
         Ok(WriteRequest {

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use liana_model::cluster::Topology;
-use liana_model::format::Format;
 use liana_model::type_scan::{ScanPosition, ScannedItem, ScannedType};
 use liana_model::{MAX_NUMBER, ShardId, Version};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -66,9 +65,6 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Typ
     }
     if part >= parts {
         return Err(invalid("parts count from 0, so PART i parts needs an i below parts"));
-    }
-    if arguments.topology.format() < Format::EXACT {
-        return Err(invalid(format!("scans need format {}; see liana upgrade finalize", Format::EXACT)));
     }
     let (scope, shards) =
         (scope_of(arguments.topology, name, type_name, [part, parts]), arguments.topology.catalog_shard());

@@ -57,7 +57,6 @@ impl Shard {
 
     fn recover(&mut self) {
         let new = NewHistory {
-            config: Default::default(),
             history: HistoryId(9),
             term: 1,
             version: 0,

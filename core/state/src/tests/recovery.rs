@@ -14,15 +14,8 @@ impl Shard {
     }
 
     fn begin_history_at(&mut self, version: u64, highest_cursor: u64) {
-        let new = NewHistory {
-            history: HistoryId(9),
-            term: 9,
-            version,
-            highest_cursor,
-            highest_type: 0,
-            voter: 0,
-            config: Default::default(),
-        };
+        let new =
+            NewHistory { history: HistoryId(9), term: 9, version, highest_cursor, highest_type: 0, voter: 0 };
         self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
     }
 }

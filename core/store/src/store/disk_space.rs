@@ -11,7 +11,6 @@
 
 use liana_consensus::timeouts::TICKS_PER_HEARTBEAT;
 use liana_model::command::{Command, Refusal};
-use liana_model::format::Format;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
@@ -60,7 +59,7 @@ impl Store {
     fn announce_feed_allowance(&self, peer: NodeId, connections: &mut Connections) {
         if let Some(&bytes) = self.disk_space.feed_allowances.get(&self.node.id)
             && self.shards.worker() == 0
-            && connections.knows(peer, Format::EXACT)
+            && connections.is_up(peer)
         {
             connections.send(peer, &Message::FeedAllowance(bytes));
         }

@@ -2,7 +2,6 @@
 
 use liana_engine::Result;
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
@@ -33,9 +32,7 @@ impl Store {
                 HistoryVerdict::Ask => {
                     let replica = &self.replicas[&shard];
                     let pair = HistoryPair { earlier: replica.history(), later: history };
-                    if connections.knows(from, Format::EXACT) {
-                        replica.consensus().send(from, GroupMessage::AskSuperseded(pair), connections);
-                    }
+                    replica.consensus().send(from, GroupMessage::AskSuperseded(pair), connections);
                     return Ok(());
                 }
                 HistoryVerdict::Refuse => {

@@ -85,9 +85,7 @@ impl<'a> OrderHandler<'a> {
             Action::Bootstrap(history) => {
                 node.with_all_workers(|workers| operator::bootstrap(workers, history))
             }
-            Action::Recover(recovery) if recovery.remedies.predate(node.topology().format()) => {
-                Ok(Err(Declined::OlderCommand))
-            }
+            Action::Recover(recovery) if recovery.remedies.are_outdated() => Ok(Err(Declined::OlderCommand)),
             Action::Recover(recovery) => self.recover(recovery),
             Action::DeclareRestored(only) => {
                 node.with_all_workers(|workers| operator::declare_restored(workers, only))

@@ -5,7 +5,6 @@ use std::time::Duration;
 use liana_follower::ClientId;
 use liana_isolation::{Contender, Contest, Request, Ticket};
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::{NodeId, RegionId};
 
 use super::audience::AudienceClients;
@@ -59,8 +58,7 @@ impl Contenders {
         });
         let mut clients = Vec::from_iter(clients);
         let longest_pause = random.pick(&[60 * MS, 200 * MS, 800 * MS]);
-        let has_lines = cluster.world.topology().format() >= Format::EXACT;
-        if random.one_in(3) && has_lines && contest.crowd_one_object() {
+        if random.one_in(3) && contest.crowd_one_object() {
             let region = clients[0].region;
             clients.extend((0..CROWD).map(|_| Client::new(region, true)));
         }

@@ -43,7 +43,6 @@ pub fn run(mix: Mix, scenario: &mut Scenario) -> Checked {
         upgrade::run(scenario)?;
         scenario.cluster.world.set_default_release(Formats::KNOWN);
     }
-    let all_isolate_from = if is_upgraded { 0 } else { contenders(scenario).contest.clock() };
     for _ in 0..scenario.random.pick(&[1, 1, 2]) {
         match scenario.random.in_range(..8) {
             0 => failover::run_twice(scenario)?,
@@ -54,7 +53,7 @@ pub fn run(mix: Mix, scenario: &mut Scenario) -> Checked {
         run_without_faults(scenario)?;
     }
     settle(scenario)?;
-    judge(all_isolate_from, scenario)?;
+    judge(scenario)?;
     purge_all(scenario)?;
     if scenario.random.one_in(4) {
         begin(mix, 2000, scenario)?;
@@ -68,7 +67,7 @@ pub fn run(mix: Mix, scenario: &mut Scenario) -> Checked {
         begin(mix, 3000, scenario)?;
         run_without_faults(scenario)?;
         settle(scenario)?;
-        judge(0, scenario)?;
+        judge(scenario)?;
     }
     upgrade::check_feed_rows(&scenario.cluster)
 }
@@ -204,12 +203,9 @@ fn read_feeds(cluster: &Cluster, history: &mut History) -> Checked {
     Ok(())
 }
 
-/// Before `all_isolate_from`, a follower may not yet have had isolated blocks.
-fn judge(all_isolate_from: u64, scenario: &mut Scenario) -> Checked {
+fn judge(scenario: &mut Scenario) -> Checked {
     let mut history = contenders(scenario).contest.history.clone();
-    let rejected = history
-        .attempts()
-        .find(|(_, it)| it.sent > all_isolate_from && matches!(it.outcome, Outcome::Rejected(_)));
+    let rejected = history.attempts().find(|(_, it)| matches!(it.outcome, Outcome::Rejected(_)));
     check!(rejected.is_none(), Promise::Answers, "a contender was turned away: {rejected:?}");
     let summary = history.summary();
     for (outcome, count) in [

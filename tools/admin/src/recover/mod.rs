@@ -140,17 +140,10 @@ impl Args {
         steps: &[Step],
     ) -> Result<()> {
         ensure!(self.accept_loss || steps.is_empty(), "nothing was changed; add --accept-loss to go ahead");
-        let is_silent = |role| survey.unreachable.iter().any(|node| node.role == role);
-        let config = ConfigRemedies {
-            unrepaired: unrepaired::shards_of(steps, assessment, survey),
-            is_a_follower_silent: is_silent(Role::Follower),
-            is_a_leader_silent: is_silent(Role::Leader),
-        };
-        unrepaired::record(&config, steps, assessment, &self.connect).await;
         let (last, first) = steps.iter().partition(|step| step.doubts_bookkeeping());
-        send_orders(nodes, survey, first, &[], &config).await?;
+        send_orders(nodes, survey, first, &[]).await?;
         let skipped = backlogs::save(nodes, steps, assessment, self.request.ignore_unreachable).await?;
-        send_orders(nodes, survey, last, &skipped, &config).await?;
+        send_orders(nodes, survey, last, &skipped).await?;
         if self.no_wait { Ok(()) } else { progress::await_service(nodes, steps, &self.connect).await }
     }
 
@@ -201,7 +194,6 @@ async fn send_orders(
     survey: &Survey,
     steps: Vec<&Step>,
     skipped: &[BacklogEnd],
-    config: &ConfigRemedies,
 ) -> Result<()> {
     let mut by_node = BTreeMap::<_, Vec<_>>::new();
     for step in steps {
@@ -213,7 +205,7 @@ async fn send_orders(
         for step in steps {
             let mut action = step.action.clone();
             if let Action::Recover(order) = &mut action {
-                order.remedies.config = Some(config.clone());
+                order.remedies.config = Some(ConfigRemedies::default());
                 order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()).cloned());
             }
             nodes.order(node, action).await.with_context(|| format!("shard {}", step.shard()))?;

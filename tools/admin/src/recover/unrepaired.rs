@@ -1,28 +1,19 @@
-//! Records in the cluster config that the links have been repaired, and in format 12 also which shards have lost writes.
+//! Records in the cluster config that the links have been repaired.
 //!
-//! In between, followers refuse the writes that such a shard [would misjudge](Topology::doubtful_shard).
+//! Until then, followers refuse the writes that a recovered shard [would misjudge](Topology::doubtful_shard).
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
-use liana_health::name_shards;
 use liana_model::ShardId;
 use liana_model::cluster::{Repair, Topology};
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
-use liana_model::recovery::ConfigRemedies;
 use redis::{Value, cmd};
 
-use super::assessment::Assessment;
-use super::plan::Step;
-use crate::ConnectArgs;
-use crate::nodes::Survey;
 use crate::reconfigure::session::Session;
 
-const CATALOG_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_QUESTIONS: usize = 64;
 
 /// A repair of all links that has begun.
@@ -75,55 +66,8 @@ async fn marked_histories(client: &Client, config: &Topology) -> Result<BTreeSet
         let (history, _, _): (u64, Value, Value) = client.call(cmd("SHARD.HISTORY").arg(shard)).await?;
         anyhow::Ok((shard, HistoryId(history)))
     };
-    let shards = (0..config.catalog_shard()).filter(|_| config.format() >= Format::EXACT);
+    let shards = 0..config.catalog_shard();
     let all: Vec<_> =
         stream::iter(shards).map(ask).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
     Ok(all.into_iter().filter(|(_, history)| history.is_marked()).collect())
-}
-
-/// The shards that the steps may leave without their sides of some links. No copy is known to lack no write. A lost catalog
-/// may also lack the record of any shard that has been recovered since its own history began.
-pub(super) fn shards_of(steps: &[Step], assessment: &Assessment, survey: &Survey) -> Vec<ShardId> {
-    let mut shards = BTreeSet::new();
-    for step in steps.iter().filter(|step| step.recovers()) {
-        if step.shard() == assessment.catalog_shard {
-            let copies = survey.answered.iter().flat_map(|node| &node.inventory.copies);
-            let later = copies.filter(|it| it.position.history > step.copy.report.position.history);
-            shards.extend(later.map(|it| it.shard));
-        } else {
-            shards.insert(step.shard());
-        }
-    }
-    Vec::from_iter(shards)
-}
-
-/// In format 12, records the shards, unless a recovered catalog will begin with that record. A recovery is the last resort, so it goes on
-/// if neither is possible.
-pub(super) async fn record(config: &ConfigRemedies, steps: &[Step], assessment: &Assessment, follower: &str) {
-    let (shards, catalog) = (&config.unrepaired, assessment.catalog_shard);
-    if shards.is_empty() || (!config.is_a_leader_silent && steps.iter().any(|it| it.shard() == catalog)) {
-        return;
-    }
-    let attempt = async {
-        let client = ConnectArgs::from_environment(follower).connect_from(0).await?;
-        let mut session = Session::new(&client);
-        if session.fetch().await?.format() >= Format::EXACT {
-            return Ok(());
-        }
-        if assessment.lost.iter().any(|lost| lost.shard == catalog) {
-            bail!("the catalog is lost");
-        }
-        let recorded = session.record(|config| Ok(config.after_loss(shards, false)));
-        tokio::time::timeout(CATALOG_TIMEOUT, recorded)
-            .await
-            .context("the catalog takes no writes")?
-            .map(drop)
-    };
-    if let Err(error) = attempt.await {
-        eprintln!(
-            "warning: the loss in {} could not be recorded, since {error:#}. Until `liana check --repair` has passed, NX, \
-             LINK.RETYPE and LINK.CHECK may misjudge a link",
-            name_shards(shards)
-        );
-    }
 }

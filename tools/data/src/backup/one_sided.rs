@@ -12,7 +12,6 @@ use liana_admin::recover::LinkRepair;
 use liana_client::{Error, Id};
 use liana_model::Key;
 use liana_model::cluster::Topology;
-use liana_model::format::Format;
 use liana_model::scan::Cursor;
 use liana_model::slot::{shard_of_slot, slot_of};
 
@@ -36,8 +35,7 @@ type Side<'s> = (Id, &'s str, Id);
 
 /// Checks every link of a recovered cluster, unless that has recorded a repair since. Returns whether it has checked.
 pub async fn check_after_recovery(cluster: &Cluster) -> Result<bool> {
-    let keeps_record = cluster.config().await?.format() >= Format::EXACT;
-    if keeps_record && LinkRepair::begin_if_due(&cluster.client).await?.is_none() {
+    if LinkRepair::begin_if_due(&cluster.client).await?.is_none() {
         return Ok(false);
     }
     eprintln!(

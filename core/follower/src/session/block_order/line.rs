@@ -5,7 +5,6 @@
 use liana_model::ShardId;
 use liana_model::access::{Action, Target};
 use liana_model::block::Block;
-use liana_model::format::Format;
 
 use super::queues::Predecessor;
 use super::{BlockOrder, Cluster};
@@ -22,8 +21,7 @@ impl BlockOrder {
         earlier: &[Predecessor],
         cluster: &Cluster,
     ) -> Option<Chain> {
-        let block =
-            job.request.operation.block().filter(|_| job.is_in_line() || self.may_line_up(job, cluster))?;
+        let block = job.request.operation.block().filter(|_| job.is_in_line() || self.may_line_up(job))?;
         // A block that has its delegate can go nowhere else.
         let is_possible = |&(_, via): &(Target, ShardId)| !job.is_in_line() || via == job.shard;
         let written = block.0.iter().filter(|write| write.access().action != Action::Nothing);
@@ -53,11 +51,10 @@ impl BlockOrder {
     }
 
     /// The retry of a block that can be relayed would reach its delegate as a plain one, and new ids with a key may have to be placed.
-    fn may_line_up(&self, job: &WriteJob, cluster: &Cluster) -> bool {
+    fn may_line_up(&self, job: &WriteJob) -> bool {
         let operation = &job.request.operation;
         let may_ask = || !job.has_asked && !operation.can_be_relayed() && operation.new_ids() == 0;
         !self.forms_no_lines
-            && cluster.topology.format() >= Format::EXACT
             && operation.block().is_some_and(Block::can_be_in_line)
             && (job.request.once.is_none() || may_ask())
     }

@@ -3,10 +3,9 @@
 //! All of a round's reads of one item must be answered from one version, and the cache may change between two batches. So
 //! those reads are taken together. They share one lookup, and are all hits or all parts of one job.
 
-use liana_model::format::Format;
 use liana_model::query::{MAX_IDS_ASKED, Query};
 use liana_model::{Key, Now};
-use liana_protocol::resp::{Code, Error, MAX_ITEMS};
+use liana_protocol::resp::{Code, Error};
 
 use super::read_id;
 use super::running::RunningPlan;
@@ -157,13 +156,6 @@ fn refusal(job: &mut Box<ReadJob>, round: u8, view: &NodeView, now: Now) -> Opti
     // A partition would notice only on its next tick that a job is overdue, and each further round would add as much.
     if round > 1 && job.deadline <= now.steady {
         return Some(Code::Unavailable.because("the plan's earlier rounds have used up its time; try again"));
-    }
-    // A leader of the previous release closes a connection on which it is asked for more.
-    if Query::ids_asked(job.parts.iter().map(|part| &part.1)) > MAX_ITEMS
-        && view.topology().format() < Format::EXACT
-    {
-        let reason = "until the upgrade is finalised, a round may ask one list for at most 1,000 links and other items";
-        return Some(Code::Err.because(reason));
     }
     (!charge_queries(std::slice::from_mut(job), view)).then(too_busy)
 }

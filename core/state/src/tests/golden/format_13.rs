@@ -91,7 +91,7 @@ fn a_configs_lineage_its_absent_and_slow_nodes_and_its_last_repair_are_frozen() 
     let first = Topology::new(spec).unwrap();
     let edited = edits.into_iter().fold(first, |config, edit| config.edited(&[edit]).unwrap().unwrap());
     let repair = Repair {
-        histories: [(1, history.recovered(NOON_US + 1_000_000, Format::EXACT))].into(),
+        histories: [(1, history.recovered(NOON_US + 1_000_000))].into(),
         types: ["follows".into()].into(),
     };
     let config = edited.after_repair(&edited, &repair).unwrap().committed_at(position).unwrap();

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use liana_consensus::replication::retention::fair_share;
 use liana_model::NodeId;
 use liana_model::feed::FeedRetention;
-use liana_model::format::Format;
 
 use crate::replica::Replica;
 
@@ -44,8 +43,7 @@ impl Replica {
     /// The retention for the next entry. A member that has not reported limits nothing, so that a restart trims nothing.
     pub(super) fn feed_retention(&self, allowances: &FeedAllowances) -> FeedRetention {
         let (least, most) = (self.settings.feed, self.settings.max_feed_bytes);
-        // A leader of an earlier release reports nothing, and may have a small disk.
-        if most <= least.bytes || self.format_for_entries() < Format::EXACT {
+        if most <= least.bytes {
             return least;
         }
         let reported = self.members().all().filter_map(|member| allowances.get(&member).copied());

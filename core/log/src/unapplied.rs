@@ -102,6 +102,7 @@ impl Unapplied {
 
     /// Whether the entry would fit in one part in `parts` of the budget.
     fn fits(&self, data_bytes: usize, parts: usize) -> bool {
+        fail::fail_point!("log-holds-every-entry", |_| true);
         self.held.charge.total() + cost(data_bytes) <= self.limit / parts
     }
 }

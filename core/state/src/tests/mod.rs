@@ -2,6 +2,7 @@
 
 mod access;
 mod blocks;
+mod caps;
 mod cut;
 mod feed_marks;
 mod golden;

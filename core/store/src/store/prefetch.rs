@@ -30,6 +30,11 @@ impl Store {
         self.prefetches.set_share(self.shards.prefetch_shares().renew(worker, workers, backlog));
     }
 
+    /// What the replicas' unapplied entries take, apart from those that are prepared.
+    pub fn unapplied_memory(&self) -> usize {
+        self.node.log_memory.used()
+    }
+
     /// How many rows the store has read from the engine on its own thread, because no prefetch had supplied them.
     pub fn blocking_reads(&self) -> u64 {
         self.batch.engine_reads()

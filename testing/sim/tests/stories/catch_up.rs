@@ -6,7 +6,7 @@ use liana_model::history::Relation;
 use liana_protocol::peer::Message;
 use liana_protocol::peer::raft::GroupMessage;
 use liana_sim::world::{Latencies, Setup, World};
-use liana_sim::{Checked, Cluster, Random, SECOND};
+use liana_sim::{Checked, Cluster, MS, Random, SECOND};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -106,4 +106,40 @@ fn the_messages_of_a_catch_up_are_sent_in_every_format() -> Checked {
         assert_eq!(sent, [true; 3], "in {format:?}");
     }
     Ok(())
+}
+
+/// The returning leader applies far more slowly than it saves, and loses power halfway.
+#[test]
+fn a_leader_that_has_missed_far_more_than_its_memory_for_entries_catches_up_within_that() -> Checked {
+    const MEMORY: usize = 64 << 10;
+    let mut setup = three_regions();
+    (setup.workers, setup.leader.store.unapplied_bytes, setup.leader.store.append_bytes) =
+        (1, MEMORY, 32 << 10);
+    let latencies = Latencies { read: 20 * MS, cached_percent: 0, ..setup.latencies };
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.world.kill(FAR.leader);
+    let ids = Vec::from_iter((0..2).flat_map(|shard| cluster.ids_on(shard).take(150)));
+    for &id in &ids {
+        save(&mut cluster, HOME.follower, put(id, format!("{id:8000}")))?;
+    }
+    cluster.world.set_latencies(FAR.leader, latencies);
+    let applied = |cluster: &Cluster, node| {
+        [0, 1].map(|shard| {
+            cluster.world.store(node).and_then(|it| it.replica(shard)).map(|it| it.applied().index)
+        })
+    };
+    let (end, mut peak) = (applied(&cluster, HOME.leader), 0);
+    for goal in [end.map(|index| index.map(|it| it / 2)), end] {
+        cluster.world.cut_power(FAR.leader);
+        cluster.world.start(FAR.leader)?;
+        let deadline = cluster.world.now() + 60 * SECOND;
+        while applied(&cluster, FAR.leader).iter().zip(goal).any(|(own, goal)| *own < goal) {
+            assert!(cluster.world.now() < deadline, "the leader has not caught up");
+            cluster.run_for(MS)?;
+            let store = cluster.world.store(FAR.leader).and_then(|it| it.of(SHARD));
+            peak = peak.max(store.map_or(0, |store| store.unapplied_memory()));
+        }
+    }
+    assert!((MEMORY / 4..3 * MEMORY).contains(&peak), "it has held {peak} bytes");
+    cluster.audit()
 }

@@ -34,7 +34,6 @@ use anyhow::{Context, Result, ensure};
 use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_http::survey::ask_each;
-use liana_model::cluster::Role;
 use liana_model::recovery::{BacklogEnd, ConfigRemedies};
 use liana_security::Credentials;
 use serde::Serialize;

@@ -62,7 +62,7 @@ fn a_replica_that_is_kept_only_for_its_quarantined_copies_holds_up_neither_healt
     (kept.condition, kept.may_answer, kept.is_leaving, kept.lag_ms) =
         (Condition::CatchingUp, false, true, 60_000);
     for answer in &mut cluster {
-        report(answer).format = liana_model::format::Format::STRICT;
+        report(answer).format = liana_model::format::Format::EXACT;
         report(answer).known_formats = liana_model::format::Formats::KNOWN;
         report(answer).replicas[0].format = report(answer).format;
     }
@@ -360,7 +360,7 @@ fn a_node_may_stop_only_if_a_majority_of_current_voters_that_reach_each_other_is
 fn the_leaders_that_hold_up_an_election_are_named_with_their_remedies() {
     let mut cluster = cluster();
     cluster.iter_mut().for_each(|answer| report(answer).known_formats = liana_model::format::Formats::KNOWN);
-    report(&mut cluster[1]).format = liana_model::format::Format::STRICT;
+    report(&mut cluster[1]).format = liana_model::format::Format::EXACT;
     report(&mut cluster[1]).elections.awaited = ["east-leader".into(), "south-leader".into()].into();
     report(&mut cluster[1]).elections.slow_witnesses = ["south-leader".into()].into();
     assert_eq!(Status::new(&cluster).problems, [""; 0]);

@@ -387,14 +387,14 @@ mod tests {
     #[test]
     fn a_workers_message_of_a_newer_format_counts_against_only_its_own_connection() {
         let (mut worker, mut node) = (connected(), connected());
-        worker.append(1, Format::EXACT, |bytes| encode(&Message::Ping, bytes));
+        worker.append(1, Format::BOUNDED, |bytes| encode(&Message::Ping, bytes));
         worker.broadcast(1..3, &Message::Ping);
         worker.take_outgoing().into_iter().for_each(|outgoing| node.forward(outgoing));
-        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::STRICT)), [false, true]);
-        assert!(node.fits_format(1, Format::EXACT));
+        assert_eq!([1, 2].map(|peer| node.fits_format(peer, Format::EXACT)), [false, true]);
+        assert!(node.fits_format(1, Format::BOUNDED));
 
         node.set_connected(1, true);
-        assert!(node.fits_format(1, Format::STRICT));
+        assert!(node.fits_format(1, Format::EXACT));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! `KEEP` on a list that is being cleared.
 
-use liana_engine::{Read, Space, keys};
+use liana_engine::{Engine, Read, Space, keys};
 use liana_model::feed::FeedId;
 use liana_model::feed_row::{self, Mark};
 use liana_model::list::List;
@@ -8,6 +8,7 @@ use liana_model::purge::PurgeTarget;
 
 use super::*;
 use crate::list_caps::MAX_SEARCHED;
+use crate::read::Reader;
 
 impl Shard {
     fn write_all(&mut self, format: Format, operations: impl IntoIterator<Item = Operation>) {
@@ -46,8 +47,9 @@ fn a_cap_deletes_doomed_links_first_from_format_14_on_whatever_is_written_or_rem
                 }
             }
             let last = if format == Format::BOUNDED { 80 } else { 999 + old };
-            let times = shard.link_times(Key::list(shard.some_id(), LIKES.id));
-            assert_eq!(times, Vec::from_iter((last - 19..=last).rev()), "{old} in {format}");
+            let (reader, list) = (Reader::new(shard.engine.snapshot()), Key::list(shard.some_id(), LIKES.id));
+            let links = reader.link_versions(shard.state.prefix, list, 0, usize::MAX).unwrap();
+            assert!(links.iter().map(|link| link.0).eq(last - 19..=last), "{old} in {format}: {links:?}");
         }
     }
 }

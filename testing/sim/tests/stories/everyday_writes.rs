@@ -146,6 +146,7 @@ fn a_cap_deletes_the_links_that_await_a_purge_before_any_new_one() -> Checked {
         assert_eq!(cluster.write(HOME.follower, block(writes))?.code(), None);
         pipeline(&mut cluster, (2003..2090).map(|n| new(n, 100)));
         assert!(cluster.run_until(300 * SECOND, |cluster| cluster.model.doomed_links() == 0)?);
+        cluster.run_for(SECOND)?;
         let list = cluster.read(HOME.follower, Read::whole(Key::list(id, TAG.id)))?;
         assert_eq!(list.parts()[2].parts().len(), 90);
         cluster.audit()?;

@@ -62,6 +62,8 @@ impl<'a> OrderHandler<'a> {
     fn inventory(&self) -> Result<Inventory> {
         let (topology, me) = (self.node.topology(), self.node.context.me);
         let unapplied_writes = self.folder.unapplied_writes();
+        // A guard in a field below lives until the end of the statement, so a second one there would wait for ever.
+        let excused = self.node.leaders[0].lock().store().excused().collect();
         Ok(Inventory {
             node: topology.node(me).name.clone(),
             boot_nonce: self.boot_nonce,
@@ -71,7 +73,7 @@ impl<'a> OrderHandler<'a> {
             damaged_folders: self.folder.damaged_folders(),
             unapplied_writes: unapplied_writes.exists().then(|| unapplied_writes.display().to_string()),
             connected: self.node.leaders[0].lock().connections().connected(),
-            excused: self.node.leaders[0].lock().store().excused().collect(),
+            excused,
             kept_copies: self.kept_copies.borrow().values().flatten().cloned().collect(),
         })
     }

@@ -9,7 +9,7 @@
 **The tests.** The story `a_follower_that_hears_of_a_newer_replica_which_may_not_answer_refuses_until_it_is_cut_off`, a unit test of the rule, and `stale_long_after_a_heal.py`.
 
 **The cost.** A region that reaches another region, and knows of a newer replica that may not answer, refuses that shard with `OVERLOADED` until the replica may. Before, it served older data.
-A replica that lost its commit index in a power cut may report an older position than its log holds, and then shows the follower nothing.
+A replica that lost its commit index in a power cut may report an older position than its log holds, and then shows the follower nothing. [Another rule covers that](stale-after-voter-loses-commit-index.md).
 
 **The refusal that it caused.** The simulator also demands promise 7 of two regions that are cut off together. If one of them has such a replica, the other refused, and seed 4762 failed for that reason. [That is fixed](two-cut-regions-refuse.md).
 The follower hears the same as after a heal with a voter that is still opening, where promise 4 forbids the stale answer, so its own copy cannot satisfy both.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use liana_model::cluster::{Role, Topology};
 use liana_model::{Millis, NodeId, Now, RegionId};
 use liana_protocol::peer::timing::HANDSHAKE_TIMEOUT;
-use liana_protocol::peer::{Connections, Message};
+use liana_protocol::peer::{Connections, Health, Message};
 
 use crate::replica::{Heartbeat, Replica};
 use crate::source::Source;
@@ -130,6 +130,7 @@ impl Source {
                 |it: Heartbeat| !it.may_stream() && !self.progress.reaches(&it.status.position);
             (!replica.is_local() && replica.has_been_awaited(2 * HEARTBEAT_EVERY, now))
                 || (has_copy && replica.heartbeat.is_some_and(is_unusable_ahead))
+                || (has_copy && is_recovering_voter(replica, now))
         };
         if !self.knows_current_replica(now)
             && now.since(self.catching_up_since()) >= SILENT_AFTER
@@ -173,5 +174,26 @@ impl Source {
             self.timers.raise(Timer::Contact, heard.end);
             self.timers.raise(Timer::RemoteReached, heard.end.saturating_sub(SILENT_AFTER));
         }
+        if self.awaits_election(contacts, now) {
+            self.timers.set(Timer::SlowVoter, now.steady);
+        }
     }
+
+    /// Whether every fault seems to have healed, and only an election is missing. A restarted voter may have lost its commit
+    /// index, so until then no position shows which writes were acknowledged.
+    fn awaits_election(&self, contacts: &Contacts, now: Now) -> bool {
+        fail::fail_point!("restarted-voters-position-trusted", |_| false);
+        let seems_to_run = |voter: &Replica| {
+            let is_heard = |period: &Range<Millis>| now.since(period.end) < SILENT_AFTER;
+            !contacts.unreachable.contains(&voter.node)
+                && contacts.heard_here.get(&voter.region).is_some_and(is_heard)
+        };
+        !self.is_a_region_away
+            && self.replicas.iter().any(|replica| is_recovering_voter(replica, now))
+            && self.replicas.iter().filter(|replica| replica.is_voter).all(seems_to_run)
+    }
+}
+
+fn is_recovering_voter(replica: &Replica, now: Now) -> bool {
+    replica.is_voter && replica.recent_heartbeat(now).is_some_and(|it| it.status.health == Health::Recovering)
 }

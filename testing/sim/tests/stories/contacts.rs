@@ -3,7 +3,7 @@
 use liana_follower::StreamPolicy;
 use liana_model::Id;
 use liana_model::cluster::Survive;
-use liana_sim::world::{Latencies, Setup};
+use liana_sim::world::{Latencies, Proofs, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::fixtures::*;
@@ -69,6 +69,44 @@ fn a_region_all_of_whose_processes_hang_holds_no_reads_elsewhere() -> Checked {
     cluster.run_for(SECOND)?;
     cluster.world.others(&FAR.nodes()).into_iter().for_each(|node| cluster.world.pause(node));
     assert_eq!(keep_reading(&mut cluster, id, 10 * SECOND)?, ["latest"]);
+    Ok(())
+}
+
+/// The far region receives the same as in a partition, in which promise 7 demands this answer.
+#[test]
+#[ignore = "a known issue"]
+fn a_follower_refuses_while_every_process_of_the_other_regions_hangs() -> Checked {
+    let (mut cluster, id) = far_region_behind(three_regions())?;
+    cluster.world.others(&FAR.nodes()).into_iter().for_each(|node| cluster.world.pause(node));
+    cluster.world.reconnect_all();
+    cluster.run_for(6 * SECOND)?;
+    assert_ne!(data_or_error(cluster.read(FAR.follower, get(id))?), "old", "the defect: the read is stale");
+    Ok(())
+}
+
+#[test]
+fn a_follower_refuses_while_voters_that_have_lost_their_commit_index_are_slow_to_elect() -> Checked {
+    for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 60_000 }] {
+        let (mut cluster, id) =
+            start_cluster(Setup { stream_policy, proofs: Proofs::None, ..three_regions() })?;
+        save(&mut cluster, FAR.follower, put(id, "old"))?;
+        cluster.run_for(SECOND)?;
+        cluster.world.isolate(&FAR.nodes());
+        cluster.run_for(5 * SECOND)?;
+        save(&mut cluster, HOME.follower, put(id, "new"))?;
+        let others = cluster.world.others(&FAR.nodes());
+        others.iter().for_each(|&node| cluster.world.cut_power(node));
+        cluster.world.reconnect_all();
+        others.iter().try_for_each(|&node| cluster.world.start(node))?;
+        cluster
+            .world
+            .set_latencies(NEAR.leader, Latencies { sync: 100 * SECOND, ..three_regions().latencies });
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(keep_reading(&mut cluster, id, 5 * SECOND)?, ["OVERLOADED"]);
+
+        cluster.world.isolate(&FAR.nodes());
+        assert_eq!(keep_reading(&mut cluster, id, 5 * SECOND)?, ["old"]);
+    }
     Ok(())
 }
 

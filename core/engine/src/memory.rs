@@ -19,6 +19,7 @@ use super::traits::{Engine, Read, Visit, VisitValue};
 struct Image {
     rows: OrdMap<(Space, RawKey), Bytes>,
     bad_blocks: Vec<BadBlock>,
+    has_tombstones: bool,
 }
 
 #[derive(Clone)]
@@ -111,6 +112,11 @@ impl MemoryEngine {
         self.state().cached_percent = percent;
     }
 
+    /// Makes every [brief scan](Read::scan_briefly) give up after its first row, as a long run of deleted rows would.
+    pub fn imitate_tombstones(&self) {
+        self.state().visible.has_tombstones = true;
+    }
+
     /// Makes a range of keys unreadable, as a bad block would.
     pub fn damage(&self, space: Space, range: Range<RawKey>) {
         let block = BadBlock { space, range, found: Arc::default() };
@@ -189,6 +195,23 @@ impl Read for Image {
             return Err(block.read());
         }
         Ok(())
+    }
+
+    fn scan_briefly(
+        &self,
+        space: Space,
+        range: Range<&[u8]>,
+        is_reversed: bool,
+        visit: Visit,
+    ) -> Result<bool> {
+        let (mut rows, mut has_given_up) = (0, false);
+        let visit = &mut |key: &[u8], value: &[u8]| {
+            has_given_up = self.has_tombstones && rows > 0;
+            rows += 1;
+            !has_given_up && visit(key, value)
+        };
+        if is_reversed { self.scan_back(space, range, visit) } else { self.scan(space, range, visit) }?;
+        Ok(!has_given_up)
     }
 }
 

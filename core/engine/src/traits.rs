@@ -70,6 +70,18 @@ pub trait Read: Send + Sync {
         rows.iter().rev().all(|(key, value)| visit(key, value));
         Ok(())
     }
+
+    /// Like [`Read::scan`] or [`Read::scan_back`], but gives up, and returns false, where it would have to pass many deleted rows.
+    fn scan_briefly(
+        &self,
+        space: Space,
+        range: Range<&[u8]>,
+        is_reversed: bool,
+        visit: Visit,
+    ) -> Result<bool> {
+        if is_reversed { self.scan_back(space, range, visit) } else { self.scan(space, range, visit) }
+            .map(|()| true)
+    }
 }
 
 /// An ordered key-value store. It has no method to sync, on purpose: the store asks its caller for a sync, and carries

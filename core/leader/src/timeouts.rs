@@ -22,6 +22,12 @@ pub const SLOW_READ: Millis = 5;
 /// there for this long is dropped, because its follower has given up on it.
 pub const SLOW_QUERY_EXPIRY: Millis = 4600;
 
+/// For this long after a read has met many deleted links, the other walks of its list count as slow from the start.
+pub const TOMBSTONES_REMEMBERED: Millis = 1000;
+
+/// A page of a scan of a type ends once it has been read for this long, so that it arrives within its command's time.
+pub const TYPE_PAGE_TIME: Millis = 500;
+
 /// A read view that nobody has scanned for this long is closed, so that the engine can drop old rows.
 pub const READ_VIEW_EXPIRY: Millis = 60_000;
 /// Deletes free no space while a backup's read view is open, so on a nearly full disk it is closed sooner.

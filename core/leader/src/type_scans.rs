@@ -5,12 +5,13 @@ use std::collections::VecDeque;
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::scan::ScanError;
 use liana_model::type_scan::{TypePage, TypeScan};
-use liana_model::{NodeId, Now};
+use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::{self, CopyPrefix};
 use liana_store::{Reader, Replica, Store};
 
 use crate::damage::unless_damaged;
+use crate::timeouts::{SLOW_QUERY_EXPIRY, TYPE_PAGE_TIME};
 
 const MAX_QUEUED: usize = 64;
 const MAX_RUNNING: usize = 2;
@@ -18,7 +19,8 @@ const MAX_RUNNING: usize = 2;
 /// A worker's requests for pages.
 #[derive(Default)]
 pub struct TypeScans {
-    queued: VecDeque<(Asker, TypeScan, ShardPosition)>,
+    /// Each with the time when it was asked for.
+    queued: VecDeque<(Asker, TypeScan, ShardPosition, Millis)>,
     running: usize,
 }
 
@@ -50,9 +52,10 @@ impl TypeScans {
         scan: TypeScan,
         from: ShardPosition,
         connections: &mut Connections,
+        now: Now,
     ) {
         if self.queued.len() < MAX_QUEUED {
-            self.queued.push_back((asker, scan, from));
+            self.queued.push_back((asker, scan, from, now.steady));
         } else {
             asker.answer(Err(ScanError::Busy), connections);
         }
@@ -67,11 +70,14 @@ impl TypeScans {
     ) -> Vec<TypePageRead> {
         let mut reads = Vec::new();
         while self.running < MAX_RUNNING
-            && let Some((asker, scan, from)) = self.queued.pop_front()
+            && let Some((asker, scan, from, asked_at)) = self.queued.pop_front()
         {
             match store.replica(scan.shard).filter(|replica| may_answer(replica, &from, now)) {
                 None => asker.answer(Err(ScanError::Behind), connections),
-                Some(_) if connections.is_congested(asker.follower) => {
+                Some(_)
+                    if connections.is_congested(asker.follower)
+                        || now.since(asked_at) >= SLOW_QUERY_EXPIRY =>
+                {
                     asker.answer(Err(ScanError::Busy), connections)
                 }
                 Some(replica) => {
@@ -112,8 +118,9 @@ impl Asker {
 }
 
 impl TypePageRead {
-    pub fn run(self) -> engine::Result<TypePageResult> {
-        let page = unless_damaged(self.reader.type_page(self.prefix, &self.scan))?;
+    pub fn run(self, elapsed: &dyn Fn() -> Millis) -> engine::Result<TypePageResult> {
+        let is_late = || elapsed() >= TYPE_PAGE_TIME;
+        let page = unless_damaged(self.reader.type_page(self.prefix, &self.scan, &is_late))?;
         Ok(TypePageResult { asker: self.asker, page })
     }
 }

@@ -38,6 +38,8 @@ pub struct ItemReads {
 pub struct ItemResults {
     pub(super) jobs: Vec<(CopyPrefix, Job)>,
     pub(super) states: Vec<Option<States>>,
+    /// The places of the quick jobs that gave up among deleted links.
+    pub(super) given_up: Vec<usize>,
     /// The size of all the states.
     pub(super) bytes: usize,
     pub(super) started_at: Millis,
@@ -56,13 +58,20 @@ impl ItemReads {
     }
 
     pub(super) fn run(self) -> Result<ItemResults> {
-        let mut results = Vec::with_capacity(self.jobs.len());
+        let (mut results, mut given_up) = (Vec::with_capacity(self.jobs.len()), Vec::new());
         let has_room = || self.result_bytes.load(Relaxed) <= MAX_RESULT_BYTES;
         let keys = self.jobs.iter().map(|(prefix, job)| (*prefix, job.key));
         let items =
             if has_room() { unless_damaged(self.reader.items_within(keys, self.max_bytes))? } else { None };
         for ((_, job), item) in self.jobs.iter().zip(items.into_iter().flatten()) {
-            let states = if has_room() { unless_damaged(job.run(item))? } else { None };
+            let states = match has_room() {
+                false => None,
+                true if job.is_slow() => unless_damaged(job.run(item))?,
+                true => unless_damaged(item.briefly(|item| job.run(item)))?.and_then(|states| {
+                    given_up.extend(states.is_none().then_some(results.len()));
+                    states
+                }),
+            };
             self.result_bytes.fetch_add(size_of_states(&states), Relaxed);
             results.push(states);
         }
@@ -73,6 +82,7 @@ impl ItemReads {
             jobs: self.jobs,
             bytes: results.iter().map(size_of_states).sum(),
             states: results,
+            given_up,
             started_at: self.started_at,
         })
     }

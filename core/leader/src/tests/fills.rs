@@ -254,6 +254,37 @@ fn a_page_of_the_feed_does_not_queue_behind_a_read_at_a_deep_offset() {
 }
 
 #[test]
+fn a_short_walk_that_meets_many_deleted_links_is_repeated_in_the_slow_lane() {
+    let mut cluster = Cluster::one_region();
+    let key = Key::list(cluster.an_id(), LIKES.id);
+    (0..200).for_each(|id2| _ = cluster.write(add_link(key.id, LIKES, id2)));
+    cluster.wait(1000);
+    cluster.open_stream(FOLLOWER);
+    cluster.disk(LEADER).imitate_tombstones();
+    let read = |cluster: &mut Cluster, message| {
+        cluster.lanes.clear();
+        cluster.send(FOLLOWER, LEADER, message);
+        let links = match cluster.take_events(FOLLOWER).last() {
+            Some(StreamEvent::Answer { states, .. }) => List::decode(&states[0]).held,
+            Some(StreamEvent::Fill { state, .. }) => List::decode(state).held,
+            other => panic!("the read got {other:?}"),
+        };
+        (links, cluster.lanes.clone())
+    };
+    let query = |query| Message::Query { request: 1, key, queries: vec![query], max_bytes: 10_000 };
+    let oldest = query(Query::FromEnd { offset: 0, limit: 10 });
+
+    assert_eq!(read(&mut cluster, oldest.clone()), (10, vec![Lane::Quick, Lane::LongWalks]));
+    assert_eq!(read(&mut cluster, oldest), (10, vec![Lane::LongWalks]));
+    assert_eq!(read(&mut cluster, query(Query::by_ids([7]))), (1, vec![Lane::Quick]));
+    cluster.wait(2000);
+    assert_eq!(
+        read(&mut cluster, Message::Fetch { key, depth: 150 }),
+        (150, vec![Lane::Quick, Lane::LongWalks])
+    );
+}
+
+#[test]
 fn small_items_form_large_batches_whose_parts_can_run_separately() {
     let mut cluster = Cluster::one_region();
     let ids: Vec<_> = cluster.ids_on(0).take(1_090).collect();

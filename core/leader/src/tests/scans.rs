@@ -2,6 +2,7 @@
 
 use liana_model::command::{AdminCommand, Operation};
 use liana_model::scan::{Cursor, Scan};
+use liana_model::type_scan::{ScanPosition, ScannedType, TypeScan};
 use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::cluster::*;
@@ -74,4 +75,30 @@ fn the_view_of_a_stopped_reader_stays_open_until_the_disk_is_nearly_full() {
         cluster.send(FOLLOWER, LEADER, Message::Scan { request: 1, scan });
         assert_eq!(answered_requests(&mut cluster).is_empty(), is_nearly_full);
     }
+}
+
+#[test]
+fn pages_of_a_type_that_are_always_late_are_short_and_still_show_each_link_once() {
+    let mut cluster = Cluster::one_region();
+    let ids = Vec::from_iter(cluster.ids_on(0).take(4));
+    for (&id, links) in ids.iter().zip([2, 0, 200, 3]) {
+        cluster.write(put(id, "post"));
+        (0..links).for_each(|id2| _ = cluster.write(add_link(id, LIKES, id2)));
+    }
+    let (reader, prefix) = (cluster.leader(LEADER).store().reader(), cluster.replica(LEADER, 0).prefix());
+    let pages = |is_late: bool| {
+        let (mut pages, mut next) = (Vec::new(), Some(ScanPosition::default()));
+        while let Some(from) = next {
+            let scan = TypeScan { shard: 0, kind: ScannedType::Link(LIKES.id), from, limit: 1000 };
+            let page = reader.type_page(prefix, &scan, &|| is_late).unwrap();
+            assert!(page.next.is_none_or(|next| next > from));
+            pages.push(page.items);
+            next = page.next;
+        }
+        pages
+    };
+    let (timely, late) = (pages(false), pages(true));
+    assert_eq!(Vec::from_iter(timely.iter().map(Vec::len)), [205]);
+    assert!(late.iter().all(|items| items.len() <= 64));
+    assert_eq!(late.concat(), timely.concat());
 }

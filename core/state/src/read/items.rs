@@ -1,6 +1,8 @@
 //! Reads items from a view of the engine, on any thread.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -26,6 +28,8 @@ pub struct StoredItem<'a> {
     prefix: CopyPrefix,
     key: Key,
     head: Bytes,
+    /// Set while the item is [read briefly](StoredItem::briefly). It says whether a scan has given up.
+    has_given_up: Option<&'a Cell<bool>>,
 }
 
 /// For some offsets in a list, the position of the link before each.
@@ -79,7 +83,7 @@ impl Reader {
                 }
                 None => cached_state(key, row),
             };
-            Ok(StoredItem { reader: self, prefix, key, head })
+            Ok(StoredItem { reader: self, prefix, key, head, has_given_up: None })
         };
         wanted.zip(heads).map(item).collect()
     }
@@ -135,6 +139,13 @@ fn lacking_deadline(key: Key, row: &[u8]) -> Option<(Object<'_>, Millis)> {
 }
 
 impl StoredItem<'_> {
+    /// Runs `read`, unless that would have to pass many deleted links. Those can take seconds, however few links are wanted.
+    pub fn briefly<T>(self, read: impl FnOnce(StoredItem) -> Result<T>) -> Result<Option<T>> {
+        let has_given_up = Cell::new(false);
+        let result = read(StoredItem { has_given_up: Some(&has_given_up), ..self })?;
+        Ok((!has_given_up.get()).then_some(result))
+    }
+
     /// Whether a bulk load has closed the item's copy, and does not bring this item. It reads several of the load's chunks.
     pub fn is_left_alone_by_load(&self) -> Result<bool> {
         fail::fail_point!("closed-shard-shows-loaded-item", |_| Ok(true));
@@ -267,10 +278,10 @@ impl StoredItem<'_> {
         let range = self.prefix.link_rows_before(self.key, before);
         fail::fail_point!("reverse-scan-ignores-offset", offset > 0, |_| self
             .search_back(before, 0, limit, found, max_bytes));
-        self.reader.view.scan_back(Space::Graph, keys::borrow(&range), &mut |row, data| {
+        self.scan_rows(range, true, |link| {
             match offset.checked_sub(1) {
                 Some(left) => offset = left,
-                None => found.push(Link { position: keys::position_of_link_row(row), data }),
+                None => found.push(link),
             }
             found.count < limit && found.bytes.len() <= max_bytes
         })
@@ -303,6 +314,26 @@ impl StoredItem<'_> {
     }
 
     fn scan_links(&self, after: LinkPosition, visit: impl FnMut(Link) -> bool) -> Result<()> {
-        self.reader.scan_links(self.prefix, self.key, after, visit)
+        self.scan_rows(self.prefix.link_rows_after(self.key, after), false, visit)
+    }
+
+    fn scan_rows(
+        &self,
+        range: Range<RawKey>,
+        is_reversed: bool,
+        mut visit: impl FnMut(Link) -> bool,
+    ) -> Result<()> {
+        let (view, range) = (&self.reader.view, keys::borrow(&range));
+        let visit =
+            &mut |row: &[u8], data: &[u8]| visit(Link { position: keys::position_of_link_row(row), data });
+        match self.has_given_up {
+            None if is_reversed => view.scan_back(Space::Graph, range, visit)?,
+            None => view.scan(Space::Graph, range, visit)?,
+            Some(has_given_up) if has_given_up.get() => {}
+            Some(has_given_up) => {
+                has_given_up.set(!view.scan_briefly(Space::Graph, range, is_reversed, visit)?)
+            }
+        }
+        Ok(())
     }
 }

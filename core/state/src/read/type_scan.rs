@@ -1,6 +1,6 @@
 //! Reads one page of a [scan of a type](liana_model::type_scan).
 //!
-//! All types share one table, so a page is bounded by the rows that it passes, and not only by those that it finds.
+//! All types share one table, so a page is bounded by the rows that it passes and by its time, and not only by the rows that it finds.
 
 use bytes::Bytes;
 use liana_engine::{CopyPrefix, Result, Space, decode, keys};
@@ -18,9 +18,12 @@ const MAX_ITEMS: usize = 1024;
 const MAX_ITEM_BYTES: usize = 512 << 10;
 const MAX_ROWS_PASSED: usize = 16_384;
 const MAX_BYTES_PASSED: usize = 4 << 20;
+/// The time is looked at after this many gets, which wait for the disk together.
+const LINKS_PER_BATCH: usize = 64;
 
 struct PageBuilder<'s> {
     scan: &'s TypeScan,
+    is_late: &'s dyn Fn() -> bool,
     page: TypePage,
     item_bytes: usize,
     rows_passed: usize,
@@ -28,10 +31,22 @@ struct PageBuilder<'s> {
 }
 
 impl Reader {
-    pub fn type_page(&self, prefix: CopyPrefix, scan: &TypeScan) -> Result<TypePage> {
+    /// The page ends early once `is_late`, but never where it began.
+    pub fn type_page(
+        &self,
+        prefix: CopyPrefix,
+        scan: &TypeScan,
+        is_late: &dyn Fn() -> bool,
+    ) -> Result<TypePage> {
         let age = AppliedState::load(&*self.view, prefix)?.watermark.age;
-        let mut builder =
-            PageBuilder { scan, page: TypePage::default(), item_bytes: 0, rows_passed: 0, bytes_passed: 0 };
+        let mut builder = PageBuilder {
+            scan,
+            is_late,
+            page: TypePage::default(),
+            item_bytes: 0,
+            rows_passed: 0,
+            bytes_passed: 0,
+        };
         let mut id = scan.from.id;
         while let Some(list) = self.pass_heads(prefix, id, age, &mut builder)? {
             self.read_long_list(prefix, list, &mut builder)?;
@@ -85,13 +100,19 @@ impl Reader {
             positions.len() <= room
         })?;
         let positions: Vec<_> = positions.into_iter().collect::<Result<_>>()?;
-        let keys: Vec<_> =
-            positions.iter().take(room).map(|&position| prefix.link_row(list, position)).collect();
-        let rows = self.view.get_many_within(Space::Graph, &keys, MAX_ITEM_BYTES - builder.item_bytes)?;
-        builder.page.next = positions.get(rows.len()).map(|next| ScanPosition { id: list.id, id2: next.id2 });
-        for (LinkPosition { time, id2 }, data) in positions.into_iter().zip(rows) {
-            builder.push(ScannedItem::Link { id1: list.id, id2, time, data: data.unwrap_or_default() });
+        let mut rest = &positions[..];
+        while !rest.is_empty() {
+            let batch = rest.iter().take(builder.room().min(LINKS_PER_BATCH));
+            let keys: Vec<_> = batch.map(|&position| prefix.link_row(list, position)).collect();
+            for data in self.view.get_many_within(Space::Graph, &keys, MAX_ITEM_BYTES - builder.item_bytes)? {
+                let LinkPosition { time, id2 } = *rest.split_off_first().expect("each key has a position");
+                builder.push(ScannedItem::Link { id1: list.id, id2, time, data: data.unwrap_or_default() });
+            }
+            if builder.is_full() {
+                break;
+            }
         }
+        builder.page.next = rest.first().map(|next| ScanPosition { id: list.id, id2: next.id2 });
         Ok(())
     }
 }
@@ -106,6 +127,7 @@ impl PageBuilder<'_> {
             || self.item_bytes >= MAX_ITEM_BYTES
             || self.rows_passed >= MAX_ROWS_PASSED
             || self.bytes_passed >= MAX_BYTES_PASSED
+            || (self.rows_passed > 0 && (self.is_late)())
     }
 
     fn push(&mut self, item: ScannedItem) {

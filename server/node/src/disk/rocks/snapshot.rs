@@ -80,4 +80,16 @@ impl Read for RocksSnapshot {
     fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.read(|view| view.scan_back(read_options(self.snapshot()), space, range, visit))
     }
+
+    fn scan_briefly(
+        &self,
+        space: Space,
+        range: Range<&[u8]>,
+        is_reversed: bool,
+        visit: Visit,
+    ) -> Result<bool> {
+        self.read(|view| {
+            view.scan_briefly(|| read_options(self.snapshot()), space, range, is_reversed, visit)
+        })
+    }
 }

@@ -58,6 +58,16 @@ impl Read for DeferredSnapshot {
     fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.wait()?.scan_back(space, range, visit)
     }
+
+    fn scan_briefly(
+        &self,
+        space: Space,
+        range: Range<&[u8]>,
+        is_reversed: bool,
+        visit: Visit,
+    ) -> Result<bool> {
+        self.wait()?.scan_briefly(space, range, is_reversed, visit)
+    }
 }
 
 impl OverlaySnapshot {
@@ -95,6 +105,16 @@ impl Read for OverlaySnapshot {
 
     fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.complete.scan_back(space, range, visit)
+    }
+
+    fn scan_briefly(
+        &self,
+        space: Space,
+        range: Range<&[u8]>,
+        is_reversed: bool,
+        visit: Visit,
+    ) -> Result<bool> {
+        self.complete.scan_briefly(space, range, is_reversed, visit)
     }
 }
 

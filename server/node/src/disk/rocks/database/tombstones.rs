@@ -18,6 +18,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// The most deleted or overwritten keys in a row that an ordinary scan is expected to meet.
 pub const MAX_SKIPPED_KEYS: u64 = 32;
+/// A brief scan gives up at a run of this many, which takes about a quarter of a millisecond to pass.
+pub const MAX_SKIPPED_BRIEFLY: u64 = 1024;
 /// A scan is slow if it uses more CPU time than this, plus [`CPU_PER_ROW`] for each row that it returns. This much
 /// time skips about 5,000 tombstones.
 const CPU_PER_SCAN: Duration = Duration::from_millis(1);

@@ -12,7 +12,7 @@ use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 
 use super::damage_rows;
 use super::instance::{Instance, OpenMode};
-use super::tombstones::{MAX_SKIPPED_KEYS, ScanTimer};
+use super::tombstones::{MAX_SKIPPED_BRIEFLY, MAX_SKIPPED_KEYS, ScanTimer};
 use super::tuning::StoreMemory;
 use super::unreadable::{UnreadableRanges, unreadable_error};
 use crate::disk::rocks::errors::classify;
@@ -136,17 +136,57 @@ impl StoreView {
         range: Range<&[u8]>,
         visit: Visit,
     ) -> ReadAttempt<()> {
+        self.scan_forwards(options, space, range, Patience::Endless, visit).map(|scanned| scanned.map(drop))
+    }
+
+    /// Visits the rows of a range from its end. The scan fails if any part of the range is unreadable.
+    pub fn scan_back(
+        &self,
+        options: ReadOptions,
+        space: Space,
+        range: Range<&[u8]>,
+        visit: Visit,
+    ) -> ReadAttempt<()> {
+        self.scan_backwards(options, space, range, Patience::Endless, visit).map(|scanned| scanned.map(drop))
+    }
+
+    /// Like either of those, but returns false if it has given up among tombstones.
+    pub fn scan_briefly(
+        &self,
+        options: impl Fn() -> ReadOptions,
+        space: Space,
+        range: Range<&[u8]>,
+        is_reversed: bool,
+        visit: Visit,
+    ) -> ReadAttempt<bool> {
+        match is_reversed {
+            true => self.scan_backwards(options(), space, range, Patience::Brief, visit),
+            false => self.scan_forwards(options, space, range, Patience::Brief, visit),
+        }
+    }
+
+    fn scan_forwards(
+        &self,
+        options: impl Fn() -> ReadOptions,
+        space: Space,
+        range: Range<&[u8]>,
+        patience: Patience,
+        visit: Visit,
+    ) -> ReadAttempt<bool> {
         let unreadable = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end);
         let end = unreadable.unwrap_or(range.end);
         let mut limited = options();
         limited.set_max_skippable_internal_keys(MAX_SKIPPED_KEYS);
         let mut progress = self.iterate(limited, space, range.start..end, visit);
 
-        // The iterator has met a long run of tombstones. Continue without the limit, and time the rest of the scan.
-        if progress.status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
+        // The iterator has met a long run of tombstones. Continue with more patience, and time the rest of the scan.
+        if has_skipped_too_many(&progress.status) {
             let start = progress.last_key.as_deref().map_or_else(|| range.start.into(), just_after);
             let timer = ScanTimer::start();
-            progress = self.iterate(options(), space, &start[..]..end, visit);
+            progress = self.iterate(patience.limit(options()), space, &start[..]..end, visit);
+            if has_skipped_too_many(&progress.status) {
+                return Ok(Ok(false));
+            }
             if space == Space::Graph && timer.is_slow_for(progress.rows) {
                 let stop = match &progress.last_key {
                     Some(last_key) if progress.was_stopped => last_key.clone(),
@@ -158,21 +198,22 @@ impl StoreView {
         progress.status.map_err(classify)?;
         match unreadable {
             Some(key) if !progress.was_stopped => Ok(Err(unreadable_error(space, key))),
-            _ => Ok(Ok(())),
+            _ => Ok(Ok(true)),
         }
     }
 
-    /// Visits the rows of a range from its end. The scan fails if any part of the range is unreadable.
-    pub fn scan_back(
+    fn scan_backwards(
         &self,
-        mut options: ReadOptions,
+        options: ReadOptions,
         space: Space,
         range: Range<&[u8]>,
+        patience: Patience,
         visit: Visit,
-    ) -> ReadAttempt<()> {
+    ) -> ReadAttempt<bool> {
         if let Some(key) = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end) {
             return Ok(Err(unreadable_error(space, key)));
         }
+        let mut options = patience.limit(options);
         options.set_iterate_range(range.clone());
         let mut iterator = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
         let (timer, mut rows) = (ScanTimer::start(), 0u32);
@@ -181,11 +222,15 @@ impl StoreView {
             rows = rows.saturating_add(1);
             iterator.prev();
         }
+        let status = iterator.status();
+        if has_skipped_too_many(&status) {
+            return Ok(Ok(false));
+        }
         // A capped list loses its links at the end, which is where this begins.
         if space == Space::Graph && timer.is_slow_for(rows) {
             self.instance.slow_range.report(iterator.key().unwrap_or(range.start).into()..range.end.into());
         }
-        iterator.status().map_err(classify).map(Ok)
+        status.map_err(classify).map(|()| Ok(true))
     }
 
     fn iterate(
@@ -210,6 +255,26 @@ impl StoreView {
         }
         ScanProgress { rows, last_key, was_stopped: false, status: iterator.status() }
     }
+}
+
+/// How long a run of tombstones a scan will pass.
+#[derive(Clone, Copy)]
+enum Patience {
+    Brief,
+    Endless,
+}
+
+impl Patience {
+    fn limit(self, mut options: ReadOptions) -> ReadOptions {
+        if let Patience::Brief = self {
+            options.set_max_skippable_internal_keys(MAX_SKIPPED_BRIEFLY);
+        }
+        options
+    }
+}
+
+fn has_skipped_too_many(status: &std::result::Result<(), rocksdb::Error>) -> bool {
+    status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete)
 }
 
 /// How far one iterator got.

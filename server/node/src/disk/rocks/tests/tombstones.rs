@@ -43,3 +43,27 @@ fn range_deletions_do_not_collect_in_a_memtable_that_never_fills() {
     let in_memtable = rocks.view().instance.db.property_int_value("rocksdb.num-entries-active-mem-table");
     assert!(in_memtable.unwrap().unwrap() < 10);
 }
+
+#[test]
+fn a_brief_scan_gives_up_at_a_long_run_of_deleted_rows_and_only_there() {
+    let mut disk = TestDisk::new();
+    let rocks = disk.open();
+    for (rows, value) in [(0..9000, Some("link".into())), (100..600, None), (3000..6000, None)] {
+        let values = rows.map(|row| ((Space::Graph, key(0, row)), value.clone())).collect();
+        disk.write(&rocks, Batch { values, cleared: Vec::new() });
+    }
+    let count = |rows: Range<u32>, is_reversed| {
+        let (start, end, mut count) = (key(0, rows.start), key(0, rows.end), 0);
+        let mut visit = |_: &[u8], _: &[u8]| {
+            count += 1;
+            true
+        };
+        let has_ended =
+            rocks.snapshot().scan_briefly(Space::Graph, &start[..]..&end[..], is_reversed, &mut visit);
+        has_ended.unwrap().then_some(count)
+    };
+    for is_reversed in [false, true] {
+        let counts = [0..3000, 2000..7000, 0..6000, 3000..9000].map(|rows| count(rows, is_reversed));
+        assert_eq!(counts, [Some(2500), None, None, None], "reversed: {is_reversed}");
+    }
+}

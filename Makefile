@@ -105,6 +105,7 @@ step-seeds:
 step-assertions:
 	scripts/test/assertions.sh --seeds 0..200
 	scripts/test/assertions.sh --damage --seeds 0..50
+	scripts/test/assertions.sh --shrink --seeds 0..100
 	scripts/test/planted-defects.sh --quick
 
 step-protocols:

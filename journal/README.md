@@ -171,6 +171,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 ### Testing and measuring
 
 - [The deterministic simulator](simulator.md): running the real logic in virtual time, planting defects in it, and the results of the long runs.
+- [Seeds that shrink the limits](shrunk-limits.md): reaching the code beyond a limit, at no cost to the server.
 - [Simulating disk damage and data loss](simulated-damage.md): how to check a cluster that has lost data, and the bugs that this found.
 - [The seeds that were run after the fixes](seeds-after-the-fixes.md): their ranges and commits, and the cause of each failure.
 - [The long checks of format 11](seeds-of-format-11.md): new seeds, the model checker, the disk trials and the reproductions.

@@ -31,6 +31,7 @@ output=$("$stories" --quiet "${baseline[@]}") ||
 try_defect() {
     local seeds=(--seeds 0..2000) story caught
     if grep -q "^$1 *Promise 9" $list; then seeds=(--damage --seeds 0..500); fi
+    if grep -q "^$1 *Shrunk limits" $list; then seeds=(--shrink --seeds 0..2000); fi
     export LIANA_PLANTED_DEFECT=$1
     story=$(grep -A1 "^$1 " $list | sed -n 's/^  *//p')
     failed_story() { "$stories" --test-threads 1 "$@" 2>&1 | grep -m1 '^test .*FAILED$'; }

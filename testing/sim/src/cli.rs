@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use liana_isolation::Mix;
 
 use crate::scenario::{Totals, simulate, simulate_damage, simulate_isolation, simulate_upkeep};
+use crate::shrinking;
 
 /// The options of `liana-sim`.
 #[derive(Debug, clap::Args)]
@@ -25,6 +26,9 @@ pub struct Args {
     /// Run only the contests of isolated blocks, which otherwise follow one seed in 10
     #[arg(long, conflicts_with_all = ["damage", "controller"])]
     isolation: bool,
+    /// Give some limits tiny values, and end time slices at random. It needs the build of scripts/test/assertions.sh
+    #[arg(long)]
+    shrink: bool,
     /// Print every message, command and fault
     #[arg(long)]
     trace: bool,
@@ -45,6 +49,10 @@ struct Progress {
 
 /// Runs the seeds and prints their totals. Returns an error if any seed broke a promise.
 pub fn run(args: Args) -> Result<()> {
+    ensure!(
+        !args.shrink || shrinking::IS_AVAILABLE,
+        "this build has constant limits; use scripts/test/assertions.sh"
+    );
     let began = Instant::now();
     let progress = Mutex::new(Progress { seeds: args.seeds.clone(), totals: Totals::default(), failed: 0 });
     std::thread::scope(|scope| {
@@ -63,7 +71,11 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         ""
     };
-    ensure!(failed == 0, "{failed} seeds failed; replay one with: liana-sim{flag} --trace --seeds SEED");
+    let shrink = if args.shrink { " --shrink" } else { "" };
+    ensure!(
+        failed == 0,
+        "{failed} seeds failed; replay one with: liana-sim{flag}{shrink} --trace --seeds SEED"
+    );
     Ok(())
 }
 
@@ -91,7 +103,8 @@ fn run_seeds(args: &Args, progress: &Mutex<Progress>) {
         simulate
     };
     while let Some(seed) = next_seed() {
-        match simulate(seed, args.trace) {
+        let run = || simulate(seed, args.trace);
+        match if args.shrink { shrinking::with_shrunk_limits(seed, run) } else { run() } {
             Ok(totals) => lock().totals.add(totals),
             Err(violation) => {
                 println!("seed {seed} broke {violation}");

@@ -51,6 +51,7 @@ mod random;
 mod recovery;
 mod scenario;
 mod set_aside;
+mod shrinking;
 mod time;
 mod violation;
 

@@ -20,15 +20,16 @@ use liana_model::bloom::{BloomFilter, BloomHash};
 use liana_model::change::Change;
 use liana_model::cluster::{Role, Topology};
 use liana_model::history::ShardPosition;
+use liana_model::limit::Limit;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, NodeId, Now, ShardId, Version, Watermark, mix64};
 use liana_source::Source;
 
 /// Beyond this, the kept changes are forgotten, and the misses of their items wait for the source.
-const MAX_KEPT_BYTES: usize = 256 << 10;
+const MAX_KEPT_BYTES: Limit = Limit::new("a detour's bytes", 256 << 10, 512);
 /// The same for one item, each of whose misses must apply all of its changes.
-const MAX_CHANGES_OF_ITEM: usize = 256;
+const MAX_CHANGES_OF_ITEM: Limit = Limit::new("a detour's changes of one item", 256, 1);
 /// With 8,000 forgotten items, one other item in 200 is taken for changed. A full filter sends every miss to the source.
 const FILTER_BYTES: usize = 16 << 10;
 
@@ -69,13 +70,13 @@ impl Detour {
         }
         let changes = self.kept.entry(change.key).or_insert_with(|| Vec::with_capacity(1).into());
         // A write's other changes have the same version as its invalidation, so they would pass for all of it.
-        if change.is_invalidation() || changes.len() == MAX_CHANGES_OF_ITEM {
+        if change.is_invalidation() || MAX_CHANGES_OF_ITEM.is_passed_by(changes.len() + 1) {
             self.kept.remove(&change.key);
             return self.note_forgotten(change.key);
         }
         Arc::make_mut(changes).push(change.clone());
         self.kept_bytes += change.size();
-        if self.kept_bytes > MAX_KEPT_BYTES {
+        if MAX_KEPT_BYTES.is_passed_by(self.kept_bytes) {
             self.kept_bytes = 0;
             std::mem::take(&mut self.kept).into_keys().for_each(|key| self.note_forgotten(key));
         }

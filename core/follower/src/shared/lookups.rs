@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use liana_cache::Cache;
+use liana_model::limit::Limit;
 use liana_model::list::{Link, Links, List};
 use liana_model::query::Query;
 use liana_model::{Id, Key, ShardId, mix64};
@@ -17,7 +18,7 @@ use smallvec::SmallVec;
 /// This holds about 100,000 answers.
 const BYTES: usize = 4 << 20;
 /// A larger answer is left to a leader, which sends it in pages.
-const MAX_RECALLED_BYTES: usize = 256 << 10;
+const MAX_RECALLED_BYTES: Limit = Limit::new("a recalled lookup's bytes", 256 << 10, 8);
 
 /// An entry is the list's id1 and version, followed by the link if it exists.
 pub struct Lookups(Cache);
@@ -63,7 +64,7 @@ impl Lookups {
         links.extend(held.links());
         links.sort_unstable_by_key(|link| link.position);
         links.dedup_by_key(|link| link.position);
-        if links.iter().map(|link| link.data.len()).sum::<usize>() > MAX_RECALLED_BYTES {
+        if MAX_RECALLED_BYTES.is_passed_by(links.iter().map(|link| link.data.len()).sum()) {
             return None;
         }
         let mut bytes = Vec::new();

@@ -3,6 +3,7 @@
 //! Such a fill needs no other thread and no record of its own, and its row is copied straight to the connection. No
 //! change can come between the read and the fill, so there is nothing to bring up to date.
 
+use liana_model::limit::Limit;
 use liana_model::{Key, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 use liana_store::Store;
@@ -13,7 +14,7 @@ use crate::streams::Streams;
 
 /// One flush reads at most this much itself, which takes a millisecond or two. Other threads read the rest.
 const MAX_FETCHES: usize = 512;
-const MAX_BYTES: usize = 1 << 20;
+const MAX_BYTES: Limit = Limit::new("a flush's fills from memory", 1 << 20, 64);
 
 /// A fetch that the leader's cache could not answer.
 pub struct Fetch {
@@ -54,7 +55,7 @@ impl Fills {
                     Replies { shard, streams, connections }.fill(follower, key, depth, state, &self.cache);
                 }
                 bytes += state.len();
-                bytes < MAX_BYTES
+                !MAX_BYTES.is_passed_by(bytes)
             });
         }
         for (at, Fetch { follower, shard, key, depth }) in fetches.drain(..).enumerate() {

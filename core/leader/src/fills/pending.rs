@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
+use liana_model::limit::Limit;
 use liana_model::list::{Capacity, List};
 use liana_model::{NodeId, ShardId, Version};
 use smallvec::SmallVec;
 
 /// Beyond either limit a fill drops its list's changes, and is shed unless its read has seen them.
-const MAX_CONCURRENT_CHANGES: usize = 8192;
-const MAX_CONCURRENT_BYTES: usize = 8 << 20;
+const MAX_CONCURRENT_CHANGES: Limit = Limit::new("a pending fill's changes", 8192, 2);
+const MAX_CONCURRENT_BYTES: Limit = Limit::new("a pending fill's bytes", 8 << 20, 256);
 
 /// The followers that wait for one read of the store, and the changes that the read may not have seen.
 pub struct PendingFill {
@@ -53,21 +54,20 @@ impl PendingFill {
         // An object's change carries its whole state, so only the last change matters.
         if change.key.is_object() {
             self.concurrent_changes.clear();
-            self.concurrent_bytes = 0;
+            return self.concurrent_changes.push(change.clone());
         }
+        fail::fail_point!("fill-drops-changes-silently", |_| {
+            self.concurrent_changes.truncate(MAX_CONCURRENT_CHANGES.get());
+            self.concurrent_changes.push(change.clone());
+        });
         self.concurrent_changes.push(change.clone());
         self.concurrent_bytes += change.data_len();
-        if self.concurrent_changes.len() > MAX_CONCURRENT_CHANGES
-            || self.concurrent_bytes > MAX_CONCURRENT_BYTES
+        if MAX_CONCURRENT_CHANGES.is_passed_by(self.concurrent_changes.len())
+            || MAX_CONCURRENT_BYTES.is_passed_by(self.concurrent_bytes)
         {
             (self.concurrent_changes, self.concurrent_bytes) = (Vec::new(), 0);
-            self.note_dropped(change.version);
+            self.dropped_through = change.version;
         }
-    }
-
-    fn note_dropped(&mut self, version: Version) {
-        fail::fail_point!("fill-drops-changes-silently", |_| ());
-        self.dropped_through = version;
     }
 
     /// Applies the concurrent changes to the state that the store returned. Returns `None` if some are missing.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use liana_model::change::Change;
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::ledger::Note;
+use liana_model::limit::Limit;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, Millis, NodeId, Now, Version, Watermark};
 use liana_protocol::peer::{Connections, Health, Message, Primary, StreamEvent};
@@ -22,7 +23,7 @@ const FEW_SUBSCRIBERS: usize = 4;
 /// The replay buffer is trimmed on each heartbeat tick, or sooner if it is this many bytes over its limit.
 const REPLAY_BUFFER_SLACK: usize = 1 << 20;
 /// A follower with this many queued answers, or this many bytes of them, is updated even while the stream is throttled.
-const MAX_QUEUED_ANSWERS: usize = 1024;
+const MAX_QUEUED_ANSWERS: Limit = Limit::new("a throttled stream's answers", 1024, 1);
 const MAX_QUEUED_ANSWER_BYTES: usize = 256 << 10;
 /// So many changes of one item in a tick take about a tenth of a core, and the controller is told of its shard.
 const HOT_SHARD_CHANGES: u64 = 500;
@@ -305,7 +306,7 @@ impl Stream {
                 states.iter().map(|state| size_of_val(state) + state.len()).sum::<usize>();
         }
         subscriber.queued_answers.push(answer);
-        let has_room = subscriber.queued_answers.len() < MAX_QUEUED_ANSWERS
+        let has_room = !MAX_QUEUED_ANSWERS.is_passed_by(subscriber.queued_answers.len() + 1)
             && subscriber.queued_answer_bytes < MAX_QUEUED_ANSWER_BYTES;
         if may_defer && has_room {
             self.has_deferred_updates = true;

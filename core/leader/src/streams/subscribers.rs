@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::block;
 use liana_model::change::Change;
+use liana_model::limit::Limit;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, NodeId, Version};
@@ -18,9 +19,9 @@ use super::replay_buffer::ReplayBuffer;
 use super::slot_set::SlotSet;
 
 /// The most data in one update. It is what a block may carry, so ordinary writes seldom reach it.
-const MAX_BYTES_IN_UPDATE: usize = block::MAX_BYTES;
+const MAX_BYTES_IN_UPDATE: Limit = Limit::new("an update's bytes", block::MAX_BYTES, 64);
 /// A change with no more data than this is always sent, since an invalidation would save little and cost a miss.
-const SMALL_CHANGE_BYTES: usize = 256;
+const SMALL_CHANGE_BYTES: Limit = Limit::new("a change that is always sent", 256, 4);
 
 /// The leader's record of one follower's stream.
 pub struct Subscriber {
@@ -230,7 +231,10 @@ impl Subscriber {
                 }
                 None => Vec::new(),
             };
-            invalidate_excess(&mut changes, context.connections.room(follower).min(MAX_BYTES_IN_UPDATE));
+            invalidate_excess(
+                &mut changes,
+                context.connections.room(follower).min(MAX_BYTES_IN_UPDATE.get()),
+            );
             if self.gets_seals && self.sent_version < watermark.version {
                 buffer.send_seal(follower, context.connections);
             }
@@ -277,7 +281,7 @@ impl Subscriber {
 /// stays in memory while the follower is stalled, and a small block of retypes can move 64 MiB of links.
 pub fn invalidate_excess(changes: &mut [Change], mut room: usize) {
     for change in changes {
-        let is_optional = change.data_len() > SMALL_CHANGE_BYTES && change.key != Key::CATALOG;
+        let is_optional = SMALL_CHANGE_BYTES.is_passed_by(change.data_len()) && change.key != Key::CATALOG;
         if is_optional && change.data_len() > room {
             change.make_invalidation();
         }

@@ -37,6 +37,8 @@ pub struct Totals {
     pub faults: BTreeMap<String, u64>,
     /// How often each rare state was reached, such as the fates of the shards that were damaged beyond promise 1.
     pub outcomes: BTreeMap<&'static str, u64>,
+    /// How often each shrinkable limit that was looked at was passed.
+    pub limits: BTreeMap<&'static str, u64>,
     /// The XOR of each run's [`World::fingerprint`](crate::world::World::fingerprint).
     pub fingerprint: u64,
 }
@@ -90,6 +92,7 @@ impl Totals {
         self.fingerprint ^= other.fingerprint;
         other.faults.into_iter().for_each(|(fault, count)| *self.faults.entry(fault).or_default() += count);
         other.outcomes.into_iter().for_each(|(what, count)| *self.outcomes.entry(what).or_default() += count);
+        other.limits.into_iter().for_each(|(limit, count)| *self.limits.entry(limit).or_default() += count);
     }
 }
 
@@ -126,6 +129,13 @@ impl fmt::Display for Totals {
         writeln!(out, "new configs  {config_changes}")?;
         for (outcome, count) in &self.outcomes {
             writeln!(out, "{count:<12} {outcome}")?;
+        }
+        for (limit, count) in &self.limits {
+            writeln!(
+                out,
+                "{:<12} passed: {limit}",
+                if *count == 0 { "never".into() } else { count.to_string() }
+            )?;
         }
         write!(out, "fingerprint  {fingerprint:016x}")
     }

@@ -12,6 +12,7 @@ use crate::clients::USERS;
 use crate::cluster::Cluster;
 use crate::history::WriteId;
 use crate::random::Random;
+use crate::shrinking;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
@@ -29,7 +30,7 @@ pub struct Traffic {
     /// Scales the time between bursts, which is at most four times this.
     gap: Micros,
     next_burst: Micros,
-    /// Most runs have no purges, so that their lists stay long.
+    /// Most runs have no purges, so that their lists stay long. With shrunk limits, a short replacement passes them.
     has_purges: bool,
     /// In half of the runs, one read in three is a plan.
     has_plans: bool,
@@ -56,7 +57,7 @@ impl Traffic {
         let commands = CommandGenerator::new(random.fork(), cluster.world.topology().format());
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
-            has_purges: random.clone().fork().one_in(3),
+            has_purges: random.clone().fork().one_in(3) || shrinking::is_on(),
             has_plans: random.clone().fork().fork().one_in(2),
             commands,
             feed: FeedTraffic::new(random.clone().fork(), cluster),

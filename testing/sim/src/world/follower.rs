@@ -20,6 +20,7 @@ use super::environment::{Environment, SavedShards};
 use super::setup::Setup;
 use super::transport::Transport;
 use crate::random::Random;
+use crate::shrinking;
 
 /// In one iteration in this many, a partition does not run. Its output and answers are held back equally
 /// often.
@@ -228,7 +229,9 @@ impl FollowerProcess {
             let sent_at = *seen_at.get_or_insert(thread_state.now.steady);
             let wanted = session.wants_input();
             if wanted {
-                session.receive_sent_at(bytes, sent_at, &mut NodeView::open(&self.shared, 0), thread_state);
+                run_session(&self.shared, thread_state, |view, it| {
+                    session.receive_sent_at(bytes, sent_at, view, it)
+                });
             }
             !wanted
         });
@@ -247,12 +250,13 @@ impl FollowerProcess {
         for (&client, session) in &mut self.sessions {
             let thread_state = &mut self.thread_states[thread_of(client)];
             if session.can_continue_plans(thread_state) {
-                session.continue_plans(&mut NodeView::open(&self.shared, 0), thread_state);
+                run_session(&self.shared, thread_state, |view, it| session.continue_plans(view, it));
                 resumed = true;
             }
             if session.is_paused() {
-                session.resume(&mut NodeView::open(&self.shared, 0), thread_state);
+                run_session(&self.shared, thread_state, |view, it| session.resume(view, it));
                 resumed |= !session.is_paused() || session.can_continue_plans(thread_state);
+                resumed |= shrinking::is_on() && session.has_yielded();
             }
             let bytes = session.sendable().collect::<Vec<_>>().concat();
             session.consume(bytes.len());
@@ -304,6 +308,19 @@ impl PartitionThread {
             self.outputs.push(output);
         }
     }
+}
+
+/// Only the seeds with shrunk limits give a session a time slice.
+fn run_session(
+    shared: &Shared,
+    thread_state: &mut ThreadState,
+    run: impl FnOnce(&mut NodeView, &mut ThreadState),
+) {
+    if shrinking::is_on() {
+        thread_state.time_slice.start(shrinking::slice_clock);
+    }
+    run(&mut NodeView::open(shared, 0), thread_state);
+    thread_state.time_slice.stop();
 }
 
 /// The thread that runs the client's session: 0 for the main thread, and 1 for the second thread.

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_model::limit::Limit;
+
 use super::running::RunningPlan;
 use crate::job::{ReadJob, ReplyId};
 
 /// In one iteration a session's plans may do about the work of the largest `READ`, counted in items. A plan that has begun
 /// by then may do as much again, so that a small one is seldom suspended.
-const SHARE: usize = 1000;
+const SHARE: Limit = Limit::new("the work of a connection's plans", 1000, 1);
 
 #[derive(Default)]
 pub struct PendingPlans {
@@ -80,7 +82,7 @@ impl PendingPlans {
     /// Renews the session's share of work, unless that `is_reserved` for the plans that have begun.
     #[inline]
     pub fn begin_iteration(&mut self, is_reserved: bool) {
-        self.recent_work = if is_reserved { SHARE } else { 0 };
+        self.recent_work = if is_reserved { SHARE.get() } else { 0 };
     }
 
     #[inline]
@@ -91,18 +93,18 @@ impl PendingPlans {
 
     /// Ends the session's share of this iteration.
     pub fn give_way(&mut self) {
-        self.recent_work = self.recent_work.max(SHARE);
+        self.recent_work = self.recent_work.max(SHARE.get());
     }
 
     /// Whether the session must begin no further command or turn in this iteration.
     #[inline]
     pub fn has_done_its_share(&self) -> bool {
-        self.recent_work >= SHARE
+        SHARE.is_passed_by(self.recent_work + 1)
     }
 
     /// Whether the present turn must end too.
     #[inline]
     pub fn must_stop(&self) -> bool {
-        self.recent_work >= 2 * SHARE
+        self.recent_work >= 2 * SHARE.get()
     }
 }

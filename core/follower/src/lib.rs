@@ -65,6 +65,8 @@ mod fallback;
 mod feed;
 mod gate;
 mod job;
+#[cfg(test)]
+mod largest_messages;
 mod monitoring;
 mod mutex;
 mod outage;

@@ -182,6 +182,7 @@ impl<'s> Visible<'s> {
     pub fn seen(&self, shard: ShardId, key: Key) -> SeenVersion {
         let ItemState { bytes, as_of, origin } = self.state;
         let seen = SeenVersion::in_state(shard, key, bytes, self.absent_at.unwrap_or(as_of));
+        fail::fail_point!("absence-dated-back", seen.is_absent, |_| SeenVersion::absent(shard, as_of));
         // Unless the reader is told its version, such an absence may have lasted only until some version before `as_of`.
         let is_vague = matches!(origin, Origin::Hedge { .. } | Origin::ClosedReplica { .. });
         if seen.is_absent && is_vague && self.absent_at.is_none() {

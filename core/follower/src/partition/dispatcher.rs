@@ -26,6 +26,7 @@ pub struct Dispatcher {
     layout: PartitionLayout,
     directory: Arc<Mutex<FollowerDirectory>>,
     is_clock_checked: Arc<AtomicBool>,
+    is_config_confirmed: bool,
     idle_connections: IdleConnections,
     /// In a small cluster no connection is closed, because a failover is quicker when it need not dial.
     connects_lazily: bool,
@@ -48,6 +49,7 @@ impl Dispatcher {
             layout,
             directory: shared.directory.clone(),
             is_clock_checked: shared.is_clock_checked.clone(),
+            is_config_confirmed: false,
             idle_connections: IdleConnections::default(),
             connects_lazily: shared.settings.stream_policy.connects_lazily(),
             refusals: BTreeMap::new(),
@@ -111,6 +113,18 @@ impl Dispatcher {
             ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
             ConnectionEvent::Up(format) => self.connection_changed(peer, Some(format)),
             ConnectionEvent::Down => self.connection_changed(peer, None),
+        }
+        if !self.is_config_confirmed {
+            self.confirm_config();
+        }
+    }
+
+    /// A leader announces its config before it tells the time, and one that has only its cluster file announces nothing.
+    #[cold]
+    fn confirm_config(&mut self) {
+        if self.is_clock_checked.load(Relaxed) && !self.mux.awaits_config() {
+            self.is_config_confirmed = true;
+            self.tell_partitions(|| Input::ConfigConfirmed);
         }
     }
 

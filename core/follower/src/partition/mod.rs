@@ -67,6 +67,8 @@ pub enum Input {
     Congested(NodeId, bool),
     /// See [`ConnectionInput::ClusterConfig`].
     ClusterConfig(Arc<Topology>),
+    /// For the first time since the follower started, its cluster config is as late as a leader's.
+    ConfigConfirmed,
     /// Says whether the machine of a leader that is not connected now accepts connections.
     AcceptsDials(NodeId, bool),
     /// In a large cluster, a dial of that leader has had no answer at all.

@@ -124,7 +124,11 @@ impl Partition {
         let view = Arc::get_mut(&mut self.view).expect("the view is withdrawn");
         let has_catalog = self.shared.layout.partition_of(view.topology.catalog_shard()) == self.number;
         if std::mem::take(&mut view.has_new_schema) && has_catalog {
-            self.shared.set_schema(Schema::new(view.topology.clone(), view.catalog.clone()));
+            self.shared.set_schema(Schema::new(
+                view.topology.clone(),
+                view.is_config_confirmed,
+                view.catalog.clone(),
+            ));
         }
         self.shared.views.publish(self.number, &self.view);
         self.is_published = true;

@@ -44,6 +44,7 @@ mod login_state;
 mod multi;
 mod multi_block;
 mod new_ids;
+mod newcomer;
 mod pipeline_limits;
 mod plans;
 mod read_ahead;

@@ -15,6 +15,7 @@ use super::cluster::no_block_of_writes;
 use super::input::no_leader_yet;
 use super::multi_block::QueuedBlock;
 use super::new_ids::NewIds;
+use super::newcomer::no_config_yet;
 use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
@@ -51,7 +52,16 @@ impl Session {
                 }
                 self.reply().status("QUEUED");
             }
-            Err(ParseError::Invalid(error)) => {
+            Err(ParseError::NotInConfig(_)) if !view.is_config_confirmed() => {
+                if !self.no_config(None, thread) {
+                    self.multi.queued = Some(block);
+                    return false;
+                }
+                // The block is valid for all that is known, so its client must be allowed to try again.
+                block.failure.get_or_insert_with(no_config_yet);
+                block.fail(InvalidBlock::BadCommand, words);
+            }
+            Err(ParseError::Invalid(error) | ParseError::NotInConfig(error)) => {
                 self.reply().error(&error);
                 block.fail(InvalidBlock::BadCommand, words);
             }
@@ -95,6 +105,11 @@ impl Session {
         } else if self.write_awaits_feed_reads(thread) {
             self.multi.queued = Some(block);
             return false;
+        } else if !view.is_config_confirmed() && block.writes.has_new_ids() {
+            if !self.no_config(block.writes.timeout(), thread) {
+                self.multi.queued = Some(block);
+                return false;
+            }
         } else {
             self.submit_block(block.writes, view, thread);
         }

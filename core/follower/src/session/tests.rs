@@ -22,7 +22,7 @@ fn follower() -> Arc<Shared> {
     let shared = Shared::new(topology.clone(), 1, PartitionLayout::balanced(&topology, 1, 0), settings);
     let mut catalog = Catalog::default();
     catalog.define("likes", None, None).unwrap();
-    shared.set_schema(Schema::new(topology, catalog));
+    shared.set_schema(Schema::new(topology, true, catalog));
     shared
 }
 
@@ -170,4 +170,21 @@ fn no_turn_of_a_wide_atomic_read_overtakes_an_earlier_write_or_waits_for_a_later
 
     session.finish_write(write.reply_id, Vec::new(), None, &Trace::default(), &shared, thread);
     assert_eq!(reads(thread), 200);
+}
+
+#[test]
+fn a_new_follower_neither_places_nor_refuses_by_its_cluster_file() {
+    let block = |write| format!("MULTI\r\n{write}\r\nEXEC");
+    let (add, add_far) = ("OBJ.ADD post x", "OBJ.ADD post x HOME added");
+    for command in [add.into(), add_far.into(), "LOCATE 1".into(), block(add), block(add_far)] {
+        let (shared, thread) = (follower(), &mut ThreadState::default());
+        shared.set_schema(Schema::new(shared.schema().topology.clone(), false, Catalog::default()));
+        let mut session = send(&format!("{command}\r\n"), &shared, thread);
+        assert!(session.is_paused() && thread.jobs.is_empty(), "{command}");
+
+        thread.now.steady = crate::timeouts::READ_TIMEOUT;
+        session.resume(&mut NodeView::open(&shared, 0), thread);
+        let replies = String::from_utf8(session.sendable().collect::<Vec<_>>().concat()).unwrap();
+        assert!(replies.lines().last().unwrap().starts_with("-UNAVAILABLE"), "{command}: {replies}");
+    }
 }

@@ -66,6 +66,12 @@ impl<'a> NodeView<'a> {
         &self.schema.topology
     }
 
+    #[inline]
+    pub(crate) fn is_config_confirmed(&self) -> bool {
+        fail::fail_point!("cluster-file-trusted", |_| true);
+        self.schema.is_config_confirmed
+    }
+
     /// The link types as they were when this view was opened.
     #[inline]
     pub fn catalog(&self) -> &Catalog {

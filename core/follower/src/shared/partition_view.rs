@@ -27,6 +27,7 @@ use crate::timeouts::SILENT_AFTER;
 pub struct PartitionView {
     pub(crate) me: NodeId,
     pub(crate) topology: Arc<Topology>,
+    pub(crate) is_config_confirmed: bool,
     pub(crate) cache: Cache,
     pub(crate) lookups: Lookups,
     /// The link types, which must never be evicted and so are kept outside the cache. Only the catalog's
@@ -71,6 +72,7 @@ impl PartitionView {
         PartitionView {
             me,
             topology,
+            is_config_confirmed: false,
             cache,
             lookups: Lookups::new(shards, seed),
             catalog,
@@ -98,6 +100,11 @@ impl PartitionView {
 
     pub(crate) fn adopt_config(&mut self, topology: Arc<Topology>) {
         self.topology = topology;
+        self.has_new_schema = true;
+    }
+
+    pub(crate) fn confirm_config(&mut self) {
+        self.is_config_confirmed = true;
         self.has_new_schema = true;
     }
 

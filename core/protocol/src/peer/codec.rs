@@ -1,10 +1,14 @@
 //! A message's encoding: its length in four little-endian bytes, and then the message in `postcard` format.
 
+use liana_model::format::Format;
+use liana_model::query::{MAX_IDS_ASKED, Query};
 use liana_model::{Key, ShardId};
 use postcard::de_flavors::{Flavor, Slice};
-use serde::Deserialize;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 
 use super::message::Message;
+use crate::resp::MAX_ITEMS;
 
 /// Leaves room for the largest answer to a query.
 const MAX_MESSAGE: usize = 2 * liana_model::query::MAX_ANSWER;
@@ -14,7 +18,16 @@ const MAX_FROM_FOLLOWER: usize = 17 << 20;
 const MAX_STRUCTURE: usize = 128 << 10;
 /// A `Subscribe` may list eight items in each of 16,384 slots.
 const MAX_SUBSCRIBE_STRUCTURE: usize = 2 << 20;
+/// An id takes nine bytes at most, and any other query 35.
+const MAX_QUERY_STRUCTURE: usize = 9 * MAX_IDS_ASKED + 35 * MAX_QUERIES + MAX_QUERY_HEADER;
+/// A `READ` may ask one list this often. A plan asks it once in each step at most.
+const MAX_QUERIES: usize = MAX_ITEMS;
+/// All of a message but its queries takes less than this.
+const MAX_QUERY_HEADER: usize = 128;
 const SUBSCRIBE_TAG: u8 = 3;
+const QUERY_TAG: u8 = 7;
+const HEDGE_TAG: u8 = 21;
+const CLOSED_QUERY_TAG: u8 = 59;
 const STREAM_TAG: u8 = 8;
 const FILL_TAG: u8 = 3;
 /// The tags and numbers before a fill's state take less than this.
@@ -53,8 +66,45 @@ pub fn decode(input: &mut &[u8]) -> Result<Option<Message>, Malformed> {
 /// Like [`decode`], but refuses a message that is larger than any that a follower sends, as soon as that shows.
 pub fn decode_from_follower(input: &mut &[u8]) -> Result<Option<Message>, Malformed> {
     let Some(body) = take_body(input, MAX_FROM_FOLLOWER)? else { return Ok(None) };
-    let left = if body.first() == Some(&SUBSCRIBE_TAG) { MAX_SUBSCRIBE_STRUCTURE } else { MAX_STRUCTURE };
+    let left = match body.first() {
+        Some(&SUBSCRIBE_TAG) => MAX_SUBSCRIBE_STRUCTURE,
+        Some(&(QUERY_TAG | HEDGE_TAG | CLOSED_QUERY_TAG)) => MAX_QUERY_STRUCTURE,
+        _ => MAX_STRUCTURE,
+    };
     decode_body(LimitedStructure { bytes: Slice::new(body), left }).map(Some)
+}
+
+/// The format that a leader must know in order to decode a message with these queries.
+pub fn first_format_of<'q>(queries: impl Iterator<Item = &'q Query> + Clone) -> Format {
+    let size = |query| postcard::experimental::serialized_size(query).expect("a query always encodes");
+    // Before format 14, queries had no more room than any other message.
+    let needs_room = Query::ids_asked(queries.clone()) > MAX_QUERIES
+        && queries.map(size).sum::<usize>() > MAX_STRUCTURE - MAX_QUERY_HEADER;
+    if needs_room { Format::BOUNDED } else { Format::EXACT }
+}
+
+/// Refuses more queries than any command has. Each may take one byte, and forty once decoded.
+pub(super) fn few_queries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Query>, D::Error> {
+    struct FewQueries;
+    impl<'de> Visitor<'de> for FewQueries {
+        type Value = Vec<Query>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "at most {MAX_QUERIES} queries")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<Query>, A::Error> {
+            let mut queries = Vec::with_capacity(sequence.size_hint().unwrap_or(0).min(MAX_QUERIES));
+            while let Some(query) = sequence.next_element()? {
+                if queries.len() == MAX_QUERIES {
+                    return Err(Error::invalid_length(MAX_QUERIES + 1, &self));
+                }
+                queries.push(query);
+            }
+            Ok(queries)
+        }
+    }
+    deserializer.deserialize_seq(FewQueries)
 }
 
 fn take_body<'a>(input: &mut &'a [u8], max_length: usize) -> Result<Option<&'a [u8]>, Malformed> {
@@ -110,10 +160,11 @@ impl<'a> Flavor<'a> for LimitedStructure<'a> {
 #[cfg(test)]
 mod tests {
     use liana_model::MAX_NUMBER;
-    use liana_model::query::Query;
+    use liana_model::history::{HistoryId, ShardPosition};
     use liana_model::subscriptions::Subscriptions;
 
     use super::*;
+    use crate::peer::Hedge;
 
     fn is_taken_from_a_follower(message: Message) -> bool {
         let mut bytes = Vec::new();
@@ -133,6 +184,22 @@ mod tests {
             encode(&Message::Stream { shard, event }, &mut owned);
             assert_eq!(borrowed, owned);
         }
+    }
+
+    #[test]
+    fn the_largest_query_that_is_sent_before_format_14_fits_the_limit_of_the_release_before() {
+        let query = |ids| vec![Query::by_ids((0..ids).map(|id| MAX_NUMBER - id))];
+        let fits = |&ids: &u64| first_format_of(query(ids).iter()) < Format::BOUNDED;
+        let most = Vec::from_iter(0..MAX_IDS_ASKED as u64).partition_point(fits) as u64 - 1;
+        assert!((14_000..15_000).contains(&most), "{most}");
+
+        let from =
+            ShardPosition { version: u64::MAX, history: HistoryId(u64::MAX), ..ShardPosition::default() };
+        let hedge =
+            Hedge { request: u64::MAX, key: Key::list(MAX_NUMBER, u16::MAX), queries: query(most), from };
+        let body =
+            postcard::to_stdvec(&Message::ClosedQuery { hedge: hedge.into(), load: Some(u64::MAX) }).unwrap();
+        assert!(decode_body(LimitedStructure { bytes: Slice::new(&body), left: 128 << 10 }).is_ok());
     }
 
     #[test]

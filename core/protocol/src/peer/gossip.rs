@@ -47,6 +47,11 @@ impl Gossip {
         self.ask(topology, connections);
     }
 
+    /// Whether a peer has announced a later config, and has yet to send it.
+    pub fn awaits_config(&self) -> bool {
+        !self.ahead.is_empty() || !self.asked.is_empty()
+    }
+
     /// Keeps a config that is being replaced. The first cluster files may differ in their addresses, so they are no base for a delta.
     pub fn remember(&mut self, topology: &Arc<Topology>) {
         if topology.epoch() > 0 {

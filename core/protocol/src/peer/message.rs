@@ -35,6 +35,7 @@ use liana_model::type_scan::{TypePage, TypeScan};
 use liana_model::{Key, Millis, NodeId, RegionId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::codec::{few_queries, first_format_of};
 use super::config_delta::ConfigDelta;
 use super::cursors::{CursorAnswer, CursorInquiry, FollowerAnswer, FollowerQuestion};
 use super::introduction::Introduction;
@@ -105,6 +106,7 @@ pub enum Message {
         /// The list to read.
         key: Key,
         /// What to read of the list. All are answered from one version.
+        #[serde(deserialize_with = "few_queries")]
         queries: Vec<Query>,
         /// The answer may be truncated once its links take more bytes than this.
         max_bytes: u32,
@@ -456,6 +458,10 @@ impl Message {
     /// The format that a peer must know in order to decode this kind of message.
     pub fn first_format(&self) -> Format {
         match self {
+            Message::Query { queries, .. } | Message::Hedge(Hedge { queries, .. }) => {
+                first_format_of(queries.iter())
+            }
+            Message::ClosedQuery { hedge, .. } => first_format_of(hedge.queries.iter()),
             Message::Propose(proposal) => proposal.command.format().max(Format::EXACT),
             Message::Outcome { outcome, .. } => outcome.format().max(Format::EXACT),
             Message::Relay(relay) => match &relay.message {
@@ -514,6 +520,7 @@ pub struct Hedge {
     /// The item that was missed.
     pub key: Key,
     /// What to read of the item, if it is a list.
+    #[serde(deserialize_with = "few_queries")]
     pub queries: Vec<Query>,
     /// The follower's position. A replica that has not reached it refuses.
     pub from: ShardPosition,

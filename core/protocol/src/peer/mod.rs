@@ -31,7 +31,7 @@ mod validation;
 mod visitor;
 
 pub use authorization::{Forbidden, authorize_follower};
-pub use codec::{Malformed, decode, decode_from_follower, encode};
+pub use codec::{Malformed, decode, decode_from_follower, encode, first_format_of};
 pub use config_delta::ConfigDelta;
 pub use connections::{ConnectionEvent, Connections, FailedDial, Outgoing};
 pub use cursors::{

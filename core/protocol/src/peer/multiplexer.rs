@@ -202,6 +202,11 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         }
     }
 
+    /// Whether a peer has announced a later cluster config, and has yet to send it.
+    pub fn awaits_config(&self) -> bool {
+        self.gossip.awaits_config()
+    }
+
     /// Whether the node has been offered a config that leaves it [stranded](Succession::Stranded).
     pub fn is_stranded(&self) -> bool {
         self.is_stranded

@@ -71,6 +71,16 @@ impl BlockBuilder {
         self.writes.is_empty()
     }
 
+    /// Whether some write hands out an id.
+    pub fn has_new_ids(&self) -> bool {
+        self.writes.iter().any(|queued| queued.write.is_new_id())
+    }
+
+    /// The first `TIMEOUT` option.
+    pub fn timeout(&self) -> Option<Millis> {
+        self.timeout
+    }
+
     /// About how much memory the writes take.
     pub fn bytes(&self) -> usize {
         self.data_bytes + self.writes.len() * size_of::<QueuedWrite>()

@@ -51,6 +51,8 @@ pub enum ParseError {
     UndefinedType(String),
     /// The command has a token, and the follower has yet to learn the key with which to check it.
     NoTokenKey,
+    /// The command needs a region or a format that the follower's cluster config lacks. A later config may have it.
+    NotInConfig(Error),
 }
 
 impl Code {

@@ -68,7 +68,7 @@ impl<'w> Outline<'w> {
         match Request::from_arguments(arguments, read) {
             Ok(Request::Write(write)) if write.operation.access().needs_admin() => Ok(Outline::default()),
             Ok(request) => Ok(Outline { request: Some(request), link_types }),
-            Err(ParseError::Invalid(error)) => Err(error),
+            Err(ParseError::Invalid(error) | ParseError::NotInConfig(error)) => Err(error),
             Err(ParseError::UndefinedType(_) | ParseError::NoTokenKey) => unreachable!("neither is checked"),
         }
     }

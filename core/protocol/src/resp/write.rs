@@ -353,7 +353,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     check_guards(&operation, fence.is_some(), watch.is_some())?;
     let format = operation.format();
     if format > arguments.topology.format() {
-        return Err(invalid(format!("this write needs format {format}; see liana upgrade finalize")));
+        return Err(not_in_config(format!("this write needs format {format}; see liana upgrade finalize")));
     }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
     let isolates = isolates.is_some();
@@ -399,7 +399,11 @@ pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
     let regions = || Vec::from_iter(topology.present_regions().map(|(_, name)| name)).join(", ");
     topology
         .find_region(word)
-        .ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))
+        .ok_or_else(|| not_in_config(format!("{} is not one of the regions: {}", quoted(word), regions())))
+}
+
+fn not_in_config(message: String) -> super::ParseError {
+    super::ParseError::NotInConfig(super::Code::Err.because(message))
 }
 
 /// Hashes the `ONCE` key and the parsed command, so that a retry has the same hash whatever its letter case and its

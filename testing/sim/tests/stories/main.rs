@@ -50,6 +50,7 @@ mod lost_writes;
 mod membership_changes;
 mod mesh;
 mod moves;
+mod new_followers;
 mod one_sided_links;
 mod origins;
 mod outbox_numbers;

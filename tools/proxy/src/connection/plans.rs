@@ -20,7 +20,7 @@ pub(super) fn parse<'w>(words: &[&'w [u8]]) -> Result<(Plan, TypeNames<'w>), Err
     let mut link_types = SmallVec::new();
     match Plan::parse(words, &mut ReadParser::for_outline(&mut link_types)) {
         Ok(plan) => Ok((plan, link_types)),
-        Err(ParseError::Invalid(error)) => Err(error),
+        Err(ParseError::Invalid(error) | ParseError::NotInConfig(error)) => Err(error),
         Err(ParseError::UndefinedType(_) | ParseError::NoTokenKey) => unreachable!("neither is checked"),
     }
 }

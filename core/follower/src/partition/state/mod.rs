@@ -201,6 +201,7 @@ impl PartitionState {
                 self.context.connections.set_congested_downstream(peer, is_congested)
             }
             Input::ClusterConfig(topology) => self.adopt_config(topology, view),
+            Input::ConfigConfirmed => view.confirm_config(),
             Input::AcceptsDials(leader, accepts) => self.context.contacts.note_dial(leader, accepts),
             Input::DialUnanswered(leader) => {
                 self.context.contacts.note_unanswered_in(view.topology.region_of(leader), now)

@@ -3,8 +3,11 @@
 //! All of a round's reads of one item must be answered from one version, and the cache may change between two batches. So
 //! those reads are taken together. They share one lookup, and are all hits or all parts of one job.
 
+use liana_model::format::Format;
+use liana_model::limit::Limit;
 use liana_model::query::{MAX_IDS_ASKED, Query};
 use liana_model::{Key, Now};
+use liana_protocol::peer::first_format_of;
 use liana_protocol::resp::{Code, Error};
 
 use super::read_id;
@@ -12,6 +15,7 @@ use super::running::RunningPlan;
 use crate::job::{ReadJob, error_reply};
 use crate::session::batch::{self, PrefetchedItem, PrefetchedItems, ReadOptions};
 use crate::session::input::COMMAND_BYTES;
+use crate::session::newcomer::no_config_yet;
 use crate::session::reads::{BATCH_ITEMS, LARGE_ITEM, charge_queries, too_busy};
 use crate::session::state::Session;
 use crate::session::thread_state::ThreadState;
@@ -20,6 +24,9 @@ use crate::timeouts::LATE_ROUNDS;
 
 /// Encoding this many bytes is as much work as finding an item.
 const ITEM_BYTES: usize = 1024;
+
+/// A turn can end only between two batches.
+const BATCH: Limit = Limit::new("a plan's batch", BATCH_ITEMS, 1);
 
 const _: () = assert!(liana_plan::MAX_STEPS * liana_plan::MAX_IDS <= MAX_IDS_ASKED);
 
@@ -56,7 +63,9 @@ impl Session {
         let mut ends = [0; BATCH_ITEMS];
         let read = |&index: &u16| &running.run.reads()[usize::from(index)];
         let mut end = running.looked_for;
-        for (reads, its_end) in order[end..].chunk_by(|a, b| read(a).0 == read(b).0).zip(&mut ends) {
+        for (reads, its_end) in
+            order[end..].chunk_by(|a, b| read(a).0 == read(b).0).zip(&mut ends[..BATCH.get()])
+        {
             let wants_links = |read: &&(Key, Query)| !matches!(read.1, Query::Count);
             let (key, query) = reads.iter().map(read).find(wants_links).unwrap_or(read(&reads[0]));
             prefetched.push(if is_blocked {
@@ -156,6 +165,13 @@ fn refusal(job: &mut Box<ReadJob>, round: u8, view: &NodeView, now: Now) -> Opti
     // A partition would notice only on its next tick that a job is overdue, and each further round would add as much.
     if round > 1 && job.deadline <= now.steady {
         return Some(Code::Unavailable.because("the plan's earlier rounds have used up its time; try again"));
+    }
+    // A leader of the previous release closes a connection on which it is asked for more.
+    if round > 1
+        && first_format_of(job.parts.iter().map(|part| &part.1)) > view.topology().format().max(Format::EXACT)
+    {
+        let reason = "until the upgrade is finalised, a round may ask one list for at most 14,000 large ids";
+        return Some(if view.is_config_confirmed() { Code::Err.because(reason) } else { no_config_yet() });
     }
     (!charge_queries(std::slice::from_mut(job), view)).then(too_busy)
 }

@@ -94,6 +94,20 @@ fn one_wrong_clock_is_reported_and_dates_no_link() {
 }
 
 #[test]
+fn the_wrong_clock_of_an_imports_machine_dates_no_link() {
+    let env = TestEnv::with_fault_injection();
+    let _server = env.serve("");
+    std::fs::write(env.path("links.csv"), "id1,id2\n1,2\n").unwrap();
+    shift_clock(&env.path("import"), YEAR);
+    for (kind, flag) in [("plain", ""), ("bulk", "--bulk"), ("replaced", "--replace-lists")] {
+        env.run(&format!("import --connect {} --links {kind} --no-inverse links.csv {flag}", env.address()));
+        let list: List = Client::connect(&env.address()).call(&format!("LINK.GET 1 {kind} 2 FRESH"));
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        assert!(list.2[0].1.abs_diff(now) < 3_600_000, "{kind}");
+    }
+}
+
+#[test]
 fn a_leader_whose_clock_is_past_every_certificates_expiry_still_makes_new_connections() {
     let env = TestEnv::with_fault_injection();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 0, "--followers 1 --secure");

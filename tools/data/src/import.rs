@@ -268,6 +268,7 @@ async fn replace_lists(
     let kind = args.row_type.kind();
     let types = BTreeMap::from([(kind.to_owned(), None)]);
     let mut sorter = Sorter::new(1, &types, &args.sorting)?;
+    sorter.default_time = cluster.link_time().await?;
     for mut reader in readers {
         announce(&reader, args, progress);
         let mut claimed = VecDeque::new();
@@ -337,6 +338,7 @@ async fn load_in_bulk(
         keys = Some(KeySorter::new(cluster.shards.end, &sorting)?);
     }
     let mut sorter = Sorter::new(cluster.shards.end, &link_types, &sorting)?;
+    sorter.default_time = cluster.link_time().await?;
     let rows = sort(readers, &mut sorter, keys.as_mut(), args, progress).context("nothing was imported")?;
     if let Some(keys) = keys {
         progress.print("Checking the keys against those that the cluster has");

@@ -222,3 +222,23 @@ fn it_outlives_a_restart_of_liana_during_the_scan_for_a_truncate() {
     migration.run("--wait");
     migration.assert_same_data();
 }
+
+#[test]
+fn after_a_recovery_nothing_is_copied_again_or_compared_until_the_links_are_repaired() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --shards 4 --followers 1");
+    let migration = Migration::new(&env);
+    migration.follow("").stop(Signal::KILL);
+    dev.fault("kill a-leader-1");
+    std::fs::remove_dir_all(dev.data_folder("a-leader-1")).unwrap();
+    dev.fault("start a-leader-1");
+    let succeeds = |command| env.spawn(&format!("{command} --connect {}", env.address())).wait().success();
+    eventually("every shard is recovered", || {
+        succeeds("recover --all --empty --accept-loss --allow-duplicates") && succeeds("status")
+    });
+
+    migration.assert_fails_with("--copy-again", "liana check --repair");
+    assert!(succeeds("check --repair"));
+    let _follow = migration.follow("--copy-again");
+    migration.assert_same_data();
+}

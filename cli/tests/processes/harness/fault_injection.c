@@ -1,5 +1,5 @@
 // Preloaded into nodes, to make the system misbehave while one of these control files exists beside a node's --data DIR,
-// or beside the folder that `liana backup DIR` writes. For `liana proxy`, DIR is "proxy" in its working folder:
+// or beside the folder that `liana backup DIR` writes. For `liana proxy` and `import`, DIR is that word, in the working folder:
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
 //   DIR.held    a sync of the synced position adds a byte to it, and stops until it is removed
@@ -30,7 +30,8 @@ __attribute__((constructor)) static void find_data(int count, char **words) {
     for (int i = 1; i < count; i++)
         for (size_t j = 0; j < sizeof before_folder / sizeof *before_folder; j++)
             if (!strcmp(words[i - 1], before_folder[j]) && !realpath(words[i], data)) data[0] = 0;
-    if (count > 1 && !strcmp(words[1], "proxy") && getcwd(data, sizeof data - sizeof "/proxy")) strcat(data, "/proxy");
+    if (count > 1 && (!strcmp(words[1], "proxy") || !strcmp(words[1], "import")) && getcwd(data, sizeof data - 8))
+        strcat(strcat(data, "/"), words[1]);
 }
 
 static int open_control_file(const char *name, int mode) {

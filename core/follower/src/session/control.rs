@@ -1,5 +1,6 @@
 //! Answers the commands about the connection and the cluster, none of which needs a leader.
 
+use liana_model::Now;
 use liana_model::{Id, ShardId};
 use liana_protocol::resp::{ClientAttribute, Code, Control, Error, NO_CLIENT_CACHING, Protocol, Reply};
 
@@ -12,7 +13,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 const REDIS_VERSION: &str = "7.2.0";
 
 impl Session {
-    pub(super) fn control(&mut self, control: Control, view: &NodeView) {
+    pub(super) fn control(&mut self, control: Control, view: &NodeView, now: Now) {
         if let Err(error) = self.multi.apply(&control).and_then(|()| self.apply_connection_options(&control))
         {
             self.reply().error(&error);
@@ -40,7 +41,7 @@ impl Session {
             Control::Hello(..) => reply.hello(client, mode),
             Control::Client(request) => self.answer_client(request),
             Control::SlowLog(request) => self.answer_slow_log(request, view.topology()),
-            Control::Info => _ = reply.bulk(info(view, mode, max_request)),
+            Control::Info => _ = reply.bulk(info(view, mode, max_request, now)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => self.answer_topology(view),
             Control::Cluster(request) => self.answer_cluster(request, view),
@@ -93,7 +94,7 @@ impl Session {
     }
 }
 
-fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
+fn info(view: &NodeView, mode: &str, max_request: usize, now: Now) -> String {
     let spec = view.topology().spec();
     let node = view.topology().node(view.me());
     let survive = spec.survive.as_str();
@@ -106,7 +107,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize) -> String {
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("redis_version:{REDIS_VERSION}\r\nredis_mode:{mode}"),
         format!("node:{}\r\nregion:{}\r\nmax_request:{max_request}", node.name, node.region),
-        format!("cut_off:{}", u8::from(is_cut_off)),
+        format!("cut_off:{}\r\nserver_time_usec:{}", u8::from(is_cut_off), now.wall_us),
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),

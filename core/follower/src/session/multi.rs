@@ -42,7 +42,7 @@ impl Session {
                 self.account_for(command, thread);
                 return true;
             }
-            Ok(Request::Control(Control::Quit)) => self.control(Control::Quit, view),
+            Ok(Request::Control(Control::Quit)) => self.control(Control::Quit, view, thread.now),
             Ok(Request::Control(Control::Multi)) => {
                 self.reply().error(&Code::Err.because("MULTI calls can not be nested"));
             }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use liana_client::Id;
@@ -40,7 +39,8 @@ pub struct Sorter {
     /// Each link type with its inverse. A record names one by its position here, from 1.
     types: Vec<(String, Option<String>)>,
     positions: Map<String, (TypeId, Option<TypeId>)>,
-    default_time: u64,
+    /// For a link that has none.
+    pub default_time: u64,
     fingerprint: u64,
     buffer: Buffer,
     buffer_bytes: usize,
@@ -118,7 +118,7 @@ impl Sorter {
             // The loads with the seed 0 were never forgotten, so each would look like one whose command was interrupted.
             fingerprint: xxh3_64_with_seed(&serde_json::to_vec(&types)?, 1),
             types,
-            default_time: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            default_time: 0,
             buffer: Buffer::default(),
             buffer_bytes: ((args.sort_memory as usize) << 20) / (SORTING_THREADS + 1),
             is_lane: false,

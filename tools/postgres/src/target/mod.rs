@@ -6,8 +6,9 @@ mod writer;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use liana_admin::recover::LinkRepair;
 use liana_client::{Batch, Client, Id, item};
 use liana_data::sql::IdSpace;
 use liana_data::{Cluster, KeyRegistry, Page};
@@ -109,6 +110,12 @@ impl<'s> Target<'s> {
         &self,
         mut visit: impl AsyncFnMut(&Projection, Vec<Key>, Option<KnownKeys>) -> Result<()>,
     ) -> Result<()> {
+        // The scan sees one side of each link, and a recovered shard may have lost just that side.
+        let has_inverses = self.schema.projections.iter().any(|it| it.rule.inverse.is_some());
+        ensure!(
+            !has_inverses || LinkRepair::begin_if_due(&self.cluster.client).await?.is_none(),
+            "a shard of Liana has been recovered, so links may lack one side; run `liana check --repair`, and then this again"
+        );
         let mut held_back = Vec::from_iter(self.schema.projections.iter().map(|it| (it, Vec::new())));
         for shard in self.cluster.shards.clone() {
             let mut scan = self.cluster.start_scan(shard).await?;

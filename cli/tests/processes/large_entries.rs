@@ -1,8 +1,10 @@
 //! A small block that reads or moves much stored data takes bounded memory, because every replica must apply it.
 
+use std::time::Duration;
+
 use redis::Value;
 
-use crate::harness::{Client, DevCluster, TestEnv, eventually, peak_mebibytes};
+use crate::harness::{Client, DevCluster, List, TestEnv, eventually, peak_mebibytes};
 
 const WORKERS: u64 = 4;
 
@@ -90,4 +92,76 @@ fn the_largest_blocks_of_retypes_keep_a_leader_within_its_margin() {
         }
     }
     assert_peak_below(&dev, 490);
+}
+
+/// Six blocks each retype a thousand large links of their own on shard 0, and are all set off by one delivery from shard 1.
+fn assert_margin_holds_when_blocks_are_released_together(format: &str, are_isolated: bool) {
+    let env = TestEnv::new();
+    let flags = "--survive nothing --leaders 3 --shards 2 --followers 1 --leader-memory 64MiB --threads 1";
+    let dev = DevCluster::start(&env, &["a"], 0, &format!("{flags} {format}"));
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE inbox");
+    db.call::<()>("LINK.DEFINE archive");
+    let mut owners = ids_on(&mut db, 0, 7);
+    let (held, far) = (owners.remove(0), ids_on(&mut db, 1, 100)[99]);
+    let [leader, decider] = [held, far].map(|id| db.call::<(u64, String, String)>(&format!("LOCATE {id}")).2);
+    assert_ne!(leader, decider);
+    let data = |owner: u64, n: u64| format!("{owner:04}{n:04}").repeat(8 << 10);
+    for (&owner, batch) in owners.iter().flat_map(|owner| (0..37).map(move |batch| (owner, batch))) {
+        let adds = (27 * batch..27 * (batch + 1)).map(|n| format!("LINK.ADD {owner} inbox {n} DATA {}", data(owner, n)));
+        eventually("the links are added", || db.block::<Value>(adds.clone()).is_ok());
+    }
+    let holder = vec![format!("OBJ.PUT {held} note x"), format!("OBJ.PUT {far} note x ISOLATED ONCE key")];
+    let blocks = owners.iter().map(|owner| {
+        let last = if are_isolated { format!("LINK.ADD {far} inbox {owner} ISOLATED") } else { format!("OBJ.UPDATE {held} y") };
+        let retypes = (0..999).map(|n| format!("LINK.RETYPE {owner} inbox {n} archive ONCE key"));
+        Vec::from_iter(retypes.chain([last]))
+    });
+    let blocks = Vec::from_iter([holder].into_iter().chain(blocks).map(|block| (dev.client("a"), block)));
+    std::thread::scope(|scope| {
+        dev.fault(&format!("pause {decider}"));
+        for (mut db, block) in blocks {
+            scope.spawn(move || eventually("the block succeeds", || db.block::<Value>(&block).is_ok()));
+            std::thread::sleep(Duration::from_millis(30));
+        }
+        std::thread::sleep(Duration::from_millis(700));
+        dev.fault(&format!("resume {decider}"));
+    });
+    for owner in owners {
+        for n in [0, 500, 998] {
+            let (_, count, links): List = db.call(&format!("LINK.GET {owner} archive {n} FRESH"));
+            assert!(count == 999 && links[0].2 == data(owner, n), "link {n} of {owner} is wrong");
+        }
+    }
+    let peak = peak_mebibytes(dev.pid(&leader));
+    assert!(peak < 490, "{peak} MiB");
+}
+
+#[test]
+fn blocks_of_retypes_that_have_waited_for_one_lock_keep_a_leader_within_its_margin() {
+    assert_margin_holds_when_blocks_are_released_together("--format 13", false);
+}
+
+#[test]
+fn isolated_blocks_of_retypes_that_are_committed_together_keep_a_leader_within_its_margin() {
+    assert_margin_holds_when_blocks_are_released_together("--format 13", true);
+}
+
+#[test]
+fn a_flood_of_large_isolated_blocks_keeps_a_leader_within_its_margin() {
+    for shards in [20, 255] {
+        let env = TestEnv::new();
+        let flags = format!("--survive nothing --followers 1 --leader-memory 64MiB --threads 2 --shards {shards}");
+        let dev = DevCluster::start(&env, &["a"], 0, &flags);
+        dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+        let block = |first: u64| (first..first + 1000).map(|id| format!("LINK.ADD {id} likes {} ISOLATED ONCE key", id + 5000));
+        let clients = Vec::from_iter((1..=300).map(|client| (dev.client("a"), 10_000 * client)));
+        std::thread::scope(|scope| {
+            for (mut db, first) in clients {
+                scope.spawn(move || _ = db.block::<Value>(block(first)));
+            }
+        });
+        assert_peak_below(&dev, 490);
+        eventually("a further block is made", || dev.client("a").block::<Value>(block(1)).is_ok());
+    }
 }

@@ -127,3 +127,22 @@ fn an_upgrade_neither_settles_a_recovery_nor_calls_for_a_second_repair() {
         cluster.assert_refuses_until_repair();
     }
 }
+
+#[test]
+fn a_limit_admits_no_link_to_a_list_that_the_repair_will_fill() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 13);
+    let mut leader_of = |id| cluster.client.call::<(u64, String, String)>(&format!("LOCATE {id}")).2;
+    let (lost, kept): (Vec<u64>, Vec<u64>) = (5000..5100).partition(|&id| leader_of(id) == cluster.other);
+    let join = |client: &mut Client, user: u64| {
+        client.try_call::<redis::Value>(&format!("LINK.ADD {} liked_by {user} LIMIT 1", lost[0])).map_err(|it| it.to_string())
+    };
+    join(&mut cluster.client, kept[0]).unwrap();
+    cluster.lose_disk(&cluster.other);
+    for user in [kept[1], lost[1]] {
+        assert!(join(&mut cluster.client, user).unwrap_err().contains("liana check --repair"));
+    }
+    assert!(cluster.succeeds("check --repair"));
+    assert!(join(&mut cluster.client, kept[1]).unwrap_err().contains("CONFLICT"));
+    assert_eq!(cluster.client.call::<(u64, u64)>(&format!("LINK.COUNT {} liked_by FRESH", lost[0])).1, 1);
+}

@@ -9,6 +9,7 @@ use liana_model::format::Format;
 use super::batch::{Batch, Space};
 use super::error::Result;
 use super::keys::RawKey;
+use super::spill::{Spill, SpillFile};
 use super::table::{Table, TableWriter};
 
 /// Damage that an engine finds while it opens, and cannot narrow down to a range of keys.
@@ -94,6 +95,16 @@ pub trait Engine: Read {
     /// Writes the batch only if that needs no waiting, and returns whether it did.
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
         self.write(batch.clone()).map(|()| true)
+    }
+
+    /// Makes room for the values of a batch that is too large for memory.
+    fn spill_file(&self) -> Result<Box<dyn SpillFile>> {
+        Ok(Box::new(Vec::new()))
+    }
+
+    /// Like [`Engine::write`], for a batch of the graph alone, of whose values `spill` has some. It may block.
+    fn write_spilled(&self, batch: Batch, spill: &Spill) -> Result<()> {
+        self.write(Arc::new(spill.restore(batch)?))
     }
 
     /// Looks up keys of the graph without waiting for the disk. It visits each key at most once, in any order, and may leave

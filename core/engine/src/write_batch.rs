@@ -13,12 +13,17 @@ use serde::de::DeserializeOwned;
 use super::batch::{Batch, Space};
 use super::error::{DiskError, Result};
 use super::keys::{self, CopyPrefix, RawKey};
+use super::spill::Spill;
 use super::traits::Engine;
 
 /// The rows of a large entry's feed go to the engine in batches of this size.
 const FEED_AHEAD_BYTES: usize = 2 << 20;
 /// Once an entry has written this much, each piece of its feed waits for the one before.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// A large entry's rows are [spilled](super::spill) when they pass this size, which the links of one block of retypes do not.
+const MAX_HELD_BYTES: usize = 68 << 20;
+/// To measure those rows visits each, so it is done only whenever so much more has been put.
+const MEASURING_INTERVAL: usize = 8 << 20;
 
 /// A [`Batch`] that is being filled, and the engine that it is for. All of a store's replicas share one.
 pub struct WriteBatch {
@@ -28,6 +33,9 @@ pub struct WriteBatch {
     bytes_put: usize,
     /// During [`WriteBatch::with_feed_ahead`], the size of the feed's pending rows.
     feed_ahead: Option<usize>,
+    /// During the same, what `bytes_put` was when the pending rows were last measured, and the values that have left memory.
+    measured_at: usize,
+    spill: Option<Spill>,
     /// Where a record is encoded, so that it then takes one allocation of the right size.
     scratch: Vec<u8>,
     engine_reads: Cell<u64>,
@@ -40,6 +48,8 @@ impl WriteBatch {
             pending: Batch::default(),
             bytes_put: 0,
             feed_ahead: None,
+            measured_at: 0,
+            spill: None,
             scratch: Vec::new(),
             engine_reads: Cell::new(0),
         }
@@ -58,7 +68,10 @@ impl WriteBatch {
     pub fn get_in(&self, space: Space, key: RawKey) -> Result<Option<Bytes>> {
         let key = (space, key);
         if let Some(value) = self.pending.find(&key) {
-            return Ok(value);
+            return match &self.spill {
+                Some(spill) if space == Space::Graph => spill.resolve(&key.1, &value),
+                _ => Ok(value),
+            };
         }
         self.engine_reads.update(|count| count + 1);
         self.engine.get(key.0, &key.1)
@@ -118,6 +131,9 @@ impl WriteBatch {
         self.bytes_put += value.len();
         if let (Space::Feed, Some(bytes)) = (space, &mut self.feed_ahead) {
             *bytes += value.len();
+        }
+        if let (Space::Graph, Some(spill)) = (space, &mut self.spill) {
+            spill.forget(&key);
         }
         self.pending.values.insert((space, key), Some(value));
     }
@@ -180,22 +196,43 @@ impl WriteBatch {
     /// without copying it. Only the trimming of the feed, and anything else that a crash may lose, is left pending.
     pub fn with_feed_ahead<T>(&mut self, apply: impl FnOnce(&mut WriteBatch) -> Result<T>) -> Result<T> {
         self.write()?;
-        self.feed_ahead = Some(0);
+        (self.feed_ahead, self.measured_at) = (Some(0), 0);
         let result = apply(self);
         self.feed_ahead = None;
-        if result.is_ok() && self.bytes_put >= FEED_AHEAD_BYTES {
-            self.write_pending_feed()?;
-            self.engine.write(Arc::new(Batch {
-                cleared: self.pending.cleared.extract_if(.., |(space, _)| *space == Space::Graph).collect(),
-                values: self.pending.values.extract_if(|(space, _), _| *space == Space::Graph).collect(),
-            }))?;
+        match (self.spill.take(), &result) {
+            (None, Ok(_)) if self.bytes_put >= FEED_AHEAD_BYTES => {
+                self.write_pending_feed()?;
+                let graph = self.take_graph();
+                self.engine.write(Arc::new(graph))?;
+            }
+            (Some(spill), Ok(_)) => {
+                self.write_pending_feed()?;
+                let graph = self.take_graph();
+                self.engine.write_spilled(graph, &spill)?;
+            }
+            // The entry's rows lack their values now, so they must never be written.
+            (Some(_), Err(_)) => _ = self.take_graph(),
+            (None, _) => {}
         }
         result
     }
 
-    /// Gives the feed's pending rows to the engine, if they may go ahead and are many.
-    pub fn write_feed_ahead(&mut self) -> Result<()> {
-        if self.feed_ahead.is_none_or(|bytes| bytes < FEED_AHEAD_BYTES) {
+    fn take_graph(&mut self) -> Batch {
+        Batch {
+            cleared: self.pending.cleared.extract_if(.., |(space, _)| *space == Space::Graph).collect(),
+            values: self.pending.values.extract_if(|(space, _), _| *space == Space::Graph).collect(),
+        }
+    }
+
+    /// Bounds the memory of a large entry, which must call this between its writes. The feed's pending rows go to the engine if they
+    /// are many, and the graph's to a scratch file.
+    pub fn make_room(&mut self) -> Result<()> {
+        let Some(feed_bytes) = self.feed_ahead else { return Ok(()) };
+        if self.bytes_put >= self.measured_at + MEASURING_INTERVAL {
+            self.measured_at = self.bytes_put;
+            self.spill_if_large()?;
+        }
+        if feed_bytes < FEED_AHEAD_BYTES {
             return Ok(());
         }
         self.feed_ahead = Some(0);
@@ -204,6 +241,17 @@ impl WriteBatch {
             self.engine.catch_up()?;
         }
         self.write_pending_feed()
+    }
+
+    fn spill_if_large(&mut self) -> Result<()> {
+        if self.pending.value_bytes() <= MAX_HELD_BYTES {
+            return Ok(());
+        }
+        let spill = match self.spill.take() {
+            Some(spill) => spill,
+            None => Spill::new(self.engine.spill_file()?),
+        };
+        self.spill.insert(spill).take_from(&mut self.pending)
     }
 
     fn write_pending_feed(&mut self) -> Result<()> {

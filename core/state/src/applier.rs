@@ -23,6 +23,9 @@ use super::prefetch::Rows;
 use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
 
+/// Once an entry has written this much, the caches drop the items that it changes, instead of being sent their data.
+const MAX_BYTES_FOR_CACHES: usize = 32 << 20;
+
 /// The state machine's fields and outputs, borrowed while one entry is applied.
 pub(super) struct Applier<'a> {
     pub prefix: CopyPrefix,
@@ -242,6 +245,15 @@ impl Applier<'_> {
     /// is that of the item which the client named.
     pub fn receipt(&self, result: u64, version: Version) -> Receipt {
         Receipt { result, version, watermark: self.applied.watermark.version, inverse: None }
+    }
+
+    /// The changes stay in memory until the entry has ended, so their data must have a bound.
+    #[inline]
+    pub fn tell_caches(&mut self, mut change: Change) {
+        if self.rows.written() > MAX_BYTES_FOR_CACHES && change.is_worth_invalidating() {
+            change.make_invalidation();
+        }
+        self.changes.push(change);
     }
 
     /// Whether the id's object and lists lie on this shard.

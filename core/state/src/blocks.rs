@@ -206,7 +206,7 @@ impl Applier<'_> {
         };
         self.end_block_write();
         self.remember_reply(once, &result);
-        self.rows.write_feed_ahead()?;
+        self.rows.make_room()?;
         Ok(result)
     }
 

@@ -113,7 +113,7 @@ impl Applier<'_> {
             added.clone().map(|(position, data)| (position, data, link_version)),
         );
         let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
-        self.changes.push(Change {
+        self.tell_caches(Change {
             key,
             version,
             effect: Effect::List { follows: old.list.version, removed, added },

@@ -14,6 +14,7 @@ use liana_model::catalog::LinkType;
 use liana_model::cluster::{Members, Topology};
 use liana_model::command::{OutboxPayload, OutboxWrite};
 use liana_model::history::HistoryId;
+use liana_model::isolation::Step;
 use liana_model::purge::PurgeDelete;
 use liana_model::recovery::BacklogEnd;
 use liana_model::{NodeId, TypeId, Version, new_ids};
@@ -138,6 +139,8 @@ impl StateMachine {
 
     /// A destination would take a reused sequence number for a duplicate, and drop the inverse write. Each waiting
     /// write also keeps its first number, so that the destination can still recognize a real duplicate.
+    ///
+    /// The lost history may have refused any attempt that was undecided here, so no step towards its commit is sent again.
     fn renumber_outboxes(&mut self, batch: &mut WriteBatch) -> Result<()> {
         let prefix = self.prefix;
         let start = self.applied.outbox_start;
@@ -147,6 +150,9 @@ impl StateMachine {
             for number in backlog.settled + 1..=backlog.issued {
                 if let Some(mut write) = batch.load::<OutboxWrite>(prefix.outbox_write(to, number))? {
                     write.first_number.get_or_insert(number);
+                    if write.step().is_some_and(Step::leads_to_commit) {
+                        write = OutboxWrite::empty(write.first_number);
+                    }
                     issued += 1;
                     batch.delete(Space::Graph, prefix.outbox_write(to, number));
                     batch.save(Space::Graph, prefix.outbox_write(to, issued), &write);

@@ -194,7 +194,7 @@ impl Applier<'_> {
         } else if !self.applied.has_old_rules() {
             self.applied.catalog_version = version;
         }
-        self.changes.push(Change { key, version, effect: Effect::State(state) });
+        self.tell_caches(Change { key, version, effect: Effect::State(state) });
         version
     }
 
@@ -203,7 +203,7 @@ impl Applier<'_> {
         let version = self.next_version();
         self.rows.delete(self.prefix.item(key));
         self.record_in_feed(version, FeedChange::Delete { id: key.id, kind: Bytes::copy_from_slice(kind) });
-        self.changes.push(Change { key, version, effect: Effect::State(Bytes::new()) });
+        self.tell_caches(Change { key, version, effect: Effect::State(Bytes::new()) });
         version
     }
 }

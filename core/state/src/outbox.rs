@@ -201,7 +201,7 @@ impl Applier<'_> {
                         self.record_if_bare(&inverse, lineage, &mut cursor);
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
                         versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
-                        self.rows.write_feed_ahead()?;
+                        self.rows.make_room()?;
                     }
                     OutboxPayload::Relayed(write) => {
                         parts.push((cursor.received, self.apply_or_park_relayed(*write)?))

@@ -46,6 +46,7 @@
 mod assignment;
 mod copies;
 mod event;
+mod lock_budget;
 mod prefetch_shares;
 mod replica;
 mod settings;
@@ -57,6 +58,7 @@ pub use liana_consensus::timeouts::TICK;
 pub use liana_engine as engine;
 pub use liana_model::cluster::Members;
 pub use liana_state::large_entries::LargeEntryQueue;
+pub use lock_budget::LockBudget;
 pub use liana_state::prefetch::{PrefetchRead, PrefetchResults};
 pub use liana_state::read::{FeedView, Reader, ShardView, StoredItem};
 pub use liana_state::{

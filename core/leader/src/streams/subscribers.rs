@@ -20,8 +20,6 @@ use super::slot_set::SlotSet;
 
 /// The most data in one update. It is what a block may carry, so ordinary writes seldom reach it.
 const MAX_BYTES_IN_UPDATE: Limit = Limit::new("an update's bytes", block::MAX_BYTES, 64);
-/// A change with no more data than this is always sent, since an invalidation would save little and cost a miss.
-const SMALL_CHANGE_BYTES: Limit = Limit::new("a change that is always sent", 256, 4);
 
 /// The leader's record of one follower's stream.
 pub struct Subscriber {
@@ -281,8 +279,7 @@ impl Subscriber {
 /// stays in memory while the follower is stalled, and a small block of retypes can move 64 MiB of links.
 pub fn invalidate_excess(changes: &mut [Change], mut room: usize) {
     for change in changes {
-        let is_optional = SMALL_CHANGE_BYTES.is_passed_by(change.data_len()) && change.key != Key::CATALOG;
-        if is_optional && change.data_len() > room {
+        if change.is_worth_invalidating() && change.data_len() > room {
             change.make_invalidation();
         }
         room = room.saturating_sub(change.data_len());

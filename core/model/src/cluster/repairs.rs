@@ -1,8 +1,8 @@
 //! Which shards may lack their sides of some links.
 //!
 //! A recovery can lose one side of a link, and the shard that orders the link judges `NX`, `LINK.RETYPE` and `LINK.CHECK` by its own
-//! side. So followers refuse those until `liana check --repair` has matched every link. The config records the repairs, and not
-//! the recoveries. So a recovery needs no catalog, and a config that is late or lost can only refuse too much.
+//! side. A `LIMIT` counts its own list. So followers refuse those until `liana check --repair` has matched every link. The config records
+//! the repairs, and not the recoveries. So a recovery needs no catalog, and a config that is late or lost can only refuse too much.
 
 use std::collections::BTreeSet;
 
@@ -42,8 +42,8 @@ impl Topology {
         self.successor(draft).ok()?
     }
 
-    /// A shard that would decide some write by its own side of a link, although the write names the other side, and that may have
-    /// lost its side. `lost_type` gives a type's name, if the type may have been lost and defined again.
+    /// A shard that may have lost its side of some links, and that would decide some write by that side: one that names the other side,
+    /// or one that limits a list which the repair may yet lengthen. `lost_type` gives a type's name, if the type may have been lost and defined again.
     pub fn doubtful_shard(
         &self,
         operation: &Operation,
@@ -60,6 +60,10 @@ impl Topology {
             (history.is_marked() && !is_repaired()) || self.aftermath().unrepaired.contains(&shard)
         };
         let of_link = |&id1: &Id, &kind: &LinkType, &id2: &Id, edit: &LinkEdit| {
+            let is_limited = matches!(edit, LinkEdit::AddLimited { .. }) && kind.inverse.is_some();
+            if is_limited && is_doubtful(self.shard_of(id1), kind) {
+                return Some(self.shard_of(id1));
+            }
             let (shard, _) = goes_by_one_side(edit).then(|| self.shards_for_link(id1, kind, id2))?;
             (shard != self.shard_of(id1) && is_doubtful(shard, kind)).then_some(shard)
         };

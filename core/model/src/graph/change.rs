@@ -3,8 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::limit::Limit;
 use crate::list::{Capacity, Link, LinkPosition, List};
 use crate::{Key, Version};
+
+/// A change with no more data than this is always sent, since an invalidation would save little and cost a miss.
+const SMALL_CHANGE_BYTES: Limit = Limit::new("a change that is always sent", 256, 4);
 
 /// One item's step from one version to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +58,11 @@ impl Change {
     pub fn make_invalidation(&mut self) {
         debug_assert!(self.key != Key::CATALOG, "a follower must be sent every change of the catalog");
         self.effect = Effect::List { follows: Version::MAX, removed: None, added: None };
+    }
+
+    /// Whether [`Change::make_invalidation`] is allowed, and would save much room.
+    pub fn is_worth_invalidating(&self) -> bool {
+        SMALL_CHANGE_BYTES.is_passed_by(self.data_len()) && self.key != Key::CATALOG
     }
 
     /// Whether [`Change::make_invalidation`] has been called.

@@ -231,6 +231,14 @@ impl Share {
 }
 
 impl Step {
+    /// Whether the step brings an undecided attempt nearer to its commit. An attempt that lacks any such step can only be aborted.
+    pub fn leads_to_commit(&self) -> bool {
+        match self {
+            Step::Prepare { .. } | Step::Vote { .. } | Step::Judge(_) | Step::Judgment(..) => true,
+            Step::Cancel { .. } | Step::Commit { .. } | Step::Abort(..) | Step::Applied(..) | Step::Pair { .. } => false,
+        }
+    }
+
     /// What the step counts towards the limits of a delivery, and of the destination's log.
     pub fn cost(&self) -> Cost {
         let of_items = |items: &Items| items.as_deref().map_or(0, size_of_val);

@@ -169,6 +169,11 @@ impl OutboxWrite {
         OutboxWrite { payload, first_number: None, origin: None }
     }
 
+    /// A row that does nothing. It takes the place of one that must keep its numbers.
+    pub fn empty(first_number: Option<u64>) -> OutboxWrite {
+        OutboxWrite { first_number, ..OutboxWrite::new(OutboxPayload::Inverse(InverseWrite::default())) }
+    }
+
     /// What the row counts towards the limits of a delivery, and of the destination's log.
     #[inline]
     pub fn cost(&self) -> Cost {
@@ -184,15 +189,15 @@ impl OutboxWrite {
         }
     }
 
+    /// The step, if the row is one.
+    #[inline]
+    pub fn step(&self) -> Option<&Step> {
+        if let OutboxPayload::Step(step) = &self.payload { Some(step) } else { None }
+    }
+
     /// How many of the next rows must be in the same delivery as this one.
     pub fn rows_that_follow(&self) -> usize {
-        if let OutboxPayload::Step(step) = &self.payload
-            && let Step::Pair { rows, .. } = **step
-        {
-            rows
-        } else {
-            0
-        }
+        if let Some(&Step::Pair { rows, .. }) = self.step() { rows } else { 0 }
     }
 
     /// See [`Cost::retypes`].

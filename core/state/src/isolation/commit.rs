@@ -107,7 +107,7 @@ impl Applier<'_> {
     /// The result is 1 if a link has been removed, since a recovery may have left it on this side alone.
     fn make_inverse(&mut self, sides: LinkSides) -> Result<(u64, Version)> {
         let has_removed = self.assign_links(sides.assignments)?.0;
-        self.rows.write_feed_ahead()?;
+        self.rows.make_room()?;
         Ok((has_removed.into(), sides.named.map_or(Ok(0), |list| self.list_version(list))?))
     }
 

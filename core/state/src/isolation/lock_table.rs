@@ -3,7 +3,9 @@
 //! One rule decides that: **a claimant waits for each rival that ranks before it.** Holders come first, then the parked writes in the
 //! order of their arrival, and then the waiting pieces, the oldest first. So a stream of shared locks starves nobody.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use liana_model::isolation::{Attempt, Ticket};
 use liana_model::{Id, Map, ShardId, Version};
@@ -13,6 +15,8 @@ use super::locks::{Lock, Mode, Resource};
 
 /// Each release looks at all the pieces that wait for the resource. More than this would not get their turn in time anyway.
 const MAX_WAITING_PIECES: usize = 1024;
+/// The index of resources keeps room for this many. A node has hundreds of shards, so each must give back what a burst has taken.
+const KEPT_RESOURCES: usize = 32;
 
 /// The order of the variants is their rank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,9 +47,14 @@ pub struct LockTable {
     has_new_claims: bool,
 }
 
-/// The claims on one resource.
+/// The claims on one resource. A block has up to five resources for each write, and nearly all of those have no other claimant.
+enum Claims {
+    Sole(Arc<Claimant>, Mode),
+    Several(Box<Queue>),
+}
+
 #[derive(Default)]
-struct Claims {
+struct Queue {
     exclusive: BTreeSet<Claimant>,
     shared: BTreeSet<Claimant>,
     waiting_pieces: usize,
@@ -71,9 +80,46 @@ impl PieceId {
     }
 }
 
-impl Claims {
+impl Queue {
     fn of(&mut self, mode: Mode) -> &mut BTreeSet<Claimant> {
         if mode == Mode::Exclusive { &mut self.exclusive } else { &mut self.shared }
+    }
+
+    fn add(&mut self, claimant: Claimant, mode: Mode) {
+        self.of(mode).insert(claimant);
+        self.waiting_pieces += usize::from(claimant > Claimant::NEWCOMER);
+    }
+}
+
+impl Claims {
+    fn add(&mut self, claimant: Claimant, mode: Mode) {
+        match self {
+            Claims::Several(queue) => queue.add(claimant, mode),
+            Claims::Sole(first, its_mode) => {
+                let mut queue = Queue::default();
+                queue.add(**first, *its_mode);
+                queue.add(claimant, mode);
+                *self = Claims::Several(Box::new(queue));
+            }
+        }
+    }
+
+    /// Returns whether it was the last.
+    fn remove(&mut self, claimant: Claimant, mode: Mode) -> bool {
+        let Claims::Several(queue) = self else { return true };
+        queue.of(mode).remove(&claimant);
+        queue.waiting_pieces -= usize::from(claimant > Claimant::NEWCOMER);
+        queue.exclusive.is_empty() && queue.shared.is_empty()
+    }
+
+    fn queue(&self) -> Option<&Queue> {
+        if let Claims::Several(queue) = self { Some(queue) } else { None }
+    }
+
+    /// The only claimant, if it is a rival of one who wants this mode.
+    fn sole_rival(&self, wanted: Mode) -> Option<&Claimant> {
+        let Claims::Sole(claimant, mode) = self else { return None };
+        [wanted, *mode].contains(&Mode::Exclusive).then_some(claimant)
     }
 }
 
@@ -90,16 +136,18 @@ impl LockTable {
     pub fn has_room_for_piece(&self, locks: &[Lock]) -> bool {
         locks
             .iter()
-            .filter_map(|(resource, _)| self.resources.get(resource))
-            .all(|claims| claims.waiting_pieces < MAX_WAITING_PIECES)
+            .filter_map(|(resource, _)| self.resources.get(resource)?.queue())
+            .all(|queue| queue.waiting_pieces < MAX_WAITING_PIECES)
     }
 
     /// `locks` must have each resource once. A waiter becomes a candidate.
     pub fn claim(&mut self, claimant: Claimant, locks: Vec<Lock>) {
+        let shared = Arc::new(claimant);
         for &(resource, mode) in &locks {
-            let claims = self.resources.entry(resource).or_default();
-            claims.of(mode).insert(claimant);
-            claims.waiting_pieces += usize::from(claimant > Claimant::NEWCOMER);
+            match self.resources.entry(resource) {
+                Entry::Occupied(claims) => claims.into_mut().add(claimant, mode),
+                Entry::Vacant(place) => _ = place.insert(Claims::Sole(shared.clone(), mode)),
+            }
         }
         self.claims.insert(claimant, locks);
         self.candidates.extend(claimant.is_waiter().then_some(claimant));
@@ -109,6 +157,9 @@ impl LockTable {
     pub fn release(&mut self, claimant: Claimant) {
         let locks = self.withdraw(claimant);
         self.freed.extend(locks);
+        if self.resources.capacity() > 8 * self.resources.len().max(KEPT_RESOURCES) {
+            self.resources.shrink_to(KEPT_RESOURCES.max(2 * self.resources.len()));
+        }
         piece_of(claimant).inspect(|piece| _ = self.granted_at.remove(piece));
     }
 
@@ -122,9 +173,7 @@ impl LockTable {
         let locks = self.claims.remove(&claimant).unwrap_or_default();
         for &(resource, mode) in &locks {
             let claims = self.resources.get_mut(&resource).expect("each claim is indexed");
-            claims.of(mode).remove(&claimant);
-            claims.waiting_pieces -= usize::from(claimant > Claimant::NEWCOMER);
-            if claims.exclusive.is_empty() && claims.shared.is_empty() {
+            if claims.remove(claimant, mode) {
                 self.resources.remove(&resource);
             }
         }
@@ -237,9 +286,10 @@ impl LockTable {
         ranks: impl std::ops::RangeBounds<Claimant> + Clone,
     ) -> impl Iterator<Item = Claimant> {
         let claims = self.resources.get(&resource);
-        let shared =
-            claims.filter(|_| mode == Mode::Exclusive).map(|claims| claims.shared.range(ranks.clone()));
-        claims.map(|claims| claims.exclusive.range(ranks)).into_iter().chain(shared).flatten().copied()
+        let sole = claims.and_then(|claims| claims.sole_rival(mode)).filter(|sole| ranks.contains(sole));
+        let queue = claims.and_then(Claims::queue);
+        let shared = queue.filter(|_| mode == Mode::Exclusive).map(|queue| queue.shared.range(ranks.clone()));
+        queue.map(|queue| queue.exclusive.range(ranks)).into_iter().chain(shared).flatten().chain(sole).copied()
     }
 }
 

@@ -64,7 +64,7 @@ impl<'a> Locks<'a> {
     pub fn into_vec(mut self) -> Vec<Lock> {
         self.wanted.sort_unstable();
         self.wanted.dedup_by_key(|(resource, _)| *resource);
-        self.wanted.into_vec()
+        self.wanted.to_vec()
     }
 
     pub fn and_run(mut self, run: u64) -> Self {

@@ -1,7 +1,7 @@
 //! A shard's part in isolated blocks. [`liana_model::isolation`] has the design.
 //!
 //! - [`locks`]: what each write must lock. [`lock_table`] says who waits for whom.
-//! - [`records`]: all that is stored, and what a recovery does to it.
+//! - [`records`]: all that is stored, and what a recovery does to it. [`footprint`] says what it takes.
 //! - [`parking`]: the writes of no such block that meet a lock.
 //! - [`opener`], [`participant`], [`decider`], [`commit`]: the roles. [`sides`] works out a piece's inverses.
 //! - [`limits`]: judges a `LIMIT` on a list with an inverse. [`unconfirmed`] finds the inverses that it must wait for.
@@ -17,6 +17,7 @@
 mod clock;
 mod commit;
 mod decider;
+mod footprint;
 mod ledger;
 mod limits;
 pub(crate) mod lock_table;
@@ -101,6 +102,7 @@ impl Applier<'_> {
     /// A waiter's own steps come before the next waiter, since they may end its block and so leave the next no lock to wait for.
     fn serve_waiters(&mut self) -> Result<()> {
         loop {
+            self.rows.make_room()?;
             if let Some(step) = self.isolation.own_steps.pop_front() {
                 self.take_step(self.prefix.shard, step, &mut Vec::new())?;
                 continue;

@@ -6,7 +6,7 @@ use liana_engine::Result;
 use liana_model::ShardId;
 use liana_model::access::Target;
 use liana_model::block::{BlockWrite, WriteIndex};
-use liana_model::command::{InverseWrite, OutboxPayload, OutboxWrite, Outcome, Refusal};
+use liana_model::command::{OutboxWrite, Outcome, Refusal};
 use liana_model::isolation::{Attempt, LinkSides, Roles, Share, Step, Verdict};
 use liana_model::pipeline::Rejection;
 
@@ -134,11 +134,11 @@ impl Applier<'_> {
             asked: None,
             peaks: Vec::new(),
         });
-        self.isolation.bytes -= piece.bytes();
+        self.isolation.footprint -= piece.footprint();
         if let (Share::Writes(writes), Some(accepted)) = (&mut piece.share, accepted) {
             *writes = accepted;
         }
-        self.isolation.bytes += piece.bytes();
+        self.isolation.footprint += piece.footprint();
     }
 
     /// The pieces go through this shard's outbox, so each votes only after the inverses of its links' earlier writes have arrived.
@@ -195,8 +195,7 @@ impl Applier<'_> {
                 self.isolation.remove_piece(id)
                 && is_unconfirmed(self.backlogs, roles.decider, sequence)
             {
-                let empty = OutboxWrite::new(OutboxPayload::Inverse(InverseWrite::default()));
-                self.rows.save(self.prefix.outbox_write(roles.decider, sequence), &empty);
+                self.rows.save(self.prefix.outbox_write(roles.decider, sequence), &OutboxWrite::empty(None));
             }
         }
     }

@@ -15,6 +15,7 @@ use liana_model::purge::{PurgeDelete, PurgeTarget};
 use liana_model::{Id, Key, Map, Millis, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::footprint::Footprint;
 use super::lock_table::{Claimant, LockTable, PieceId};
 use super::locks::Locks;
 use super::table::Table;
@@ -23,7 +24,7 @@ use crate::StateMachine;
 use crate::entry::Sequels;
 use crate::prefetch::Rows;
 
-/// A shard whose records take this much memory opens no block, prepares no piece, and parks no write that it can refuse.
+/// A shard whose records have this nominal size opens no block, prepares no piece, and parks no write that it can refuse.
 const MAX_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
@@ -37,8 +38,7 @@ pub struct Isolation {
     pub(super) locks: LockTable,
     /// The opened blocks that have a `ONCE` key.
     pub(super) tickets: Map<Digest, Ticket>,
-    /// About how much memory the records take.
-    pub(super) bytes: usize,
+    pub(super) footprint: Footprint,
     /// For how long locks have [stopped](super::clock) the shard's age. The records' times count that too.
     pub(super) stopped: Millis,
     pub(super) unconfirmed: UnconfirmedInverses,
@@ -158,10 +158,6 @@ impl Piece {
     pub fn is_accepted(&self) -> bool {
         self.hold.as_ref().is_some_and(|hold| hold.is_accepted)
     }
-
-    pub fn bytes(&self) -> usize {
-        self.share.cost().footprint()
-    }
 }
 
 impl Work {
@@ -178,16 +174,6 @@ impl Work {
     /// Whether a client waits for it, who can be told that it was not made.
     pub fn can_be_refused(&self) -> bool {
         matches!(self, Work::Command(..) | Work::Relayed(_))
-    }
-
-    fn bytes(&self) -> usize {
-        match self {
-            Work::Command(write, _) | Work::Relayed(write) => write.operation.footprint(),
-            Work::Part { part, .. } => {
-                part.writes.iter().map(|(_, write)| write.access().cost.footprint()).sum()
-            }
-            Work::Expiry(_) | Work::PurgeDelete(..) => 0,
-        }
     }
 }
 
@@ -206,12 +192,6 @@ pub(super) fn locks_of_command<'a>(
     }
 }
 
-impl Opened {
-    pub fn bytes(&self) -> usize {
-        self.block.iter().flat_map(|block| &block.0).map(|write| write.access().cost.bytes).sum()
-    }
-}
-
 impl Isolation {
     pub fn read(engine: &dyn Read, prefix: CopyPrefix, topology: &Topology) -> Result<Isolation> {
         let mut all = Isolation {
@@ -227,15 +207,15 @@ impl Isolation {
         for (&id, piece) in all.pieces.iter() {
             all.locks.claim(Claimant::Waiting(id), none().and_share(&piece.share).into_vec());
             piece.hold.iter().for_each(|hold| all.locks.grant(id, hold.granted_at));
-            all.bytes += piece.bytes();
+            all.footprint += piece.footprint();
         }
         for (&ticket, parked) in all.parked.iter() {
             all.locks.claim(Claimant::Parked(ticket), parked.work.locks(none()).into_vec());
-            all.bytes += parked.work.bytes();
+            all.footprint += parked.work.footprint();
         }
         for (&ticket, opened) in all.opened.iter() {
             all.tickets.extend(opened.once.map(|digest| (digest, ticket)));
-            all.bytes += opened.bytes();
+            all.footprint += opened.footprint();
         }
         all.locks.forget_changes();
         Ok(all)
@@ -273,7 +253,7 @@ impl Isolation {
     }
 
     pub(super) fn has_room(&self) -> bool {
-        self.bytes < MAX_BYTES
+        self.footprint.nominal < MAX_BYTES
     }
 
     pub(super) fn has_room_for_piece(&self, locks: &Locks) -> bool {
@@ -281,14 +261,14 @@ impl Isolation {
     }
 
     pub(super) fn add_piece(&mut self, id: PieceId, piece: Piece, locks: Locks) {
-        self.bytes += piece.bytes();
+        self.footprint += piece.footprint();
         self.locks.claim(piece.claimant(id), locks.into_vec());
         self.pieces.insert(id, piece);
     }
 
     pub(super) fn remove_piece(&mut self, id: PieceId) -> Option<Piece> {
         let piece = self.pieces.remove(id)?;
-        self.bytes -= piece.bytes();
+        self.footprint -= piece.footprint();
         self.locks.release(piece.claimant(id));
         Some(piece)
     }
@@ -306,27 +286,27 @@ impl Isolation {
     }
 
     pub(super) fn add_parked(&mut self, ticket: Ticket, parked: Parked, none: Locks) {
-        self.bytes += parked.work.bytes();
+        self.footprint += parked.work.footprint();
         self.locks.claim(Claimant::Parked(ticket), parked.work.locks(none).into_vec());
         self.parked.insert(ticket, parked);
     }
 
     pub(super) fn remove_parked(&mut self, ticket: Ticket) -> Option<Work> {
         let Parked { work, .. } = self.parked.remove(ticket)?;
-        self.bytes -= work.bytes();
+        self.footprint -= work.footprint();
         self.locks.release(Claimant::Parked(ticket));
         Some(work)
     }
 
     pub(super) fn add_opened(&mut self, opened: Opened) {
-        self.bytes += opened.bytes();
+        self.footprint += opened.footprint();
         self.tickets.extend(opened.once.map(|digest| (digest, opened.attempt.ticket)));
         self.opened.insert(opened.attempt.ticket, opened);
     }
 
     pub(super) fn remove_opened(&mut self, ticket: Ticket) -> Option<Opened> {
         let opened = self.opened.remove(ticket)?;
-        self.bytes -= opened.bytes();
+        self.footprint -= opened.footprint();
         opened.once.inspect(|digest| _ = self.tickets.remove(digest));
         Some(opened)
     }

@@ -110,8 +110,8 @@ impl Lookahead {
         self.entries.front().is_some_and(|next| next.position == position && next.unfinished_reads == 0)
     }
 
-    /// Whether the next entry is [large](crate::large_entries).
-    pub fn next_is_large(&self) -> bool {
+    /// Whether the next entry's own commands make it [large](crate::large_entries).
+    pub(crate) fn next_is_large(&self) -> bool {
         self.entries.front().is_some_and(|next| next.is_large)
     }
 

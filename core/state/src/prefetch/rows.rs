@@ -19,6 +19,8 @@ use crate::object_head::ObjectHead;
 
 /// A cache that has grown past this many rows is freed when it empties.
 const FEW_ROWS: usize = 64;
+/// To set or delete a row takes about as long as to write this many bytes.
+const ROW_OVERHEAD: usize = 256;
 
 /// Where a row is kept, from its reservation to its release.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,12 +144,18 @@ pub struct Rows<'a> {
     cache: &'a mut RowCache,
     once_filter: &'a mut OnceFilter,
     cursors: &'a mut KnownCursors,
+    written: usize,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(batch: &'a mut WriteBatch, lookahead: &'a mut Lookahead) -> Rows<'a> {
         let Lookahead { rows: cache, once_filter, cursors, .. } = lookahead;
-        Rows { batch, cache, once_filter, cursors }
+        Rows { batch, cache, once_filter, cursors, written: 0 }
+    }
+
+    /// How much the entry has written so far, in bytes. Every replica counts the same.
+    pub fn written(&self) -> usize {
+        self.written
     }
 
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
@@ -183,6 +191,7 @@ impl<'a> Rows<'a> {
 
     pub fn put(&mut self, key: RawKey, value: impl Into<Bytes>) {
         let value = value.into();
+        self.written += ROW_OVERHEAD + value.len();
         self.cache.note_put(&key, &value);
         self.once_filter.note_put(&key);
         self.cursors.note_put(&key, &value);
@@ -198,6 +207,7 @@ impl<'a> Rows<'a> {
     pub fn append_to_feed(&mut self, key: RawKey, value: &impl Serialize) -> usize {
         let value = self.batch.encode(value);
         let bytes = value.len();
+        self.written += ROW_OVERHEAD + bytes;
         self.batch.put(Space::Feed, key, value);
         bytes
     }
@@ -206,9 +216,9 @@ impl<'a> Rows<'a> {
         self.batch.put(Space::Feed, key, value);
     }
 
-    /// See [`WriteBatch::with_feed_ahead`].
-    pub fn write_feed_ahead(&mut self) -> Result<()> {
-        self.batch.write_feed_ahead()
+    /// See [`WriteBatch::make_room`].
+    pub fn make_room(&mut self) -> Result<()> {
+        self.batch.make_room()
     }
 
     pub fn trim_feed(&mut self, range: Range<RawKey>) {
@@ -216,6 +226,7 @@ impl<'a> Rows<'a> {
     }
 
     pub fn delete(&mut self, key: RawKey) {
+        self.written += ROW_OVERHEAD;
         self.cache.update(&key, || None);
         self.cursors.note_delete(&key);
         self.batch.delete(Space::Graph, key);

@@ -74,6 +74,7 @@ use self::read_probe::ReadWait;
 pub use self::read_probe::{NodeReadWaits, ReadProbe};
 use crate::assignment::ShardSet;
 use crate::event::{Event, ReplyAddress};
+use crate::lock_budget::LockBudget;
 use crate::replica::{Context, Replica};
 use crate::settings::{Settings, StartMode};
 
@@ -110,6 +111,7 @@ pub struct Store {
     is_seal_key_saved: bool,
     prefetches: PrefetchQueue,
     proposal_budget: ProposalBudget,
+    lock_budget: LockBudget,
     holds_proposals: bool,
     /// The replicas that may have [held proposals](held_proposals).
     holding: BTreeSet<ShardId>,
@@ -186,6 +188,7 @@ impl Store {
             batch: WriteBatch::new(engine),
             recorded_format: Format::FIRST,
             is_seal_key_saved: false,
+            lock_budget: LockBudget::default(),
             holds_proposals: false,
             holding: BTreeSet::new(),
             large_entry_turn: LargeEntryTurn::default(),
@@ -277,14 +280,19 @@ impl Store {
         shard: ShardId,
         term: Option<u64>,
         reply_to: Option<ReplyAddress>,
-        command: Command,
+        mut command: Command,
     ) -> std::result::Result<(), Refusal> {
         self.check_disk_space(shard, &command)?;
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }
+        let replicas_on_node = self.replicas.len() * self.shards.workers();
         let replica = self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?;
+        let lock_memory = replica.admit_locks(&mut command, &self.lock_budget, replicas_on_node)?;
         let is_held = replica.propose(term, reply_to, command, self.holds_proposals, &self.batch);
+        if lock_memory > 0 && is_held.is_ok() {
+            replica.reserve_lock_memory(lock_memory, &self.lock_budget);
+        }
         match is_held {
             Ok(true) => _ = self.holding.insert(shard),
             // A replica that is pacing its new ids reads the clock only in a flush.
@@ -346,6 +354,11 @@ impl Store {
     /// Makes the store take turns at large entries with the node's other workers. It must come before the first flush.
     pub fn share_large_entry_queue(&mut self, queue: LargeEntryQueue, worker: usize) {
         self.large_entry_turn = LargeEntryTurn::new(queue, worker);
+    }
+
+    /// Makes the store draw on the same memory for locks as the node's other workers. It must come before the first flush.
+    pub fn share_lock_budget(&mut self, budget: LockBudget) {
+        self.lock_budget = budget;
     }
 
     /// Whether all the work that is left waits for another worker's large entry, so that the next flush may be put off.
@@ -419,6 +432,7 @@ impl Store {
         if replica.flush(sync, &mut self.prefetches, &mut self.large_entry_turn, allowances, context)? {
             self.sync = self.sync.max(sync);
         }
+        replica.report_lock_memory(&self.lock_budget);
         if !replica.is_rebuilding() {
             self.damage.note_intact(shard);
         }

@@ -36,6 +36,7 @@ mod rocks;
 mod scratch;
 mod space;
 pub mod spare_copies;
+mod spill_file;
 mod synced_position;
 mod token_keys;
 mod write_queue;

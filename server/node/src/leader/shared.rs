@@ -9,7 +9,7 @@ use liana_leader::{Fenced, Leader, Settings};
 use liana_model::cluster::Topology;
 use liana_model::token_keys::TokenKeys;
 use liana_store::engine::DiskError;
-use liana_store::{LargeEntryQueue, NodeReadWaits, WorkerAssignment};
+use liana_store::{LargeEntryQueue, LockBudget, NodeReadWaits, WorkerAssignment};
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
@@ -74,10 +74,12 @@ impl<'a> LeaderNode<'a> {
         let mut mailboxes = Vec::new();
         let mut inboxes = Vec::new();
         let large_entries = LargeEntryQueue::default();
+        let lock_budget = LockBudget::default();
         let read_waits = NodeReadWaits::default();
         for opened in open_workers(context, &rocks, assignment, settings) {
             let (mut leader, queue) = opened?;
             leader.share_large_entry_queue(large_entries.clone(), leaders.len());
+            leader.share_lock_budget(lock_budget.clone());
             leader.share_read_waits(read_waits.clone(), leaders.len());
             leaders.push(Mutex::new(leader));
             write_queues.push(queue);

@@ -6,6 +6,7 @@ mod limits;
 pub(super) mod network;
 mod parking;
 mod races;
+mod recoveries;
 
 use liana_model::command::{Expected, ObjectEdit, Refusal};
 use liana_model::isolation::{MAX_WAIT, PATIENCE};

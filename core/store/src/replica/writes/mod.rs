@@ -19,6 +19,7 @@ mod feed_ends;
 mod forwarded;
 mod id_pace;
 pub(crate) mod load_steps;
+mod locks;
 mod prefetch;
 mod proposals;
 mod propose;
@@ -31,6 +32,7 @@ use self::forwarded::Notices;
 use self::id_pace::IdPace;
 use self::load_steps::StepWork;
 use self::proposals::Proposals;
+use crate::lock_budget::LockAccount;
 
 /// The commands and entries that are on their way through a replica.
 #[derive(Default)]
@@ -38,6 +40,7 @@ pub struct Writes {
     proposals: Proposals,
     notices: Notices,
     id_pace: IdPace,
+    lock_account: LockAccount,
     /// The entries up to this index wait only to be read from the log, for their rows to be prefetched, or for a later flush.
     committed: u64,
     feed_ends: FeedEnds,

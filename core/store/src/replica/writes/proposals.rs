@@ -31,6 +31,7 @@ pub struct ProposalBatch {
     footprint: usize,
     retypes: usize,
     caps: usize,
+    lock_memory: usize,
 }
 
 impl ProposalBatch {
@@ -64,6 +65,7 @@ pub struct Proposals {
     footprint: usize,
     retypes: usize,
     caps: usize,
+    lock_memory: usize,
 }
 
 impl Proposals {
@@ -86,6 +88,17 @@ impl Proposals {
     pub fn count_caps(&mut self, caps: usize) {
         self.queued.back_mut().expect("a command has just been pushed").1.caps += caps;
         self.caps += caps;
+    }
+
+    /// About how much memory the undecided commands will hold [for locks](super::locks).
+    pub fn lock_memory(&self) -> usize {
+        self.lock_memory
+    }
+
+    /// Counts that memory for the command that has just been pushed.
+    pub fn count_lock_memory(&mut self, bytes: usize) {
+        self.queued.back_mut().expect("a command has just been pushed").1.lock_memory += bytes;
+        self.lock_memory += bytes;
     }
 
     /// Whether any command is undecided, apart from those that are queued for a later term.
@@ -143,6 +156,7 @@ impl Proposals {
             self.footprint += batch.footprint;
             self.retypes += batch.retypes;
             self.caps += batch.caps;
+            self.lock_memory += batch.lock_memory;
             self.appended.push_back((position, batch));
         }
     }
@@ -183,6 +197,7 @@ impl Proposals {
         self.footprint -= batch.footprint;
         self.retypes -= batch.retypes;
         self.caps -= batch.caps;
+        self.lock_memory -= batch.lock_memory;
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use liana_model::format::Format;
 use liana_store::engine::{
-    Batch, DiskError, Engine, RawKey, Read, Result, Space, TableWriter, Visit, VisitValue,
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, Spill, SpillFile, TableWriter, Visit, VisitValue,
 };
 use rocksdb::ReadOptions;
 
@@ -19,6 +19,7 @@ use super::keys::just_after;
 use super::online_repair::{MAX_REPAIRS, too_much_damage};
 use super::snapshot::RocksSnapshot;
 use crate::disk::identity::Identity;
+use crate::disk::spill_file::ScratchValues;
 use crate::slow_steps::SlowStepTimer;
 
 /// A memtable takes a whole batch, even one that is far above its limit. So a batch of this size goes through a table file.
@@ -51,10 +52,21 @@ impl Engine for RocksEngine {
         if batch.value_bytes() <= LARGE_BATCH_BYTES {
             return self.write_in_memory(&batch);
         }
-        if batch.is_only_in(Space::Graph) && self.view().unreadable.after_clearing(&batch.cleared).is_none() {
-            return self.write_through_table(&batch);
+        if self.can_ingest(&batch) {
+            return self.write_through_table(&batch, None);
         }
         self.write_in_memory(&batch).inspect(|()| self.flush())
+    }
+
+    fn spill_file(&self) -> Result<Box<dyn SpillFile>> {
+        Ok(Box::new(ScratchValues::create(&self.data)?))
+    }
+
+    fn write_spilled(&self, batch: Batch, spill: &Spill) -> Result<()> {
+        if self.can_ingest(&batch) {
+            return self.write_through_table(&batch, Some(spill));
+        }
+        self.write(Arc::new(spill.restore(batch)?))
     }
 
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {

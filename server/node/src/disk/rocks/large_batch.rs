@@ -13,7 +13,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use liana_store::engine::{Batch, DiskError, RawKey, Read, Result, Space, StoreDamage};
+use liana_store::engine::{Batch, DiskError, RawKey, Read, Result, Space, Spill, StoreDamage};
 use rocksdb::SstFileWriter;
 
 use super::RocksEngine;
@@ -28,16 +28,21 @@ const KEYS: &str = "keys";
 const PIECE_BYTES: usize = 2 << 20;
 
 impl RocksEngine {
-    pub(super) fn write_through_table(&self, batch: &Batch) -> Result<()> {
-        let folder = self.ingest_batch(batch)?;
+    /// A table is of one space, and makes no range readable again.
+    pub(super) fn can_ingest(&self, batch: &Batch) -> bool {
+        batch.is_only_in(Space::Graph) && self.view().unreadable.after_clearing(&batch.cleared).is_none()
+    }
+
+    pub(super) fn write_through_table(&self, batch: &Batch, spill: Option<&Spill>) -> Result<()> {
+        let folder = self.ingest_batch(batch, spill)?;
         self.write_again(
-            sorted_rows(batch).into_iter().map(|(key, value)| Ok((key.clone(), value.clone()))),
+            sorted_rows(batch).into_iter().map(|(key, value)| Ok((key.clone(), resolve(key, value, spill)?))),
         )?;
         self.remove_durably(&folder).map_err(io_failure)
     }
 
     /// Returns the folder that marks the batch as unfinished.
-    pub(super) fn ingest_batch(&self, batch: &Batch) -> Result<PathBuf> {
+    pub(super) fn ingest_batch(&self, batch: &Batch, spill: Option<&Spill>) -> Result<PathBuf> {
         let scratch = ScratchFolder::create(&self.data).map_err(io_failure)?;
         let rows = sorted_rows(batch);
         let options = tuning::new_table(Space::Graph, &self.memory);
@@ -48,7 +53,7 @@ impl RocksEngine {
             writer.delete_range(&range.start, &range.end).map_err(write_failure)?;
         }
         for (key, value) in &rows {
-            match value {
+            match resolve(key, value, spill)? {
                 Some(value) => writer.put(key, value),
                 None => writer.delete(key),
             }
@@ -142,6 +147,10 @@ impl RocksEngine {
 fn read_failure(error: io::Error) -> DiskError {
     let is_lost = error.kind() == io::ErrorKind::NotFound || is_read_error(&error);
     if is_lost { DiskError::Damaged(error.to_string()) } else { io_failure(error) }
+}
+
+fn resolve(key: &RawKey, in_batch: &Option<Bytes>, spill: Option<&Spill>) -> Result<Option<Bytes>> {
+    spill.map_or_else(|| Ok(in_batch.clone()), |spill| spill.resolve(key, in_batch))
 }
 
 fn sorted_rows(batch: &Batch) -> Vec<(&RawKey, &Option<Bytes>)> {

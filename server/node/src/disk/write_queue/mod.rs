@@ -22,7 +22,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use liana_model::format::Format;
 use liana_store::engine::{
-    Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit, VisitValue,
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, Spill, SpillFile, Table, TableFile, TableWriter, Visit, VisitValue,
 };
 
 use self::direct_writes::DirectWrites;
@@ -189,6 +189,17 @@ impl Engine for WriteQueue {
         state.tasks.push_back(Task::Write(batch));
         self.shared.changed.notify_all();
         Ok(())
+    }
+
+    fn spill_file(&self) -> Result<Box<dyn SpillFile>> {
+        self.shared.engine.spill_file()
+    }
+
+    /// Reads could not find its values in the queue, so the worker writes it.
+    fn write_spilled(&self, batch: Batch, spill: &Spill) -> Result<()> {
+        self.catch_up()?;
+        let written = self.shared.engine.write_spilled(batch, spill);
+        written.inspect_err(|error| self.shared.state().failure = Some(error.clone()))
     }
 
     fn get_from_memory(&self, keys: &[RawKey], visit: VisitValue) {

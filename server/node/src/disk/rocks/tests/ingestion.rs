@@ -71,7 +71,7 @@ fn a_salvage_keeps_the_whole_of_a_large_batch_that_a_crash_has_interrupted() {
         let mut disk = TestDisk::with_two_versions();
         let rocks = disk.open();
         disk.expect(&large_batch());
-        rocks.ingest_batch(&large_batch()).unwrap();
+        rocks.ingest_batch(&large_batch(), None).unwrap();
         drop(rocks);
         if restarts_first {
             let rocks = disk.open();
@@ -97,7 +97,7 @@ fn a_start_on_a_full_disk_leaves_a_large_batch_for_the_next_start_to_finish() {
     let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();
     disk.expect(&large_batch());
-    rocks.ingest_batch(&large_batch()).unwrap();
+    rocks.ingest_batch(&large_batch(), None).unwrap();
     *rocks.write_lock.write().unwrap() = Err(DiskError::Failed("No space left on device".into()));
     let started = rocks.finish_large_batches();
     drop(rocks);
@@ -116,7 +116,7 @@ fn damage_to_the_files_of_an_interrupted_large_batch_is_like_any_other() {
         let mut disk = TestDisk::with_two_versions();
         let rocks = disk.open();
         disk.expect(&large_batch());
-        let folder = rocks.ingest_batch(&large_batch()).unwrap();
+        let folder = rocks.ingest_batch(&large_batch(), None).unwrap();
         drop(rocks);
         flip_bit(&folder.join(name), offset, 7);
         let rocks = disk.open();
@@ -138,7 +138,7 @@ fn no_damage_to_the_files_of_a_large_batch_keeps_a_salvaged_store_closed() {
     for (name, damage) in ["keys", "table"].into_iter().flat_map(|name| damages.map(|damage| (name, damage)))
     {
         let disk = TestDisk::with_two_versions();
-        let folder = disk.open().ingest_batch(&large_batch()).unwrap();
+        let folder = disk.open().ingest_batch(&large_batch(), None).unwrap();
         damage(&folder.join(name));
         disk.files("MANIFEST").into_iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
         drop(disk.open());

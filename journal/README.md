@@ -179,6 +179,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Trials of file damage and power cuts on real processes](damage-trials.md): a checker that knows no file format, what it found, and why the earlier tests missed so much.
 - [Model checking our changes to Raft](model-checking.md): a model of one shard, the bugs that it found, and what fails without each rule.
 - [`liana verify`: checking the promises from the clients' side](history-checker.md): how it checks every read, and the planted defects that it caught and missed.
+- [Bounding what blocks take](bounded-blocks.md): an entry of any size in fixed memory, a fixed amount of work in each, and one budget for locks.
 - [Isolated blocks from outside](checking-transactions.md): a search for a serial order that knows only the contract, and what backups had assumed.
 - [Independent audits of the promises](audit.md): each promise attacked by someone who had not written the code, and reviews of the tests that changed.
 - [One Python history checker in place of two](one-history-checker.md): where each check went, and why a backup need not be a prefix of the feed.

@@ -18,3 +18,7 @@ In the same load, 53 of the 64 then got `OVERLOADED` and two `UNKNOWN`, and 62 o
 
 **Failed attempts.** The first fix refused all such blocks and parts at the limit. An independent test of the write path showed that 24 blocks a second on short lists then ended in `UNKNOWN`, with other clients' links behind them.
 The second looked only at lists that the store had in memory, and the hang came back.
+
+**Later.** A block of over 16 caps now has one of its lists looked at even if none recurs, and an isolated block's pieces count too. That is one more read for such a block, and only at the limit.
+`a_shard_with_thousands_of_undecided_caps_refuses_a_block_that_shortens_many_different_lists` shows it. A block whose sampled lists are short and whose others are long still passes.
+From format 14 on, the commits and the waiting blocks that one entry makes [are bounded](../bounded-blocks.md). One block's second stays: a block on one shard must take one step, and each of its 1,000 adds may delete 16 links. We did not try to make those deletes faster.

@@ -9,4 +9,6 @@
 **Fix.** The command reads both sides of each link that a block has written, if its inverse is on a recovered shard, and lists the block if that inverse exists and differs. That takes one more pass over the feeds, and a read for each such link. If several blocks have written the same link, all are listed.
 Our first fix (08c3f8aa) looked only at deletes. A second test then found 6 of 20 blocks unlisted that had given a link new data at its old time.
 
-**Test.** `a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back`, and `…_changed_links_a_repair_could_take_back`.
+**Since.** That comparison [listed whole blocks](recovery-lists-whole-blocks.md), and is gone. The repair now [completes such a block](repair-revives-link-whose-delete-survives.md).
+
+**Test.** `a_block_that_has_deleted_a_link_on_a_recovered_shard_is_completed_by_the_repair`, and `…_changed_a_link_…`.

@@ -108,12 +108,17 @@ fn assert_margin_holds_when_blocks_are_released_together(format: &str, are_isola
     assert_ne!(leader, decider);
     let data = |owner: u64, n: u64| format!("{owner:04}{n:04}").repeat(8 << 10);
     for (&owner, batch) in owners.iter().flat_map(|owner| (0..37).map(move |batch| (owner, batch))) {
-        let adds = (27 * batch..27 * (batch + 1)).map(|n| format!("LINK.ADD {owner} inbox {n} DATA {}", data(owner, n)));
+        let adds = (27 * batch..27 * (batch + 1))
+            .map(|n| format!("LINK.ADD {owner} inbox {n} DATA {}", data(owner, n)));
         eventually("the links are added", || db.block::<Value>(adds.clone()).is_ok());
     }
     let holder = vec![format!("OBJ.PUT {held} note x"), format!("OBJ.PUT {far} note x ISOLATED ONCE key")];
     let blocks = owners.iter().map(|owner| {
-        let last = if are_isolated { format!("LINK.ADD {far} inbox {owner} ISOLATED") } else { format!("OBJ.UPDATE {held} y") };
+        let last = if are_isolated {
+            format!("LINK.ADD {far} inbox {owner} ISOLATED")
+        } else {
+            format!("OBJ.UPDATE {held} y")
+        };
         let retypes = (0..999).map(|n| format!("LINK.RETYPE {owner} inbox {n} archive ONCE key"));
         Vec::from_iter(retypes.chain([last]))
     });
@@ -151,10 +156,13 @@ fn isolated_blocks_of_retypes_that_are_committed_together_keep_a_leader_within_i
 fn a_flood_of_large_isolated_blocks_keeps_a_leader_within_its_margin() {
     for shards in [20, 255] {
         let env = TestEnv::new();
-        let flags = format!("--survive nothing --followers 1 --leader-memory 64MiB --threads 2 --shards {shards}");
+        let flags =
+            format!("--survive nothing --followers 1 --leader-memory 64MiB --threads 2 --shards {shards}");
         let dev = DevCluster::start(&env, &["a"], 0, &flags);
         dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
-        let block = |first: u64| (first..first + 1000).map(|id| format!("LINK.ADD {id} likes {} ISOLATED ONCE key", id + 5000));
+        let block = |first: u64| {
+            (first..first + 1000).map(|id| format!("LINK.ADD {id} likes {} ISOLATED ONCE key", id + 5000))
+        };
         let clients = Vec::from_iter((1..=300).map(|client| (dev.client("a"), 10_000 * client)));
         std::thread::scope(|scope| {
             for (mut db, first) in clients {
@@ -163,5 +171,12 @@ fn a_flood_of_large_isolated_blocks_keeps_a_leader_within_its_margin() {
         });
         assert_peak_below(&dev, 490);
         eventually("a further block is made", || dev.client("a").block::<Value>(block(1)).is_ok());
+    }
+}
+
+#[test]
+fn blocks_that_take_an_entry_each_once_they_are_released_are_all_made() {
+    for are_isolated in [false, true] {
+        assert_margin_holds_when_blocks_are_released_together("", are_isolated);
     }
 }

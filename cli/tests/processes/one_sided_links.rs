@@ -135,7 +135,9 @@ fn a_limit_admits_no_link_to_a_list_that_the_repair_will_fill() {
     let mut leader_of = |id| cluster.client.call::<(u64, String, String)>(&format!("LOCATE {id}")).2;
     let (lost, kept): (Vec<u64>, Vec<u64>) = (5000..5100).partition(|&id| leader_of(id) == cluster.other);
     let join = |client: &mut Client, user: u64| {
-        client.try_call::<redis::Value>(&format!("LINK.ADD {} liked_by {user} LIMIT 1", lost[0])).map_err(|it| it.to_string())
+        client
+            .try_call::<redis::Value>(&format!("LINK.ADD {} liked_by {user} LIMIT 1", lost[0]))
+            .map_err(|it| it.to_string())
     };
     join(&mut cluster.client, kept[0]).unwrap();
     cluster.lose_disk(&cluster.other);

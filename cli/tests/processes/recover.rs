@@ -5,12 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 
+use liana_model::cluster::Topology;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{
-    Client, DevCluster, Process, RecordedWrites, TestEnv, eventually, holds_graph, incompressible, scrape,
-    wait_for,
+    Client, DevCluster, List, Process, RecordedWrites, TestEnv, eventually, holds_graph, incompressible,
+    scrape, wait_for,
 };
 
 const RUNBOOK: &str = include_str!("../../../docs/operate/runbook.md");
@@ -130,8 +131,16 @@ fn start_two_lone_shards<'a>(
     env: &'a TestEnv,
     environment: &[(&str, &str)],
 ) -> (DevCluster<'a>, [Vec<u64>; 2], String) {
-    let flags = "--survive nothing --leaders 3 --shards 2 --followers 1";
-    let dev = DevCluster::start_with(env, &["a"], 0, flags, environment);
+    start_two_lone_shards_with(env, "", environment)
+}
+
+fn start_two_lone_shards_with<'a>(
+    env: &'a TestEnv,
+    flags: &str,
+    environment: &[(&str, &str)],
+) -> (DevCluster<'a>, [Vec<u64>; 2], String) {
+    let flags = format!("--survive nothing --leaders 3 --shards 2 --followers 1 {flags}");
+    let dev = DevCluster::start_with(env, &["a"], 0, &flags, environment);
     let mut db = dev.client("a");
     db.call::<()>("LINK.DEFINE tag");
     let ids = [0, 1].map(|shard| ids_on(&mut db, shard));
@@ -227,17 +236,17 @@ fn a_recovery_lists_exactly_the_isolated_blocks_that_it_leaves_in_part_and_frees
 }
 
 #[test]
-fn a_recovery_lists_the_blocks_whose_deleted_links_a_repair_would_bring_back() {
-    assert_blocks_with_lost_inverses_are_listed(|link| format!("LINK.DEL {link}"), ", unlink ");
+fn a_block_that_has_deleted_a_link_on_a_recovered_shard_is_completed_by_the_repair() {
+    assert_repair_completes_blocks(|link| format!("LINK.DEL {link}"), None);
 }
 
 #[test]
-fn a_recovery_lists_the_blocks_whose_changed_links_a_repair_could_take_back() {
-    assert_blocks_with_lost_inverses_are_listed(|link| format!("LINK.ADD {link} TIME 5 DATA new"), ", link ");
+fn a_block_that_has_changed_a_link_on_a_recovered_shard_is_completed_by_the_repair() {
+    assert_repair_completes_blocks(|link| format!("LINK.ADD {link} TIME 5 DATA new"), Some("new"));
 }
 
-/// The lost shard orders some of the links, and has only the inverses of the others.
-fn assert_blocks_with_lost_inverses_are_listed(write: fn(String) -> String, kept_change: &str) {
+/// The lost shard orders some of the links, and has only the inverses of the others. `written` is a link's data after its block.
+fn assert_repair_completes_blocks(write: fn(String) -> String, written: Option<&str>) {
     let env = TestEnv::new();
     let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
     let mut db = dev.client("a");
@@ -253,8 +262,61 @@ fn assert_blocks_with_lost_inverses_are_listed(write: fn(String) -> String, kept
     let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
     let listed = output.lines().filter_map(|line| line.split_once("lost on shard 1; kept: put "));
     let listed = Vec::from_iter(listed.map(|(_, it)| it.split(',').next().unwrap().parse::<u64>().unwrap()));
-    assert_eq!(listed, kept[4..12], "{output}");
-    assert!(output.contains(kept_change), "no link is ordered by the surviving shard: {output}");
+    // No survivor knows that a lost part had nothing but its link.
+    let has_lost_part = |&n: &usize| Topology::ordering_id_first(kept[n], lost[n]).0 == lost[n];
+    assert_eq!(listed, Vec::from_iter((4..12).filter(has_lost_part).map(|n| kept[n])), "{output}");
+    assert!((1..8).contains(&listed.len()), "one shard orders every link: {output}");
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let mut db = dev.client("a");
+    for n in 0..12 {
+        for side in [link(n), format!("{} liked_by {}", lost[n], kept[n])] {
+            let (_, _, links): List = db.call(&format!("LINK.GET {side} FRESH"));
+            assert_eq!(links.first().map(|it| it.2.as_str()), written, "{side}");
+        }
+    }
+}
+
+#[test]
+fn a_recovery_lists_the_blocks_of_which_only_inverse_links_survive_or_says_that_it_cannot_tell() {
+    for has_marks in [true, false] {
+        let env = TestEnv::new();
+        let flags = if has_marks { "" } else { "--format 13" };
+        let (dev, [kept, lost], leader) = start_two_lone_shards_with(&env, flags, &[]);
+        dev.client("a").call::<()>("LINK.DEFINE by INVERSE wrote");
+        let post = |n: usize| write_block(&dev, lost[n], format!("LINK.ADD {} by {}", lost[n], kept[n]));
+        (0..4).for_each(post);
+        replace_disks(&dev, &[&leader], take_disk_snapshot);
+        dev.client("a").write_with_retries(&format!("OBJ.DEL {}", lost[0]));
+        (4..12).for_each(post);
+        (0..4).for_each(|n| _ = dev.client("a").write(&format!("LINK.ADD {} by {}", lost[n], kept[n + 4])));
+        lose_writes_since_snapshot(&env, &dev, &leader);
+
+        let output = succeeds(from_runbook(&env, "liana recover --all --accept-loss", &[]));
+        assert_eq!(output.contains("cannot tell"), !has_marks, "{output}");
+        let listed = output.lines().filter_map(|line| Some(line.split_once("lost on shard 1; kept: ")?.1));
+        let expected = (4..12).map(|n| format!("link {} wrote {}", kept[n], lost[n]));
+        assert!(!has_marks || listed.eq(expected), "{output}");
+    }
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_repair_keeps_a_link_deleted_although_both_of_its_shards_have_been_recovered() {
+    let env = TestEnv::new();
+    let (dev, [kept, lost], leader) = start_two_lone_shards(&env, &[]);
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE liked_by");
+    let link = format!("{} likes {}", kept[0], lost[0]);
+    dev.client("a").write(&format!("LINK.ADD {link}"));
+    replace_disks(&dev, &[&leader], take_disk_snapshot);
+    dev.client("a").write_with_retries(&format!("LINK.DEL {link}"));
+    lose_writes_since_snapshot(&env, &dev, &leader);
+    for command in ["liana recover --all --accept-loss", "liana recover --restored --all --accept-loss"] {
+        succeeds(from_runbook(&env, command, &[]));
+        await_status(&env, "The cluster is healthy");
+    }
+    succeeds(from_runbook(&env, "liana check --repair", &[]));
+    let (_, count, _): List = dev.client("a").call(&format!("LINK.GET {link} FRESH"));
+    assert_eq!(count, 0, "the defect: the repair has brought the link back");
 }
 
 #[test]
@@ -444,8 +506,7 @@ fn a_recovery_that_loses_writes_reports_that_and_quarantines_the_other_copies_an
         succeeds(from_runbook(&env, "liana check --repair", &[])).contains("Links that were repaired: 1")
     );
     env.run(&backup);
-    let (_, _, likes): crate::harness::List =
-        dev.client("a").call(&format!("LINK.RANGE {fan} likes 0 9 FRESH"));
+    let (_, _, likes): List = dev.client("a").call(&format!("LINK.RANGE {fan} likes 0 9 FRESH"));
     assert_eq!(likes, [(post, 5, "hello".into())]);
 
     assert!(await_status(&env, "The cluster is healthy").contains("QUARANTINED COPIES"));
@@ -590,9 +651,8 @@ fn a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_re
         eventually("a type is defined", || {
             client.try_call::<()>("LINK.DEFINE loves INVERSE loved_by").is_ok()
         });
-        let mut exists = |link: &&String| {
-            !client.call::<crate::harness::List>(&format!("LINK.GET {link} FRESH")).2.is_empty()
-        };
+        let mut exists =
+            |link: &&String| !client.call::<List>(&format!("LINK.GET {link} FRESH")).2.is_empty();
         let served = Vec::from_iter(links.iter().filter(&mut exists));
         let add =
             |client: &mut Client, link| client.try_call::<(u64, u64, String)>(&format!("LINK.ADD {link} NX"));

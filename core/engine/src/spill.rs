@@ -45,7 +45,9 @@ impl Spill {
 
     pub fn take_from(&mut self, batch: &mut Batch) -> Result<()> {
         for ((space, key), value) in &mut batch.values {
-            if let Some(value) = value.as_mut().filter(|it| *space == Space::Graph && it.len() > MAX_KEPT_BYTES) {
+            if let Some(value) =
+                value.as_mut().filter(|it| *space == Space::Graph && it.len() > MAX_KEPT_BYTES)
+            {
                 self.numbers.insert(key.clone(), self.file.append(&std::mem::take(value))?);
             }
         }
@@ -124,7 +126,8 @@ mod tests {
     fn a_large_entry_that_fails_leaves_no_row_without_its_value() {
         let engine = Arc::new(MemoryEngine::default());
         let mut batch = WriteBatch::new(engine.clone());
-        let apply = |batch: &mut WriteBatch| fill(batch).and(Err::<(), _>(DiskError::Damaged("a read".into())));
+        let apply =
+            |batch: &mut WriteBatch| fill(batch).and(Err::<(), _>(DiskError::Damaged("a read".into())));
         assert!(batch.with_feed_ahead(apply).is_err());
         batch.write().unwrap();
         assert!((0..ROWS).all(|row| engine.get(Space::Graph, &key(row)).unwrap().is_none()));

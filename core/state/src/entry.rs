@@ -8,6 +8,7 @@ use liana_model::feed::FeedRetention;
 use liana_model::format::{Format, Formats};
 use liana_model::isolation::Ticket;
 use liana_model::ledger::Note;
+use liana_model::origin::Origin;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +118,8 @@ pub struct PendingInverse {
     pub sequence: u64,
     /// A copy of the outbox's row, so that the first delivery needs no read.
     pub write: InverseWrite,
+    /// That row's origin.
+    pub origin: Option<Origin>,
     /// False for a move or a repair, whose row holds more than `write`.
     pub is_whole_row: bool,
 }

@@ -24,7 +24,7 @@ impl Applier<'_> {
     /// Sets the entry's time. It must come before the watermark takes the entry's clock.
     pub fn advance_time(&mut self, payload: &EntryPayload) {
         if self.applied.format >= Format::FLEET {
-            let origins = payload.commands.iter().flat_map(delivered_by).filter_map(|write| write.origin);
+            let origins = payload.commands.iter().flat_map(delivered_by).filter_map(OutboxWrite::cause);
             let times = origins.map(|origin| origin.time_us).chain([self.time_us()]);
             self.applied.lead_us = origin::lead_over(payload.wall_us, times);
         }
@@ -39,6 +39,19 @@ impl Applier<'_> {
         let own =
             Origin { shard: self.prefix.shard, index: self.applied.index, time_us: self.time_us(), block: 0 };
         (self.applied.format >= Format::FLEET).then(|| self.feed.cause.origin.unwrap_or(own))
+    }
+
+    /// The block whose changes are being made, if the format has its inverse writes name it.
+    pub fn origin_for_inverses(&self) -> Option<Origin> {
+        self.feed.cause.origin.filter(|origin| origin.block > 0 && self.applied.format >= Format::BOUNDED)
+    }
+
+    /// Must come before each row of a delivery, and with `None` after the last. `marked` is `None` at its start.
+    #[inline]
+    pub fn mark_inverses_of(&mut self, block: Option<Origin>, marked: &mut Option<Origin>) {
+        if std::mem::replace(marked, block) != block {
+            self.mark(Mark::InversesOf(block));
+        }
     }
 
     /// Says which entry has decided the changes that follow. `None` stands for this one.

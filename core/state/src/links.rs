@@ -19,7 +19,7 @@ use liana_model::{Id, Key, ShardId, Version};
 
 use super::applier::Applier;
 use super::assignments::{Assignments, LinkId, both_directions};
-use super::entry::{CommandResult, PendingInverse};
+use super::entry::CommandResult;
 
 impl Applier<'_> {
     /// `inverse_shard` is the shard of the link's other list, if that is not this shard. The list that the client named
@@ -100,10 +100,7 @@ impl Applier<'_> {
             source_version: write_version,
         };
         if is_repair {
-            let sequence = self.push_to_outbox(inverse_shard, OutboxPayload::Repair(inverse.clone()));
-            let pending =
-                PendingInverse { receipt, to: inverse_shard, sequence, write: inverse, is_whole_row: false };
-            return Ok(CommandResult::AwaitsInverse(pending));
+            return Ok(self.add_row(inverse_shard, OutboxPayload::Repair(inverse.clone()), inverse, receipt));
         }
         if new_kind.is_some() {
             return Ok(self.add_retype_to_outbox(inverse_shard, inverse, receipt));

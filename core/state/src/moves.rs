@@ -15,7 +15,7 @@ use liana_model::command::{
 use liana_model::format::Format;
 
 use super::applier::Applier;
-use super::entry::{CommandResult, PendingInverse};
+use super::entry::CommandResult;
 use super::outbox_cursor::OutboxCursor;
 
 /// Data up to this size is sent, since it is not much larger than the rest of its row.
@@ -38,8 +38,7 @@ impl Applier<'_> {
             }
             _ => return self.add_to_outbox(to, write, receipt),
         };
-        let sequence = self.push_to_outbox(to, OutboxPayload::Move { inverse: write.clone(), digest });
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_whole_row: false })
+        self.add_row(to, OutboxPayload::Move { inverse: write.clone(), digest }, write, receipt)
     }
 
     /// Records a completed move, which is the cursor's last row, if it only removes the old link.

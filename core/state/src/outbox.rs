@@ -58,6 +58,7 @@ use liana_model::cut::LateWrite;
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::isolation::Step;
+use liana_model::origin::Origin;
 use liana_model::{ShardId, Version};
 
 use super::StateMachine;
@@ -69,6 +70,16 @@ use super::outbox_cursor::OutboxCursor;
 
 /// How many of its ended terms a delivery names. After more elections than this, the first delivery takes two attempts.
 const TERMS_IN_LINEAGE: usize = 4;
+
+/// What the rows of one delivery have given so far. A result has its row's sequence number.
+#[derive(Default)]
+struct Made {
+    versions: Vec<(u64, Version)>,
+    parts: Vec<(u64, PendingBlock)>,
+    late: Vec<LateWrite>,
+    /// See [`Applier::mark_inverse`].
+    has_marked: bool,
+}
 
 impl StateMachine {
     /// The backlogs that are not empty, by destination.
@@ -104,8 +115,31 @@ impl Applier<'_> {
     /// Saves an inverse write for the shard `to`. `receipt` is the write's result, which the client is sent only once
     /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
-        let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_whole_row: true })
+        self.add_row(to, OutboxPayload::Inverse(write.clone()), write, receipt)
+    }
+
+    /// The same, for any `payload` that carries the write.
+    pub fn add_row(
+        &mut self,
+        to: ShardId,
+        payload: OutboxPayload,
+        write: InverseWrite,
+        receipt: Receipt,
+    ) -> CommandResult {
+        let is_whole_row = matches!(payload, OutboxPayload::Inverse(_));
+        let (origin, sequence) = (self.origin_of(&payload), self.push_to_outbox(to, payload));
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, origin, is_whole_row })
+    }
+
+    fn origin_of(&self, payload: &OutboxPayload) -> Option<Origin> {
+        match payload {
+            OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. }
+                if !inverse.assignments.is_empty() =>
+            {
+                self.origin_for_inverses()
+            }
+            _ => self.origin().filter(|_| payload.has_origin()),
+        }
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.
@@ -116,8 +150,7 @@ impl Applier<'_> {
         *self.backlog_checksum = others.wrapping_add(backlog.hash_of_end(to));
         let sequence = backlog.issued;
         self.note_sequence_used(sequence);
-        let origin = if payload.has_origin() { self.origin() } else { None };
-        let write = OutboxWrite { origin, ..OutboxWrite::new(payload) };
+        let write = OutboxWrite { origin: self.origin_of(&payload), ..OutboxWrite::new(payload) };
         self.rows.save(self.prefix.outbox_write(to, sequence), &write);
         sequence
     }
@@ -153,12 +186,15 @@ impl Applier<'_> {
         lineage: Option<&Lineage>,
     ) -> Result<CommandResult> {
         let mut cursor = OutboxCursor::decode(self.rows.get(self.prefix.outbox_cursor(from))?)?;
+        let history = |cursor: &OutboxCursor| cursor.source.map(|source| source.history);
+        let history_before = history(&cursor);
         if let Err(position) = cursor.begin_delivery(confirmed, lineage) {
             return Ok(Outcome::LineageUnproven(position).into());
         }
-        let (mut versions, mut parts, mut late) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut needs_data, mut has_marked) = (false, false);
-        let marker = lineage.map(|lineage| lineage.cut).unwrap_or_default();
+        if history(&cursor) != history_before && self.applied.format >= Format::BOUNDED {
+            self.distrust_votes_of(from);
+        }
+        let (mut made, mut needs_data, mut marked_block) = (Made::default(), false, None);
         let next_expected = cursor.received.saturating_add(1);
         if first <= next_expected {
             let duplicates = (next_expected - first) as usize;
@@ -169,61 +205,77 @@ impl Applier<'_> {
                 if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
                     continue;
                 }
-                if !self.complete_move(&mut write.payload)? {
+                if write.step().is_some_and(|step| self.must_put_off(step))
+                    || !self.complete_move(&mut write.payload)?
+                {
                     cursor.received -= 1;
                     needs_data = true;
                     break;
                 }
                 cursor.note_applied(write.first_number);
-                let is_late = self.is_late(marker, cursor.received);
-                self.set_origin(write.origin);
-                if let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } = &write.payload
-                {
-                    self.before_inverse(from, inverse, &mut has_marked)?;
-                    if is_late {
-                        late.extend(self.late_inverse(&inverse.assignments));
-                    }
-                }
-                match write.payload {
-                    OutboxPayload::PurgeDelete(delete) if self.parks_purge_delete(delete) => {}
-                    OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
-                    OutboxPayload::Inverse(inverse) => {
-                        cursor.source_version = cursor.source_version.max(inverse.source_version);
-                        if let Some(version) = self.apply_inverse_write(inverse)? {
-                            versions.push((cursor.received, version));
-                        }
-                    }
-                    OutboxPayload::Repair(inverse) => {
-                        cursor.source_version = cursor.source_version.max(inverse.source_version);
-                        versions.push((cursor.received, self.apply_repair(inverse)?));
-                    }
-                    OutboxPayload::Move { inverse, .. } => {
-                        self.record_if_bare(&inverse, lineage, &mut cursor);
-                        cursor.source_version = cursor.source_version.max(inverse.source_version);
-                        versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
-                        self.rows.make_room()?;
-                    }
-                    OutboxPayload::Relayed(write) => {
-                        parts.push((cursor.received, self.apply_or_park_relayed(*write)?))
-                    }
-                    OutboxPayload::BlockPart(part) => {
-                        parts.push((cursor.received, self.receive_part(part, is_late.then_some(&mut late))?))
-                    }
-                    OutboxPayload::Step(step) => {
-                        if let Step::Commit { version, .. } = *step {
-                            cursor.source_version = cursor.source_version.max(version);
-                        }
-                        self.take_step(from, *step, &mut late)?;
-                    }
-                }
+                self.set_origin(write.cause());
+                self.mark_inverses_of(write.inverse_of(), &mut marked_block);
+                self.apply_row(write.payload, (from, lineage), &mut cursor, &mut made)?;
             }
             self.set_origin(None);
-            self.save_late_writes(late);
+            self.mark_inverses_of(None, &mut marked_block);
+            self.save_late_writes(made.late);
             self.rows.put(self.prefix.outbox_cursor(from), cursor.encode(self.applied.format));
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }
+        let Made { versions, parts, .. } = made;
         let outcome = self.confirmation(&cursor, versions, needs_data);
         Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
+    }
+
+    /// Applies the row at which the cursor stands.
+    fn apply_row(
+        &mut self,
+        payload: OutboxPayload,
+        (from, lineage): (ShardId, Option<&Lineage>),
+        cursor: &mut OutboxCursor,
+        Made { versions, parts, late, has_marked }: &mut Made,
+    ) -> Result<()> {
+        let is_late = self.is_late(lineage.map(|lineage| lineage.cut).unwrap_or_default(), cursor.received);
+        if let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } = &payload {
+            self.before_inverse(from, inverse, has_marked)?;
+            if is_late {
+                late.extend(self.late_inverse(&inverse.assignments));
+            }
+        }
+        match payload {
+            OutboxPayload::PurgeDelete(delete) if self.parks_purge_delete(delete) => {}
+            OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
+            OutboxPayload::Inverse(inverse) => {
+                cursor.source_version = cursor.source_version.max(inverse.source_version);
+                if let Some(version) = self.apply_inverse_write(inverse)? {
+                    versions.push((cursor.received, version));
+                }
+            }
+            OutboxPayload::Repair(inverse) => {
+                cursor.source_version = cursor.source_version.max(inverse.source_version);
+                versions.push((cursor.received, self.apply_repair(inverse)?));
+            }
+            OutboxPayload::Move { inverse, .. } => {
+                self.record_if_bare(&inverse, lineage, cursor);
+                cursor.source_version = cursor.source_version.max(inverse.source_version);
+                versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
+                self.rows.make_room()?;
+            }
+            OutboxPayload::Relayed(write) => {
+                parts.push((cursor.received, self.apply_or_park_relayed(*write)?))
+            }
+            OutboxPayload::BlockPart(part) => {
+                parts.push((cursor.received, self.receive_part(part, is_late.then_some(late))?))
+            }
+            OutboxPayload::Step(step) => {
+                if let Step::Commit { version, .. } = *step {
+                    cursor.source_version = cursor.source_version.max(version);
+                }
+                self.metered(|it| it.take_step(from, *step, late))?;
+            }
+        }
+        Ok(())
     }
 
     fn before_inverse(&mut self, from: ShardId, inverse: &InverseWrite, has_marked: &mut bool) -> Result<()> {

@@ -58,12 +58,12 @@ pub use liana_consensus::timeouts::TICK;
 pub use liana_engine as engine;
 pub use liana_model::cluster::Members;
 pub use liana_state::large_entries::LargeEntryQueue;
-pub use lock_budget::LockBudget;
 pub use liana_state::prefetch::{PrefetchRead, PrefetchResults};
 pub use liana_state::read::{FeedView, Reader, ShardView, StoredItem};
 pub use liana_state::{
     CommandResult, EntryPayload, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
 };
+pub use lock_budget::LockBudget;
 
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use copies::{CursorHolder, Inventory};

@@ -25,7 +25,9 @@ impl LockBudget {
     /// Whether a client's command of this size may be logged by one of the node's `replicas`.
     pub(crate) fn admits_write(&self, bytes: usize, account: &LockAccount, replicas: usize) -> bool {
         let used = self.0.load(Relaxed);
-        used + PARTS_OF_REST * bytes <= LIMIT || used <= LIMIT / PARTS_OF_REST || account.is_within_share(bytes, replicas)
+        used + PARTS_OF_REST * bytes <= LIMIT
+            || used <= LIMIT / PARTS_OF_REST
+            || account.is_within_share(bytes, replicas)
     }
 
     /// The same, for the pieces of blocks that other shards have opened. Those have cost work already, and were admitted there. So they
@@ -62,14 +64,17 @@ mod tests {
 
     #[test]
     fn a_shard_that_has_used_the_budget_up_leaves_the_others_their_shares_and_gives_it_back_when_it_goes() {
-        let (budget, mut flooded, other) = (LockBudget::default(), LockAccount::default(), LockAccount::default());
+        let (budget, mut flooded, other) =
+            (LockBudget::default(), LockAccount::default(), LockAccount::default());
         assert!(budget.admits_write(LIMIT, &flooded, 255), "an idle node takes any block");
         while budget.admits_write(1 << 20, &flooded, 255) {
             flooded.set(flooded.bytes + (1 << 20), &budget);
         }
         assert!(flooded.bytes <= LIMIT && budget.admits_write(8 << 10, &flooded, 255));
         flooded.set(2 * LIMIT, &budget);
-        assert!(!budget.admits_write(8 << 10, &flooded, 255) && !budget.admits_pieces(8 << 10, &flooded, 255));
+        assert!(
+            !budget.admits_write(8 << 10, &flooded, 255) && !budget.admits_pieces(8 << 10, &flooded, 255)
+        );
         assert!(budget.admits_write(8 << 10, &other, 1024) && budget.admits_pieces(8 << 10, &other, 1024));
         assert!(!budget.admits_write(1 << 20, &other, 255));
         drop(flooded);

@@ -74,7 +74,12 @@ pub fn kept_copy(workers: &mut [&mut Leader], shard: ShardId) -> Option<KeptCopy
     let mut cursors: BTreeMap<_, _> = store.topology().shards().map(cursor).collect::<Option<_>>()?;
     cursors.retain(|_, received| *received > 0);
     // The new history's start counts as an entry.
-    Some(KeptCopy { shard, last_index: replica.applied().index.saturating_sub(1), cursors })
+    Some(KeptCopy {
+        shard,
+        last_index: replica.applied().index.saturating_sub(1),
+        cursors,
+        format: replica.format(),
+    })
 }
 
 /// Takes all the steps of a recovery at once, for a caller whose workers have no threads.

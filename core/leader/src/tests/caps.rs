@@ -33,3 +33,31 @@ fn a_shard_with_thousands_of_undecided_caps_refuses_only_those_on_far_too_long_l
     cluster.propose(OTHER_FOLLOWER, LEADER, caps(long));
     assert!(matches!(cluster.take_outcome(OTHER_FOLLOWER), Some(Outcome::BlockDone(_))));
 }
+
+#[test]
+fn a_shard_with_thousands_of_undecided_caps_refuses_a_block_that_shortens_many_different_lists() {
+    let mut cluster = Cluster::three_regions();
+    let ids = Vec::from_iter(cluster.ids_on(0).take(21));
+    let (short, long) = (ids[0], &ids[1..]);
+    for (&id1, id2s) in long.iter().flat_map(|id1| [(id1, 0..1000), (id1, 1000..1100)]) {
+        let adds = id2s.filter_map(|id2| BlockWrite::new(add_link(id1, LIKES, id2)));
+        cluster.propose(FOLLOWER, LEADER, Operation::Block(Block(adds.collect())));
+        assert!(matches!(cluster.take_outcome(FOLLOWER), Some(Outcome::BlockDone(_))));
+    }
+    let caps = |lists: &[u64]| {
+        let edit = LinkEdit::AddWith { time: None, data: "".into(), if_absent: false, keep: Some(5) };
+        Operation::Block(Block(
+            lists
+                .iter()
+                .map(|&id1| BlockWrite::Link { id1, kind: LIKES, id2: 1, edit: edit.clone() })
+                .collect(),
+        ))
+    };
+    cluster.loses = |_| true;
+    for _ in 0..3 {
+        cluster.propose(FOLLOWER, LEADER, caps(&[short; 1000]));
+        assert_eq!(cluster.take_outcome(FOLLOWER), None);
+    }
+    cluster.propose(FOLLOWER, LEADER, caps(long));
+    assert_eq!(cluster.take_outcome(FOLLOWER), Some(Outcome::Refused(Refusal::Overloaded)));
+}

@@ -42,6 +42,12 @@ impl Topology {
         self.successor(draft).ok()?
     }
 
+    /// Whether the shard, which has this history, has been recovered since the last repair began.
+    pub fn awaits_repair(&self, shard: ShardId, history: HistoryId) -> bool {
+        (history.is_marked() && !self.last_repair().histories.contains(&(shard, history)))
+            || self.aftermath().unrepaired.contains(&shard)
+    }
+
     /// A shard that may have lost its side of some links, and that would decide some write by that side: one that names the other side,
     /// or one that limits a list which the repair may yet lengthen. `lost_type` gives a type's name, if the type may have been lost and defined again.
     pub fn doubtful_shard(
@@ -52,12 +58,10 @@ impl Topology {
     ) -> Option<ShardId> {
         let is_doubtful = |shard: ShardId, kind: LinkType| {
             fail::fail_point!("unrepaired-history-trusted", |_| false);
-            let (history, repair) = (history_of(shard), self.last_repair());
-            let is_repaired = || {
-                repair.histories.contains(&(shard, history))
-                    && lost_type(kind).is_none_or(|name| repair.types.contains(&name))
-            };
-            (history.is_marked() && !is_repaired()) || self.aftermath().unrepaired.contains(&shard)
+            let (history, has_seen_type) = (history_of(shard), || {
+                lost_type(kind).is_none_or(|name| self.last_repair().types.contains(&name))
+            });
+            self.awaits_repair(shard, history) || (history.is_marked() && !has_seen_type())
         };
         let of_link = |&id1: &Id, &kind: &LinkType, &id2: &Id, edit: &LinkEdit| {
             let is_limited = matches!(edit, LinkEdit::AddLimited { .. }) && kind.inverse.is_some();

@@ -121,8 +121,10 @@ impl Command {
     /// The first format that has the command's write, or all the rows that it delivers.
     #[inline]
     pub fn format(&self) -> Format {
-        let of_row = |row: &OutboxWrite| {
-            if matches!(row.payload, OutboxPayload::Step(_)) { Format::EXACT } else { Format::FIRST }
+        let of_row = |row: &OutboxWrite| match (row.step(), row.inverse_of()) {
+            (_, Some(_)) => Format::BOUNDED,
+            (Some(_), None) => Format::EXACT,
+            (None, None) => Format::FIRST,
         };
         if let Command::Delivery { writes, .. } = self {
             return writes.iter().map(of_row).fold(Format::FIRST, Format::max);

@@ -60,6 +60,9 @@ pub enum Mark {
     /// Comes before a shard's changes of a block that has [held locks](crate::isolation), from [`Format::EXACT`] on. They include its
     /// inverse sides, which have the block's origin too. No purge of their lists can have begun between that time and this entry.
     Isolated,
+    /// The changes of links that follow are inverse writes of this block, or of none, until the next such mark, even in a later row. If a
+    /// recovery loses the block's other writes, nothing else shows it. It is new in [`Format::BOUNDED`].
+    InversesOf(Option<Origin>),
 }
 
 /// Why changes were made.

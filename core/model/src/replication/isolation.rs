@@ -235,7 +235,11 @@ impl Step {
     pub fn leads_to_commit(&self) -> bool {
         match self {
             Step::Prepare { .. } | Step::Vote { .. } | Step::Judge(_) | Step::Judgment(..) => true,
-            Step::Cancel { .. } | Step::Commit { .. } | Step::Abort(..) | Step::Applied(..) | Step::Pair { .. } => false,
+            Step::Cancel { .. }
+            | Step::Commit { .. }
+            | Step::Abort(..)
+            | Step::Applied(..)
+            | Step::Pair { .. } => false,
         }
     }
 

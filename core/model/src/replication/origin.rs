@@ -2,7 +2,7 @@
 //!
 //! A change's *origin* is the log entry that decided it. That is normally the entry that makes it. But a block is decided on
 //! its coordinator, and a purge's deletes when the purge began, so those carry their origin through the outbox. An inverse
-//! write carries none, because a backup saves only the side of a link that orders it.
+//! write's changes have none, because a backup saves only the side of a link that orders it.
 //!
 //! An entry's *time* is a hybrid logical clock: its primary's wall clock, but never less than the time of the entry before it,
 //! or of an origin that it is sent. So the entries up to any time are a state that the cluster could have been in, although

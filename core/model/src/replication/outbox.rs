@@ -24,7 +24,8 @@ pub struct OutboxWrite {
     pub payload: OutboxPayload,
     /// The row's original sequence number, if a recovery has since renumbered it.
     pub first_number: Option<u64>,
-    /// From [`Format::FLEET`](crate::format::Format::FLEET) on, the entry that decided a block's part or a purge's delete.
+    /// From [`Format::FLEET`](crate::format::Format::FLEET) on, the entry that decided a block's part or a purge's delete. From
+    /// [`Format::BOUNDED`](crate::format::Format::BOUNDED) on, an inverse write of a block [names that block](OutboxWrite::inverse_of).
     pub origin: Option<Origin>,
 }
 
@@ -187,6 +188,18 @@ impl OutboxWrite {
             OutboxPayload::Step(step) => step.cost(),
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.access().cost).sum(),
         }
+    }
+
+    /// The origin that the row's changes have at the destination.
+    #[inline]
+    pub fn cause(&self) -> Option<Origin> {
+        self.origin.filter(|_| self.payload.has_origin())
+    }
+
+    /// The block of which the row is an inverse write.
+    #[inline]
+    pub fn inverse_of(&self) -> Option<Origin> {
+        self.origin.filter(|_| !self.payload.has_origin())
     }
 
     /// The step, if the row is one.

@@ -114,7 +114,8 @@ pub struct Delivered {
     pub watermark: Version,
     /// The sequence number and version of each write that had a [`VersionRequest`](crate::command::VersionRequest), and that this delivery applied.
     pub versions: Vec<(u64, Version)>,
-    /// The next row is a [move](crate::command::OutboxPayload::Move) of a link that the destination lacks, so it must come with the data.
+    /// The destination has stopped at the next row. If that is a [move](crate::command::OutboxPayload::Move), the destination lacks the link,
+    /// so it must come with the data. A step only needs another entry.
     pub needs_data: bool,
     /// The last move that the destination has passed without its link, whoever delivered it.
     pub bare_move: Option<BareMove>,

@@ -90,6 +90,9 @@ pub struct KeptCopy {
     pub last_index: u64,
     /// The last row that it has had from each other shard's outbox, if it has had any.
     pub cursors: std::collections::BTreeMap<ShardId, u64>,
+    /// The format of that entry. Earlier releases do not report it.
+    #[serde(default)]
+    pub format: crate::format::Format,
 }
 
 /// What a recovery cannot rely on, because the copy has lost rows or may have. Each variant includes the one before it.

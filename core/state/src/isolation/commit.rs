@@ -7,11 +7,13 @@ use liana_model::block::{BlockReceipt, BlockWrite, WriteIndex};
 use liana_model::command::Outcome;
 use liana_model::cut::LateWrite;
 use liana_model::feed_row::Mark;
-use liana_model::isolation::{Attempt, LinkSides, Share, Step};
+use liana_model::format::Format;
+use liana_model::isolation::{Attempt, LinkSides, Roles, Share, Step};
 use liana_model::ledger::{AppliedBlock, Needs};
 use liana_model::{ShardId, Version};
 
 use super::lock_table::PieceId;
+use super::records::Piece;
 use crate::applier::Applier;
 use crate::entry::CommandResult;
 
@@ -34,6 +36,10 @@ impl Applier<'_> {
             return Ok(());
         };
         let (here, decider) = (self.prefix.shard, piece.roles.decider);
+        if self.applied.format >= Format::BOUNDED && self.has_lost_own_writes(attempt, &piece.roles) {
+            self.isolation.remove_pieces(attempt);
+            return Ok(());
+        }
         self.note_block(AppliedBlock {
             id: (attempt.opener, attempt.ticket),
             version: self.applied.watermark.version,
@@ -72,6 +78,14 @@ impl Applier<'_> {
         receipt.watermarks.insert(here, version);
         self.send_step(attempt.opener, Step::Applied(attempt, receipt));
         Ok(())
+    }
+
+    /// Whether a recovery has taken the writes that this shard orders. The inverses that it has kept must then not be made, or the
+    /// block would seem to have arrived, and `liana recover` would not list it. The repair of links makes them.
+    fn has_lost_own_writes(&self, attempt: Attempt, roles: &Roles) -> bool {
+        let own = PieceId { attempt, ordered_by: self.prefix.shard };
+        roles.writers.contains(&self.prefix.shard)
+            && !self.isolation.pieces.get(&own).is_some_and(Piece::is_accepted)
     }
 
     fn edits_of(&self, attempt: Attempt) -> Vec<(WriteIndex, Edit)> {

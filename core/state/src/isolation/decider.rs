@@ -55,6 +55,17 @@ impl Applier<'_> {
         }
     }
 
+    /// Must precede the rows of a shard that has been recovered since its last delivery. It may have lost the locks for which it has
+    /// voted, and would vote a second time if it were sent its `Prepare` again.
+    pub fn distrust_votes_of(&mut self, recovered: ShardId) {
+        let has_its_vote = |_: &Attempt, it: &Decision| {
+            !it.is_aborted && it.needs.iter().any(|&(voter, _)| voter == recovered)
+        };
+        for attempt in self.isolation.decisions.keys_where(has_its_vote) {
+            self.abort(attempt, Verdict::TryAgain);
+        }
+    }
+
     /// Aborts an attempt that has an open record. A refusal that lacks some votes does not count.
     pub(super) fn abort(&mut self, attempt: Attempt, verdict: Verdict) {
         let now = self.lock_clock();

@@ -49,18 +49,23 @@ impl Footprint {
         };
         let cost = share.cost();
         let own = Footprint::of(cost.footprint(), writes, cost);
-        Footprint { memory: own.memory + bytes_of_roles(roles.shards.len(), roles.items.as_ref().map_or(0, Vec::len)), ..own }
+        Footprint {
+            memory: own.memory + bytes_of_roles(roles.shards.len(), roles.items.as_ref().map_or(0, Vec::len)),
+            ..own
+        }
     }
 
     fn of_parked(write: &Write) -> Footprint {
-        let (writes, cost) = (write.operation.block().map_or(1, |it| it.0.len()), write.operation.access().cost());
+        let (writes, cost) =
+            (write.operation.block().map_or(1, |it| it.0.len()), write.operation.access().cost());
         Footprint::of(cost.footprint(), writes, cost)
     }
 
     /// Only its opener can turn a block away cheaply, so that shard is charged for what all the others will hold. Each write has up to
     /// two sides. Each piece has the roles, and so have its `Prepare` and its vote.
     fn of_opened(block: &Block, shards: usize) -> Footprint {
-        let (nominal, sides) = (block.0.iter().map(|write| write.access().cost.bytes).sum(), 2 * block.0.len());
+        let (nominal, sides) =
+            (block.0.iter().map(|write| write.access().cost.bytes).sum(), 2 * block.0.len());
         let of_piece = RECORD_BYTES + 3 * bytes_of_roles(shards, sides.min(MAX_ITEMS));
         let memory = 3 * nominal + sides * WRITE_BYTES + sides.min(shards * shards) * of_piece;
         Footprint { nominal, memory, output: 0 }
@@ -126,19 +131,21 @@ impl StateMachine {
         if let Command::Delivery { writes, .. } = command {
             return writes.iter().map(memory_for_row).sum();
         }
-        let pipelining = if let Command::Pipelined(_, pipelining) = command { Some(*pipelining) } else { None };
+        let pipelining =
+            if let Command::Pipelined(_, pipelining) = command { Some(*pipelining) } else { None };
         command.as_write().map_or(0, |write| self.memory_for_write(write, pipelining, topology))
     }
 
     fn memory_for_write(&self, write: &Write, pipelining: Option<Pipelining>, topology: &Topology) -> usize {
         if let Some(block) = write.operation.block()
-            && (pipelining.is_some_and(|it| it.handling == Handling::InLine) || write.operation.takes_locks(topology))
+            && (pipelining.is_some_and(|it| it.handling == Handling::InLine)
+                || write.operation.takes_locks(topology))
         {
             return Footprint::of_opened(block, block.shards(topology).len()).memory;
         }
         let locks = || locks_of_command(write, pipelining, Locks::new(topology, self.prefix.shard));
-        let must_wait =
-            self.isolation.has_locks() && self.isolation.locks.is_in_way(Claimant::NEWCOMER, locks().as_slice());
+        let must_wait = self.isolation.has_locks()
+            && self.isolation.locks.is_in_way(Claimant::NEWCOMER, locks().as_slice());
         if must_wait { Footprint::of_parked(write).memory } else { 0 }
     }
 
@@ -149,5 +156,9 @@ impl StateMachine {
 }
 
 fn memory_for_row(row: &OutboxWrite) -> usize {
-    if let Some(Step::Prepare { roles, share, .. }) = row.step() { Footprint::of_piece(roles, share).memory } else { 0 }
+    if let Some(Step::Prepare { roles, share, .. }) = row.step() {
+        Footprint::of_piece(roles, share).memory
+    } else {
+        0
+    }
 }

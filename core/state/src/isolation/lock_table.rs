@@ -203,6 +203,11 @@ impl LockTable {
         self.has_new_claims = false;
     }
 
+    pub fn drop_candidates(&mut self) {
+        self.candidates.clear();
+        self.freed.clear();
+    }
+
     pub fn reconsider_all(&mut self) {
         self.candidates.extend(self.claims.range(Claimant::FIRST_WAITER..).map(|(&waiter, _)| waiter));
     }
@@ -289,7 +294,13 @@ impl LockTable {
         let sole = claims.and_then(|claims| claims.sole_rival(mode)).filter(|sole| ranks.contains(sole));
         let queue = claims.and_then(Claims::queue);
         let shared = queue.filter(|_| mode == Mode::Exclusive).map(|queue| queue.shared.range(ranks.clone()));
-        queue.map(|queue| queue.exclusive.range(ranks)).into_iter().chain(shared).flatten().chain(sole).copied()
+        queue
+            .map(|queue| queue.exclusive.range(ranks))
+            .into_iter()
+            .chain(shared)
+            .flatten()
+            .chain(sole)
+            .copied()
     }
 }
 

@@ -6,10 +6,12 @@
 //! - [`opener`], [`participant`], [`decider`], [`commit`]: the roles. [`sides`] works out a piece's inverses.
 //! - [`limits`]: judges a `LIMIT` on a list with an inverse. [`unconfirmed`] finds the inverses that it must wait for.
 //! - [`ledger`]: what `ATOMIC` reads must know of all this.
+//! - [`pacing`]: bounds what one entry does of all this.
 //! - [`timers`]: ends every wait. [`clock`] keeps a locked object from expiring.
 //!
-//! An entry's commands only join the queue, or leave it. The queue is served after the last of them, until nothing more can move. So
-//! between entries, all that is in memory follows from the rows. A shard that has no record pays one test for each write.
+//! An entry's commands only join the queue, or leave it. The queue is served after the last of them, until nothing more can move or the
+//! entry has done enough. So between entries, all that is in memory follows from the rows. A shard that has no record pays one
+//! test for each write.
 
 // A new kind of write must not get a silent default.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
@@ -23,6 +25,7 @@ mod limits;
 pub(crate) mod lock_table;
 mod locks;
 mod opener;
+mod pacing;
 mod parking;
 mod participant;
 pub(crate) mod records;
@@ -76,6 +79,7 @@ impl Applier<'_> {
     /// Must follow the commands of every entry, before which the lock clock had this time.
     #[inline]
     pub fn serve_queue(&mut self, clock_before: Millis) -> Result<()> {
+        self.isolation.work = 0;
         if self.isolation.is_untouched() { Ok(()) } else { self.serve_busy_queue(clock_before) }
     }
 
@@ -85,6 +89,7 @@ impl Applier<'_> {
         if !(phase.is_closed() && phase > Phase::Closed) {
             self.run_timers(clock_before);
         }
+        self.take_up_queue();
         if std::mem::take(&mut self.isolation.has_trimmed_outbox) {
             self.send_delayed_votes()?;
         }
@@ -95,6 +100,10 @@ impl Applier<'_> {
                 break;
             }
         }
+        if self.has_worked_enough() {
+            self.put_off_queue();
+        }
+        self.isolation.work = 0;
         self.isolation.save(self.prefix, &mut self.rows);
         Ok(())
     }
@@ -102,18 +111,25 @@ impl Applier<'_> {
     /// A waiter's own steps come before the next waiter, since they may end its block and so leave the next no lock to wait for.
     fn serve_waiters(&mut self) -> Result<()> {
         loop {
-            self.rows.make_room()?;
-            if let Some(step) = self.isolation.own_steps.pop_front() {
-                self.take_step(self.prefix.shard, step, &mut Vec::new())?;
-                continue;
+            self.take_own_steps()?;
+            if self.has_worked_enough() {
+                return Ok(());
             }
             match self.isolation.locks.next_candidate() {
-                Some(Claimant::Parked(ticket)) => self.resume_if_free(ticket)?,
-                Some(Claimant::Waiting(piece)) => self.grant_if_free(piece)?,
+                Some(Claimant::Parked(ticket)) => self.metered(|it| it.resume_if_free(ticket))?,
+                Some(Claimant::Waiting(piece)) => self.metered(|it| it.grant_if_free(piece))?,
                 Some(Claimant::Holding(_)) => unreachable!("a holder waits for nothing"),
                 None => return Ok(()),
             }
         }
+    }
+
+    /// These are no rows, so the entry must take them all.
+    fn take_own_steps(&mut self) -> Result<()> {
+        while let Some(step) = self.isolation.own_steps.pop_front() {
+            self.metered(|it| it.take_step(it.prefix.shard, step, &mut Vec::new()))?;
+        }
+        self.rows.make_room()
     }
 
     /// Returns the row's sequence number, unless the step is for this shard. Only a faulty peer names one that holds no ids.

@@ -7,6 +7,7 @@ use liana_model::ShardId;
 use liana_model::access::Target;
 use liana_model::block::{BlockWrite, WriteIndex};
 use liana_model::command::{OutboxWrite, Outcome, Refusal};
+use liana_model::format::Format;
 use liana_model::isolation::{Attempt, LinkSides, Roles, Share, Step, Verdict};
 use liana_model::pipeline::Rejection;
 
@@ -162,7 +163,16 @@ impl Applier<'_> {
     pub(super) fn send_delayed_votes(&mut self) -> Result<()> {
         let is_delayed =
             |_: &PieceId, piece: &Piece| matches!(piece.hold, Some(Hold { vote: Vote::Delayed(_), .. }));
-        self.isolation.pieces.keys_where(is_delayed).into_iter().try_for_each(|id| self.vote_if_ready(id))
+        for id in self.isolation.pieces.keys_where(is_delayed) {
+            // A vote to this shard may commit its block, so that work must be counted before the next.
+            if self.applied.format >= Format::BOUNDED {
+                self.take_own_steps()?;
+            }
+            if !self.has_worked_enough() && self.isolation.pieces.contains_key(&id) {
+                self.vote_if_ready(id)?;
+            }
+        }
+        Ok(())
     }
 
     fn vote_if_ready(&mut self, id: PieceId) -> Result<()> {

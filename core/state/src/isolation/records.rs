@@ -35,6 +35,10 @@ pub struct Isolation {
     pub(super) opened: Table<b'o', Ticket, Opened>,
     /// Unlike the other records, these stay.
     pub(super) peers: Table<b'n', ShardId, Peer>,
+    /// Has its one record while work has been [put off](super::pacing) to the next entry.
+    pub(super) put_off: Table<b'u', (), ()>,
+    /// What the entry's steps, or its queue, have taken so far.
+    pub(super) work: usize,
     pub(super) locks: LockTable,
     /// The opened blocks that have a `ONCE` key.
     pub(super) tickets: Map<Digest, Ticket>,
@@ -200,6 +204,7 @@ impl Isolation {
             decisions: Table::read(engine, prefix)?,
             opened: Table::read(engine, prefix)?,
             peers: Table::read(engine, prefix)?,
+            put_off: Table::read(engine, prefix)?,
             stopped: crate::load(engine, &prefix.stopped_age())?.unwrap_or(0),
             ..Isolation::default()
         };
@@ -228,6 +233,7 @@ impl Isolation {
             && self.parked.is_untouched()
             && self.decisions.is_untouched()
             && self.opened.is_untouched()
+            && self.put_off.is_untouched()
             && self.peers.is_saved()
             && self.own_steps.is_empty()
     }
@@ -330,6 +336,7 @@ impl Isolation {
         self.decisions.save(prefix, write);
         self.opened.save(prefix, write);
         self.peers.save(prefix, write);
+        self.put_off.save(prefix, write);
     }
 }
 

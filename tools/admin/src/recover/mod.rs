@@ -40,7 +40,7 @@ use serde::Serialize;
 
 use self::assessment::Assessment;
 use self::plan::{Request, Step};
-pub use self::unrepaired::LinkRepair;
+pub use self::unrepaired::{LinkRepair, Recoveries};
 use crate::nodes::{LOSS_PROPAGATION_TIME, Nodes, Survey};
 
 /// The arguments of `liana recover`.

@@ -3,39 +3,40 @@
 //! Each row of a feed names the [origin](liana_model::origin) of its changes, and a coordinator's row names the block's
 //! [parts](Mark::Parts). A recovery empties its shard's feed, so the node says instead [what the copy had](KeptCopy). Then a block is torn
 //!
-//! - if its coordinator was recovered from a copy that ends before the block,
-//! - if a part of it lies beyond a recovered copy's cursor, and has not been delivered again, or
-//! - if it has deleted or changed a link whose old inverse a recovered shard still has. A repair could bring the old link back.
+//! - if its coordinator was recovered from a copy that ends before the block, or
+//! - if a part of it lies beyond a recovered copy's cursor, and has not been delivered again.
+//!
+//! All that survives of it may be inverse writes, which [name their block](Mark::InversesOf) too. A block that has lost nothing but
+//! inverse writes is not torn, since `liana check --repair` makes those again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use liana_client::Client;
 use liana_health::name_shards;
 use liana_model::catalog::Catalog;
 use liana_model::feed::{FeedChange, FeedId};
 use liana_model::feed_row::{self, Mark, RowPage};
-use liana_model::format::Formats;
+use liana_model::format::{Format, Formats};
 use liana_model::origin::{MAX_LEAD_US, Origin};
 use liana_model::recovery::{Doubt, KeptCopy};
-use liana_model::slot::{shard_of_slot, slot_of};
-use liana_model::{Id, ShardId, Version};
+use liana_model::{ShardId, Version};
 use redis::{Value, cmd};
 use serde::Serialize;
 
 use super::copy::ShardCopy;
 use super::plan::Step;
 use super::text::time;
+use super::unrepaired::Recoveries;
 use crate::ConnectArgs;
 use crate::nodes::Survey;
 
 /// A part may have been decided before its copy ends, and delivered after. Only a long outage delays one by more than this.
 const LOOK_BACK_US: u64 = 600_000_000;
 const SHARDS_AT_ONCE: usize = 16;
-const LINKS_AT_ONCE: usize = 64;
 /// A follower that is cut off answers for no shard, and to ask about each would take long.
 const MAX_FAILURES: usize = 32;
 /// For each question to a shard.
@@ -69,6 +70,8 @@ type BlockId = (u64, ShardId, u64, u32);
 /// What a row says of a block.
 enum Trace {
     Change(FeedChange),
+    /// The other side of one of its links. It says nothing of the writes that this shard orders.
+    Inverse(FeedChange),
     Parts(Vec<(ShardId, u64)>),
     /// A mark, which may stand for a write that has changed nothing.
     Other,
@@ -190,8 +193,10 @@ impl Search {
         let starts = self.find_starts().await;
         let of_recovered = starts.iter().filter(|(shard, _)| recovered.contains_key(shard));
         let of_recovered = BTreeMap::from_iter(of_recovered.map(|(&shard, &start)| (shard, start)));
-        self.scan(&of_recovered, |shard, block, _| {
-            recovered.entry(shard).and_modify(|it| _ = it.arrived.insert(block));
+        self.scan(&of_recovered, |shard, block, trace| {
+            if !matches!(trace, Trace::Inverse(_)) {
+                recovered.entry(shard).and_modify(|it| _ = it.arrived.insert(block));
+            }
         })
         .await;
         // Whatever has not been read would seem to be lost.
@@ -202,10 +207,7 @@ impl Search {
             report.unknown.push(format!("the link types could not be read ({error:#})"));
             Catalog::default()
         });
-        let (mut torn, unmarked) = self.find_torn(&starts, &recovered).await;
-        for (shard, blocks) in self.find_stale_inverses(&starts, &recovered, &types, catalog).await {
-            blocks.into_iter().for_each(|block| _ = torn.entry(block).or_default().insert(shard));
-        }
+        let (torn, unmarked) = self.find_torn(&starts, &recovered).await;
         report.blocks = self.describe(torn, &starts, &types).await;
         let trimmed = starts
             .iter()
@@ -216,14 +218,37 @@ impl Search {
         }
         if !unmarked.is_empty() {
             let shards = name_shards(&Vec::from_iter(unmarked));
-            report.unknown.push(format!(
-                "{shards}: blocks from before the last upgrade was finalised do not name their parts"
-            ));
+            report.unknown.push(format!("{shards}: blocks from before format 13 do not name their parts"));
         }
+        report.unknown.extend(self.limits_of_inverses(&recovered).await);
         if let Some((_, error)) = self.failures.first_key_value() {
             let shards = name_shards(&Vec::from_iter(self.failures.keys().copied()));
             report.unknown.push(format!("{shards}: the feed could not be read ({error:#})"));
         }
+    }
+
+    /// What the feeds cannot show of the blocks that have written links with inverses.
+    async fn limits_of_inverses(&self, recovered: &BTreeMap<ShardId, RecoveredShard<'_>>) -> Vec<String> {
+        let unmarked =
+            recovered.values().filter(|it| it.kept.format < Format::BOUNDED).map(|it| it.kept.shard);
+        let earlier = match patiently(Recoveries::fetch(&self.client)).await {
+            Ok(all) => Vec::from_iter(all.unrepaired().filter(|shard| !recovered.contains_key(shard))),
+            Err(error) => {
+                return vec![format!("the shards' earlier recoveries could not be read ({error:#})")];
+            }
+        };
+        let limits = [
+            (
+                Vec::from_iter(unmarked),
+                "the copy has no entry of format 14, before which the inverse links of a lost block do not name it",
+            ),
+            (
+                earlier,
+                "an earlier recovery awaits its repair, which may bring back a link that a block has deleted since",
+            ),
+        ];
+        let limits = limits.into_iter().filter(|(shards, _)| !shards.is_empty());
+        limits.map(|(shards, text)| format!("{}: {text}", name_shards(&shards))).collect()
     }
 
     /// The first round waits for the outboxes, and the second gives versions that follow all of those deliveries.
@@ -289,7 +314,9 @@ impl Search {
                     .for_each(|(to, _)| _ = torn.entry(block).or_default().insert(to));
             }
             // A purge that a block has begun keeps its origin, and goes on after the mark.
-            _ if shard == coordinator && marked.get(&shard).is_none_or(|&last| last < block) => {
+            Trace::Change(_) | Trace::Other
+                if shard == coordinator && marked.get(&shard).is_none_or(|&last| last < block) =>
+            {
                 awaiting_mark.entry(shard).or_insert(block);
             }
             _ if recovered.get(&coordinator).is_some_and(|it| it.lacks_decision(block)) => {
@@ -300,48 +327,6 @@ impl Search {
         .await;
         unmarked.extend(awaiting_mark.into_keys());
         (torn, unmarked)
-    }
-
-    /// Returns, for each recovered shard, the blocks that have written a link whose side there differs from the other. An inverse write
-    /// is no part of a block, and no row has its number, so the links are read.
-    async fn find_stale_inverses(
-        &mut self,
-        starts: &BTreeMap<ShardId, Version>,
-        recovered: &BTreeMap<ShardId, RecoveredShard<'_>>,
-        types: &Catalog,
-        shards: ShardId,
-    ) -> BTreeMap<ShardId, Vec<BlockId>> {
-        let mut written = BTreeMap::<_, Vec<_>>::new();
-        self.scan(starts, |shard, block, trace| {
-            let Trace::Change(FeedChange::Unlink { list, id2 } | FeedChange::Link { list, id2, .. }) = trace
-            else {
-                return;
-            };
-            let other = shard_of_slot(slot_of(id2), shards);
-            if let Some((name, inverse)) = types.name(list.kind).zip(types.inverse_name(list.kind))
-                && other != shard
-                && recovered.contains_key(&other)
-            {
-                written.entry(other).or_default().push((
-                    block,
-                    (list.id, name, id2),
-                    (id2, inverse, list.id),
-                ));
-            }
-        })
-        .await;
-        let (client, written) = (&self.client.clone(), &written);
-        let find = async |shard: ShardId| {
-            let if_lost = async |&(block, link, inverse): &_| {
-                let old = time_and_data(client, inverse).await?;
-                let is_lost = old.is_some() && old != time_and_data(client, link).await?;
-                anyhow::Ok(is_lost.then_some(block))
-            };
-            let blocks: Vec<Option<BlockId>> =
-                stream::iter(&written[&shard]).map(if_lost).buffered(LINKS_AT_ONCE).try_collect().await?;
-            Ok(blocks.into_iter().flatten().collect())
-        };
-        self.for_each(written.keys().copied(), find).await
     }
 
     /// A block of which no change survives is lost whole, and is left out.
@@ -356,7 +341,7 @@ impl Search {
         }
         let mut kept = BTreeMap::<_, Vec<_>>::new();
         self.scan(starts, |_, block, trace| match trace {
-            Trace::Change(change) if torn.contains_key(&block) => {
+            Trace::Change(change) | Trace::Inverse(change) if torn.contains_key(&block) => {
                 kept.entry(block).or_default().push(describe(&change, types))
             }
             _ => {}
@@ -381,11 +366,13 @@ impl Search {
         };
         let read = async |shard: ShardId| {
             let (mut after, end) = (FeedId::end_of(starts[&shard]), ends[&shard].1);
+            let mut inverses_of = None;
             while after < FeedId::end_of(end) {
                 let page = page(client, shard, after, end).await?;
                 ensure!(!page.is_trimmed, "it was trimmed meanwhile");
                 for (version, row) in &page.rows {
-                    for (origin, trace) in traces(*version, row)?.into_iter().filter(|it| is_examined(&it.0))
+                    for (origin, trace) in
+                        traces(*version, row, &mut inverses_of)?.into_iter().filter(|it| is_examined(&it.0))
                     {
                         visit.borrow_mut()(
                             shard,
@@ -428,12 +415,6 @@ async fn patiently<T, E: Into<anyhow::Error>>(ask: impl Future<Output = Result<T
     tokio::time::timeout(PATIENCE, ask).await.context("no answer")?.map_err(Into::into)
 }
 
-async fn time_and_data(client: &Client, (id1, kind, id2): (Id, &str, Id)) -> Result<Option<(u64, Vec<u8>)>> {
-    let (_, _, mut links): (Value, Value, Vec<(Id, _, _)>) =
-        patiently(client.call(cmd("LINK.GET").arg(id1).arg(kind).arg(id2).arg("FRESH"))).await?;
-    Ok(links.pop().map(|(_, time, data)| (time, data)))
-}
-
 /// Returns a page that has rows, or else is from a replica that has reached `version`.
 async fn page(client: &Client, shard: ShardId, after: FeedId, version: Version) -> Result<RowPage> {
     patiently(async {
@@ -449,22 +430,31 @@ async fn page(client: &Client, shard: ShardId, after: FeedId, version: Version) 
     .await
 }
 
-/// The row's changes and marks that have another origin than the row's own entry, in their order.
-fn traces(version: Version, row: &[u8]) -> Result<Vec<(Origin, Trace)>> {
+/// The row's changes and marks that have another origin than the row's own entry, in their order. `inverses_of` is the last
+/// [`Mark::InversesOf`] of the shard's earlier rows.
+fn traces(version: Version, row: &[u8], inverses_of: &mut Option<Origin>) -> Result<Vec<(Origin, Trace)>> {
     let (entries, trailer) = feed_row::decode_with_trailer(version, row)?;
-    let (mut changes, mut taken) = (entries.into_iter().map(|entry| Trace::Change(entry.change)), 0);
+    let (mut changes, mut taken) = (entries.into_iter().map(|entry| entry.change), 0);
     let (mut traces, mut origin) = (Vec::new(), None);
+    let trace_of = |change, origin: Option<Origin>, inverses_of: Option<Origin>| match change {
+        FeedChange::Link { .. } | FeedChange::Unlink { .. } if inverses_of.is_some() => {
+            Some((inverses_of?, Trace::Inverse(change)))
+        }
+        _ => Some((origin?, Trace::Change(change))),
+    };
     for (place, mark) in trailer.marks {
         let before = changes.by_ref().take(place.saturating_sub(taken) as usize);
-        traces.extend(before.filter_map(|change| Some((origin?, change))));
+        traces.extend(before.filter_map(|change| trace_of(change, origin, *inverses_of)));
         taken = place;
-        if let Mark::Cause(cause) = mark {
-            origin = cause.origin;
+        match mark {
+            Mark::Cause(cause) => origin = cause.origin,
+            Mark::InversesOf(block) => *inverses_of = block,
+            _ => {}
         }
         let trace = if let Mark::Parts(parts) = mark { Trace::Parts(parts) } else { Trace::Other };
         traces.extend(origin.map(|origin| (origin, trace)));
     }
-    traces.extend(changes.filter_map(|change| Some((origin?, change))));
+    traces.extend(changes.filter_map(|change| trace_of(change, origin, *inverses_of)));
     Ok(traces)
 }
 

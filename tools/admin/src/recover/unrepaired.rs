@@ -2,14 +2,14 @@
 //!
 //! Until then, followers refuse the writes that a recovered shard [would misjudge](Topology::doubtful_shard).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
-use liana_model::ShardId;
 use liana_model::cluster::{Repair, Topology};
 use liana_model::history::HistoryId;
+use liana_model::{Id, ShardId};
 use redis::{Value, cmd};
 
 use crate::reconfigure::session::Session;
@@ -58,6 +58,39 @@ impl LinkRepair {
         recorded.context("the links agree, but that could not be recorded; run the command again")?;
         // The follower refuses until it has the new config.
         session.fetch().await.map(drop)
+    }
+}
+
+/// Which shards have been recovered, and so may have outdated sides of their links.
+pub struct Recoveries {
+    config: Topology,
+    histories: BTreeMap<ShardId, HistoryId>,
+}
+
+impl Recoveries {
+    /// Covers every recovery that any earlier read has seen.
+    pub async fn fetch(client: &Client) -> Result<Recoveries> {
+        let config = Session::new(client).fetch().await?;
+        Ok(Recoveries { histories: marked_histories(client, &config).await?.into_iter().collect(), config })
+    }
+
+    /// The shards that have been recovered since the last repair began.
+    pub fn unrepaired(&self) -> impl Iterator<Item = ShardId> {
+        self.config.shards().filter(|&shard| self.awaits_repair(shard))
+    }
+
+    /// Whether this list's side of a link is right, if the side of `other` differs. Every write of a link reaches both sides before it is
+    /// acknowledged. So a shard that has lost nothing is at least as new as a recovered one, once the outboxes have drained.
+    pub fn prevails(&self, (id, kind): (Id, &str), other: Id) -> bool {
+        let shard = self.config.shard_of(id);
+        // The last repair has seen no list of a type that the catalog lacked.
+        let is_covered =
+            !self.histories.contains_key(&shard) || self.config.last_repair().types.contains(kind);
+        is_covered && !self.awaits_repair(shard) && self.awaits_repair(self.config.shard_of(other))
+    }
+
+    fn awaits_repair(&self, shard: ShardId) -> bool {
+        self.config.awaits_repair(shard, self.histories.get(&shard).copied().unwrap_or_default())
     }
 }
 

@@ -15,8 +15,10 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures_util::future::{try_join, try_join_all};
+use liana_admin::recover::Recoveries;
 use liana_client::{Count, Error, Link, Session, item};
 use liana_model::cluster::Topology;
+use redis::{Value, cmd};
 
 use super::findings::Findings;
 use super::matcher::LinkPair;
@@ -98,11 +100,15 @@ async fn repair_all(
     findings: &Findings<'_>,
 ) -> Result<()> {
     for _ in 0..MAX_REPAIRS {
+        if links.is_empty() {
+            return Ok(());
+        }
         let watches = try_join_all(links.iter().map(|(pair, _)| watch(cluster, pair, conditions))).await?;
         drain_outboxes(cluster, &links).await?;
         try_join_all(links.chunks_mut(PAIRS_PER_READ).map(|chunk| read_both_sides(cluster, chunk))).await?;
+        let recoveries = &Recoveries::fetch(&cluster.client).await?;
         let repairs = links.iter().zip(watches).map(|((pair, readings), watches)| {
-            repair(cluster, pair, &readings[readings.len() - 1], watches, findings)
+            repair(cluster, pair, &readings[readings.len() - 1], watches, recoveries, findings)
         });
         let mut are_settled = try_join_all(repairs).await?.into_iter();
         links.retain(|_| are_settled.next() == Some(false));
@@ -128,15 +134,16 @@ async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) ->
     ))
 }
 
-/// Adds the link again, which writes both sides. Returns false if a watch has ended, so that it needs another look.
+/// Adds or deletes the link, which writes both sides. Returns false if a watch has ended, so that it needs another look.
 ///
-/// It is unknown whether the missing side lost an add or the other side lost a delete. Keeping the link is the choice
-/// that destroys nothing. If both sides exist, the side with the later time is kept.
+/// If only one side has been recovered, the other is right. Otherwise it is unknown whether a missing side has lost an add, or the other
+/// a delete. Keeping the link is the choice that destroys nothing. If both sides exist, the side with the later time is kept.
 async fn repair(
     cluster: &Cluster,
-    pair: &LinkPair,
+    pair @ LinkPair(lists): &LinkPair,
     reading: &Reading,
     watches: Option<[u64; 2]>,
+    recoveries: &Recoveries,
     findings: &Findings<'_>,
 ) -> Result<bool> {
     let [first, second] = values(reading);
@@ -144,20 +151,39 @@ async fn repair(
         findings.count_false_alarm();
         return Ok(true);
     }
-    let sides = (0..2).filter_map(|side| Some((side, reading[side].1.as_ref()?)));
-    let (kept, link) =
-        sides.max_by_key(|(_, link)| link.time).expect("sides that differ are not both missing");
-    let (id1, kind) = &pair.0[kept];
-    let mut add = cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data);
-    if let Some(watches) = watches {
-        add = add.if_link([watches[kept], watches[1 - kept]]);
-    }
-    match add.await {
-        Ok(_) => findings.report_repair(format!("inverse repaired: {}", describe(pair, reading))),
+    let prevails = |&side: &usize| recoveries.prevails((lists[side].0, &lists[side].1), lists[1 - side].0);
+    let later = usize::from(second.map(|(time, _)| time) >= first.map(|(time, _)| time));
+    let kept = (0..2).find(prevails).unwrap_or(later);
+    let (written, what) = match &reading[kept].1 {
+        Some(link) => {
+            let (id1, kind) = &lists[kept];
+            let mut add = cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data);
+            if let Some(watches) = watches {
+                add = add.if_link([watches[kept], watches[1 - kept]]);
+            }
+            (add.await.map(drop), "inverse repaired")
+        }
+        None => {
+            // Every write of the link passes the side that orders it, so that watch is enough.
+            let side = ordering_side(pair);
+            let mut delete =
+                cmd("LINK.DEL").arg(lists[side].0).arg(&*lists[side].1).arg(lists[1 - side].0).take();
+            if let Some(watches) = watches {
+                delete.arg("WATCHED").arg(watches[side]);
+            }
+            (cluster.client.call::<Value>(&delete).await.map(drop), "lost delete repeated")
+        }
+    };
+    match written {
+        Ok(()) => findings.report_repair(format!("{what}: {}", describe(pair, reading))),
         Err(Error::Conflict(_)) => return Ok(false),
         Err(error) => return Err(error.into()),
     }
     Ok(true)
+}
+
+fn ordering_side(LinkPair([low, high]): &LinkPair) -> usize {
+    usize::from(Topology::ordering_id_first(low.0, high.0).0 != low.0)
 }
 
 /// The time and the data of each side that exists.
@@ -193,10 +219,10 @@ async fn read_both_sides(cluster: &Cluster, undecided: &mut [(LinkPair, Vec<Read
 
 /// An isolated block that a third shard has decided may reach the two sides at any times, and their own outboxes do not show it.
 /// But a check of the link waits for the block's lock, and the commit is then in the outbox to the other side.
-async fn await_commit(cluster: &Cluster, LinkPair([low, high]): &LinkPair) -> Result<()> {
+async fn await_commit(cluster: &Cluster, pair: &LinkPair) -> Result<()> {
     // After a recovery, a shard may refuse to judge the other side.
-    let (ordering, other) =
-        if Topology::ordering_id_first(low.0, high.0).0 == low.0 { (low, high) } else { (high, low) };
+    let side = ordering_side(pair);
+    let (ordering, other) = (&pair.0[side], &pair.0[1 - side]);
     let mut block = cluster.client.block();
     block.push(cluster.client.check_link(ordering.0, &ordering.1, other.0, true));
     match block.commit(&mut Session::default()).await {

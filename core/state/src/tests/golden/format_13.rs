@@ -32,6 +32,7 @@ fn settle(transcript: &mut Transcript, net: &mut Network) {
 fn the_rows_of_isolated_blocks_and_of_the_writes_that_wait_for_them_are_frozen() {
     Transcript::assert_frozen("isolation", Format::EXACT, |transcript| {
         let net = &mut Network::new();
+        net.format = Format::EXACT;
         let [a, b, c] = net.ids();
         let sent = [
             ("a block on three shards", isolated([put(a, "1"), increment(b), follow_up_to(1, a, c)])),

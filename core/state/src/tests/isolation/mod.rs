@@ -4,6 +4,7 @@ mod commit;
 mod ledgers;
 mod limits;
 pub(super) mod network;
+mod pacing;
 mod parking;
 mod races;
 mod recoveries;

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use liana_engine::{Read, Space, keys};
 use liana_model::block::{Block, BlockWrite};
-use liana_model::command::OutboxWrite;
+use liana_model::command::{Delivered, OutboxWrite};
+use liana_model::format::Formats;
 use liana_model::isolation::Ticket;
 use liana_model::object::Object;
 use liana_model::pipeline::{Handling, Pipelining, Run};
@@ -25,6 +26,8 @@ pub struct Network {
     delivered: BTreeMap<(ShardId, ShardId), u64>,
     resumed: BTreeMap<(ShardId, Ticket), Option<Outcome>>,
     wall_us: u64,
+    /// The format of the next entries.
+    pub format: Format,
     /// If this is not empty, it gets each shard's state after each entry.
     pub views: Vec<Vec<View>>,
 }
@@ -68,6 +71,7 @@ impl Network {
             delivered,
             resumed,
             wall_us: 1 << 40,
+            format: Formats::KNOWN.newest,
             views: Vec::new(),
         }
     }
@@ -93,7 +97,7 @@ impl Network {
     pub fn apply(&mut self, shard: ShardId, commands: Vec<Command>, elapsed: Millis) -> Vec<CommandResult> {
         self.wall_us += 1000;
         let payload = || EntryPayload {
-            format: Format::EXACT,
+            format: self.format,
             wall_us: self.wall_us,
             elapsed,
             commands: commands.clone(),
@@ -196,7 +200,12 @@ impl Network {
         }
         let source = &self.shards[usize::from(from)].state;
         let (confirmed, lineage) = (source.outbox_backlog(to).settled, source.lineage(to, None).into());
-        self.apply(to, vec![Command::Delivery { from, confirmed, first, writes, lineage }], 0);
+        let result =
+            self.apply(to, vec![Command::Delivery { from, confirmed, first, writes, lineage }], 0).remove(0);
+        if let CommandResult::Final(Outcome::Delivered(Delivered { through, needs_data: true, .. })) = result
+        {
+            self.delivered.insert((from, to), through);
+        }
         true
     }
 
@@ -243,6 +252,15 @@ impl Network {
             copy.batch.write().unwrap();
             copy.restart();
         }
+    }
+
+    /// Recovers the shard from its copy in an `earlier` state of the same network. It is sent the rows that have not been trimmed again.
+    pub fn recover_from(&mut self, shard: ShardId, mut earlier: Network) {
+        let place = usize::from(shard);
+        self.shards[place] = earlier.shards.remove(place);
+        self.twins[place] = earlier.twins.remove(place);
+        self.delivered.retain(|&(_, to), _| to != shard);
+        self.alter(shard, Shard::begin_history);
     }
 
     /// A recovery has lost these rows.

@@ -5,8 +5,9 @@
 
 use liana_engine::WriteBatch;
 use liana_model::Key;
-use liana_model::block::BlockWrite;
+use liana_model::block::{BlockPart, BlockWrite};
 use liana_model::command::{Command, LinkEdit, Operation, OutboxPayload, OutboxWrite};
+use liana_model::isolation::{Share, Step};
 use liana_model::list::List;
 
 use crate::replica::Replica;
@@ -34,9 +35,10 @@ impl Replica {
             }
             _ => None,
         };
-        let of_row = |row: &OutboxWrite| match &row.payload {
-            OutboxPayload::BlockPart(part) => {
-                part.writes.iter().filter_map(|(_, write)| cap(write)).collect()
+        let of_row = |row: &OutboxWrite| match (&row.payload, row.step()) {
+            (OutboxPayload::BlockPart(BlockPart { writes, .. }), _)
+            | (_, Some(Step::Prepare { share: Share::Writes(writes), .. })) => {
+                writes.iter().filter_map(|(_, write)| cap(write)).collect()
             }
             _ => Vec::new(),
         };
@@ -49,7 +51,8 @@ impl Replica {
         }
     }
 
-    /// Reads only the lists that recur among the samples. The worker waits for each read, and a fan-out's lists may all be cold.
+    /// Reads only the lists that recur among the samples, and one more if the caps are many. The worker waits for each read, and a
+    /// fan-out's lists may all be cold.
     pub(super) fn has_room_for_caps(&self, caps: &[Cap], batch: &WriteBatch) -> bool {
         let samples = || caps.iter().step_by(1 + caps.len() / SAMPLES);
         let recurs = |cap: &&Cap| samples().filter(|other| other.list == cap.list).count() > 1;
@@ -58,6 +61,7 @@ impl Replica {
             let head = batch.get(self.state.prefix().item(cap.list)).ok().flatten().unwrap_or_default();
             List::decode(&head).count.saturating_sub(cap.keep) > FAR_TOO_LONG
         };
-        self.writes.proposals.caps() < MAX_UNDECIDED || !samples().filter(recurs).any(is_costly)
+        let middle = caps.get(caps.len() / 2).filter(|_| caps.len() > SAMPLES);
+        self.writes.proposals.caps() < MAX_UNDECIDED || !samples().filter(recurs).chain(middle).any(is_costly)
     }
 }

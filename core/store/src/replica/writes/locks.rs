@@ -18,7 +18,8 @@ impl Replica {
         budget: &LockBudget,
         replicas: usize,
     ) -> Result<usize, Refusal> {
-        let (bytes, account) = (self.state.lock_memory_for(command, &self.node.topology), &self.writes.lock_account);
+        let (bytes, account) =
+            (self.state.lock_memory_for(command, &self.node.topology), &self.writes.lock_account);
         if bytes == 0 || self.term_for_commands().is_none() {
             return Ok(0);
         }
@@ -32,6 +33,20 @@ impl Replica {
             *row = OutboxWrite::empty(row.first_number);
         }
         Ok(0)
+    }
+
+    /// The waiters that an entry has left must not wait for a heartbeat.
+    pub(crate) fn propose_entry_for_waiters(&mut self) {
+        if let Some(term) = self.term_of_entry_for_waiters() {
+            self.writes.proposals.push(term, None, Command::Barrier);
+        }
+    }
+
+    pub(crate) fn term_of_entry_for_waiters(&self) -> Option<u64> {
+        let may_propose =
+            self.state.has_put_off_work() && !self.members().awaits_voters && !self.inventory.diverged;
+        let term = may_propose.then(|| self.consensus.primary_term()).flatten()?;
+        (self.term_for_commands() == Some(term) && !self.writes.proposals.has_any_up_to(term)).then_some(term)
     }
 
     /// Counts what was admitted for the command that has just been proposed.

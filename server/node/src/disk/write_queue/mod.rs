@@ -22,7 +22,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use liana_model::format::Format;
 use liana_store::engine::{
-    Batch, DiskError, Engine, RawKey, Read, Result, Space, Spill, SpillFile, Table, TableFile, TableWriter, Visit, VisitValue,
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, Spill, SpillFile, Table, TableFile, TableWriter,
+    Visit, VisitValue,
 };
 
 use self::direct_writes::DirectWrites;

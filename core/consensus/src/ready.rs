@@ -102,7 +102,16 @@ impl Consensus {
 
     /// Must be called in each flush of a primary, before [`Consensus::take_work`].
     pub fn note_own_commit(&mut self, now: Now) {
-        self.freshness.note_commit(self.raft.commit_index(), now.steady);
+        if self.covers_earlier_terms(self.raft.commit_index()) {
+            self.freshness.note_commit(self.raft.commit_index(), now.steady);
+        }
+    }
+
+    /// Whether a primary's commit index shows what is committed. Until it reaches an entry of the primary's own term, it may be
+    /// below writes that a predecessor has acknowledged.
+    fn covers_earlier_terms(&self, commit: u64) -> bool {
+        fail::fail_point!("inherited-commit-index-is-current", |_| true);
+        self.raft.log().term_at(commit) == Some(self.raft.term())
     }
 
     /// Must be called in each flush, once its entries are applied, which may allow a withheld acknowledgment.
@@ -136,7 +145,9 @@ impl Consensus {
                     Outbound::Snapshot => snapshot_receivers.push(to),
                     Outbound::Message(mut message) => {
                         message.stamp = match message.kind {
-                            RaftMessageKind::Append => self.timestamp_of(to),
+                            RaftMessageKind::Append => {
+                                self.timestamp_of(to).filter(|_| self.covers_earlier_terms(message.commit))
+                            }
                             _ => Some(now.steady),
                         };
                         messages.push((to, message));

@@ -84,28 +84,41 @@ fn a_follower_refuses_while_every_process_of_the_other_regions_hangs() -> Checke
     Ok(())
 }
 
+/// The far region has missed a write, just after which the others lost power. All has been healed for five seconds, but the
+/// near leader's syncs take this long.
+fn after_a_power_cut(stream_policy: StreamPolicy, sync: Micros) -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = start_cluster(Setup { stream_policy, proofs: Proofs::None, ..three_regions() })?;
+    save(&mut cluster, FAR.follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    let others = cluster.world.others(&FAR.nodes());
+    others.iter().for_each(|&node| cluster.world.cut_power(node));
+    cluster.world.reconnect_all();
+    others.iter().try_for_each(|&node| cluster.world.start(node))?;
+    cluster.world.set_latencies(NEAR.leader, Latencies { sync, ..three_regions().latencies });
+    cluster.run_for(5 * SECOND)?;
+    Ok((cluster, id))
+}
+
 #[test]
 fn a_follower_refuses_while_voters_that_have_lost_their_commit_index_are_slow_to_elect() -> Checked {
     for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 60_000 }] {
-        let (mut cluster, id) =
-            start_cluster(Setup { stream_policy, proofs: Proofs::None, ..three_regions() })?;
-        save(&mut cluster, FAR.follower, put(id, "old"))?;
-        cluster.run_for(SECOND)?;
-        cluster.world.isolate(&FAR.nodes());
-        cluster.run_for(5 * SECOND)?;
-        save(&mut cluster, HOME.follower, put(id, "new"))?;
-        let others = cluster.world.others(&FAR.nodes());
-        others.iter().for_each(|&node| cluster.world.cut_power(node));
-        cluster.world.reconnect_all();
-        others.iter().try_for_each(|&node| cluster.world.start(node))?;
-        cluster
-            .world
-            .set_latencies(NEAR.leader, Latencies { sync: 100 * SECOND, ..three_regions().latencies });
-        cluster.run_for(5 * SECOND)?;
+        let (mut cluster, id) = after_a_power_cut(stream_policy, 100 * SECOND)?;
         assert_eq!(keep_reading(&mut cluster, id, 5 * SECOND)?, ["OVERLOADED"]);
-
         cluster.world.isolate(&FAR.nodes());
         assert_eq!(keep_reading(&mut cluster, id, 5 * SECOND)?, ["old"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_primary_that_has_committed_nothing_makes_no_replica_current() -> Checked {
+    for sync in [1500 * MS, 2 * SECOND, 3 * SECOND] {
+        let (mut cluster, id) = after_a_power_cut(StreamPolicy::AllShards, sync)?;
+        let answers = keep_reading(&mut cluster, id, 30 * SECOND)?;
+        assert!(!answers.contains(&"old".into()) && answers.contains(&"new".into()), "{answers:?}");
     }
     Ok(())
 }

@@ -3,7 +3,8 @@
 //! A leader never waits for a change on behalf of a consumer: it answers each request with what it has. A consumer that
 //! has caught up is answered from memory. Other requests join a bounded queue, from which only a few pages are read
 //! at a time, and at a limited rate. So consumers with a backlog leave the disk and the connections to the cache misses.
-//! The requests for recent changes have a queue and a rate of their own, so they do not wait behind a backlog either.
+//! The requests for recent changes have a queue and a rate of their own, so they do not wait behind a backlog either. So do
+//! a backup's. A follower withdraws the requests of a command that has ended, or a queue could fill with pages that nobody awaits.
 
 use std::collections::VecDeque;
 
@@ -42,8 +43,15 @@ pub struct PageRequest {
 /// A worker's requests for pages that must come from the disk.
 #[derive(Default)]
 pub struct FeedReads {
-    recent: Queue,
-    backlog: Queue,
+    /// Indexed by [`Class`].
+    queues: [Queue; 3],
+}
+
+#[derive(Clone, Copy)]
+enum Class {
+    Recent,
+    Backlog,
+    Backup,
 }
 
 #[derive(Default)]
@@ -58,7 +66,7 @@ struct Queue {
 
 /// A page to be read from a snapshot of the engine, on any thread.
 pub struct FeedRead {
-    is_recent: bool,
+    class: Class,
     reader: Reader,
     request: PageRequest,
     feed: FeedView,
@@ -66,7 +74,7 @@ pub struct FeedRead {
 
 /// The result of a [`FeedRead`]. The page is `None` if the read met damage.
 pub struct FeedResult {
-    is_recent: bool,
+    class: Class,
     request: PageRequest,
     page: Option<ReadPage>,
 }
@@ -81,9 +89,13 @@ type StampedPage = (FeedPage, PageStamps);
 impl FeedReads {
     /// Answers the request at once if that needs no disk, and otherwise queues it.
     pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
+        if request.query == FeedQuery::NOTHING {
+            self.queues
+                .iter_mut()
+                .for_each(|queue| queue.queued.retain(|(queued, _)| queued.id() != request.id()));
+        }
         let feed = readable_feed(store, request.shard, now);
         let page = feed.and_then(|feed| feed.answer_from_memory(request.query));
-        let queue = self.queue(page.is_none() && request.is_recent(store, now));
         if let FeedQuery::Range { after: FeedId::END, .. } = request.query
             && let Some(((page, _), earlier)) = page.clone().zip(earlier_ends(store, request.shard, now))
         {
@@ -92,12 +104,12 @@ impl FeedReads {
         } else if page.is_some() || request.max_bytes() > MAX_PAGE_BYTES {
             request.answer(page, connections);
         } else {
-            queue.push(request, now);
+            self.queue(request.class(store, now)).push(request, now);
         }
     }
 
     pub fn tick(&mut self) {
-        for queue in [&mut self.recent, &mut self.backlog] {
+        for queue in &mut self.queues {
             queue.sent_bytes = queue.sent_bytes.saturating_sub(BYTES_PER_TICK);
         }
     }
@@ -106,18 +118,18 @@ impl FeedReads {
     pub fn start_reads(&mut self, store: &Store, connections: &mut Connections, now: Now) -> Vec<FeedRead> {
         let mut reads = Vec::new();
         let mut reader = None;
-        for is_recent in [true, false] {
-            while let Some((request, feed)) = self.queue(is_recent).start_next(store, connections, now) {
+        for class in [Class::Recent, Class::Backup, Class::Backlog] {
+            while let Some((request, feed)) = self.queue(class).start_next(store, connections, now) {
                 let reader = reader.get_or_insert_with(|| store.reader()).clone();
-                reads.push(FeedRead { is_recent, reader, request, feed });
+                reads.push(FeedRead { class, reader, request, feed });
             }
         }
         reads
     }
 
     pub fn finish(&mut self, result: FeedResult, connections: &mut Connections) {
-        let FeedResult { is_recent, request, page } = result;
-        let queue = self.queue(is_recent);
+        let FeedResult { class, request, page } = result;
+        let queue = self.queue(class);
         assert!(queue.running_pages > 0, "a page of the feed was finished that was never started");
         queue.running_pages -= 1;
         queue.running_bytes -= request.max_bytes();
@@ -135,17 +147,16 @@ impl FeedReads {
         }
     }
 
-    fn queue(&mut self, is_recent: bool) -> &mut Queue {
-        if is_recent { &mut self.recent } else { &mut self.backlog }
+    fn queue(&mut self, class: Class) -> &mut Queue {
+        &mut self.queues[class as usize]
     }
 }
 
 impl Queue {
     /// A repeated request keeps its place, and is read once.
     fn push(&mut self, request: PageRequest, now: Now) {
-        let id = |request: &PageRequest| (request.request, request.follower);
         let has_room = self.queued.len() < MAX_QUEUED;
-        match self.queued.iter_mut().find(|(queued, _)| id(queued) == id(&request)) {
+        match self.queued.iter_mut().find(|(queued, _)| queued.id() == request.id()) {
             Some(earlier) => *earlier = (request, now.steady),
             None if has_room => self.queued.push_back((request, now.steady)),
             None => {}
@@ -187,9 +198,19 @@ impl Queue {
 }
 
 impl PageRequest {
-    fn is_recent(&self, store: &Store, now: Now) -> bool {
-        let FeedQuery::Range { after, .. } = self.query else { return false };
-        store.replica(self.shard).is_some_and(|replica| after >= replica.feed_end_before(RECENT, now))
+    fn id(&self) -> (u64, NodeId) {
+        (self.request, self.follower)
+    }
+
+    fn class(&self, store: &Store, now: Now) -> Class {
+        let recent_from = || store.replica(self.shard).map(|replica| replica.feed_end_before(RECENT, now));
+        match self.query {
+            FeedQuery::Rows { .. } => Class::Backup,
+            FeedQuery::Range { after, .. } if recent_from().is_some_and(|from| after >= from) => {
+                Class::Recent
+            }
+            FeedQuery::Range { .. } | FeedQuery::Ends => Class::Backlog,
+        }
     }
 
     fn max_bytes(&self) -> u32 {
@@ -221,14 +242,14 @@ impl PageRequest {
 
 impl FeedRead {
     pub fn run(self) -> Result<FeedResult> {
-        let FeedRead { is_recent, reader, request, feed } = self;
+        let FeedRead { class, reader, request, feed } = self;
         let page = unless_damaged(match request.query {
             FeedQuery::Rows { after } => {
                 feed.rows(&reader, after, ROW_PAGE_BYTES as usize).map(ReadPage::Rows)
             }
             query => feed.answer(&reader, query).map(ReadPage::Entries),
         })?;
-        Ok(FeedResult { is_recent, request, page })
+        Ok(FeedResult { class, request, page })
     }
 }
 

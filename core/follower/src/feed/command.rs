@@ -8,8 +8,8 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage, PageStamps};
-use liana_model::{Millis, Now, Version};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage, FeedQuery, PageStamps};
+use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, FeedCommand, MAX_BLOCK, stream_name};
 
@@ -230,10 +230,11 @@ impl PendingCommand {
         }
     }
 
-    pub fn cancel_requests(&self, requests: &mut Requests) {
+    pub fn cancel_requests(&self, requests: &mut Requests, context: &mut PartitionContext) {
         for stream in &self.streams {
-            if let Progress::Sent { request, .. } = stream.progress {
+            if let Progress::Sent { request, to, .. } = stream.progress {
                 requests.remove(&request);
+                withdraw(request, stream.shard, to, context);
             }
             stream.type_names.check.inspect(|(request, _)| _ = requests.remove(request));
             stream.barrier.requests.iter().for_each(|request| _ = requests.remove(request));
@@ -256,5 +257,13 @@ impl PendingCommand {
             return Err(Code::Unavailable.because(format!("{name} cannot be reached now{others}; try again")));
         }
         reply::render(&self.job, &self.streams, &context.shared.schema().catalog)
+    }
+}
+
+/// Large entries end a command after a few of its pages. The leader would read the others too, ahead of the next command's.
+fn withdraw(request: u64, shard: ShardId, leader: NodeId, context: &mut PartitionContext) {
+    fail::fail_point!("abandoned-pages-stay-queued", |_| ());
+    if context.connections.is_up(leader) {
+        context.connections.send(leader, &Message::ReadFeed { request, shard, query: FeedQuery::NOTHING });
     }
 }

@@ -124,7 +124,7 @@ impl FeedReads {
         let command = self.commands.remove(&number).expect("a command is finished once");
         self.streams -= command.job.request.streams.len();
         self.held_bytes -= command.held_bytes();
-        command.cancel_requests(&mut self.requests);
+        command.cancel_requests(&mut self.requests, context);
         let reply = command.reply(context);
         context.activity.read_feed(reply.as_ref().map(|_| command.entries()).map_err(|error| error.code));
         answer(&command.job, reply, context);

@@ -37,6 +37,19 @@ fn a_consumer_that_has_caught_up_does_not_wait_behind_backlogs() {
 }
 
 #[test]
+fn a_backup_does_not_wait_behind_backlogs() {
+    let mut cluster = Cluster::one_region();
+    cluster.write(put(cluster.an_id(), &"x".repeat(800_000)));
+    cluster.wait(3000);
+    (0..20).for_each(|request| cluster.send(FOLLOWER, LEADER, read_after(request, FeedId::START)));
+
+    let query = FeedQuery::Rows { after: FeedId::START };
+    cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request: 20, shard: 0, query });
+    let last = cluster.take_messages(FOLLOWER).pop();
+    assert!(matches!(last, Some(Message::FeedRows { request: 20, page: Some(_) })));
+}
+
+#[test]
 fn each_page_is_a_read_of_its_own_in_a_lane_that_backups_do_not_use() {
     let mut cluster = Cluster::one_region();
     cluster.write(put(cluster.an_id(), "news"));

@@ -139,6 +139,12 @@ pub enum FeedQuery {
     },
 }
 
+impl FeedQuery {
+    /// Matches nothing. A request that is repeated with this query no longer waits for the disk.
+    pub const NOTHING: FeedQuery =
+        FeedQuery::Range { after: FeedId::END, through: FeedId::END, count: 0, max_bytes: 0 };
+}
+
 /// A replica's answer to a [`FeedQuery`]. All of it describes one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPage {

@@ -24,6 +24,7 @@ mod everyday_writes;
 mod expiries;
 mod fallback;
 mod feed;
+mod feed_backlogs;
 mod fencing;
 mod fixtures;
 mod forgetting;

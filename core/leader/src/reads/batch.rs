@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use liana_model::Millis;
-use liana_store::Reader;
 use liana_store::engine::{CopyPrefix, Result};
+use liana_store::{Patience, Reader};
 
 use super::batch_size::BatchSize;
 use super::job::{Job, States};
 use crate::damage::unless_damaged;
+use crate::timeouts::SLOW_QUERY_EXPIRY;
 
 /// While a worker has yet to take results of this size, its further jobs are shed. The reader threads go on while the
 /// worker is busy, and a job of a few bytes may read megabytes.
@@ -57,21 +58,22 @@ impl ItemReads {
         Some(ItemReads { reader, jobs: self.jobs.split_off(kept), result_bytes, ..*self })
     }
 
-    pub(super) fn run(self) -> Result<ItemResults> {
+    /// A slow job is shed once its follower must have given up on it.
+    pub(super) fn run(self, elapsed: &dyn Fn() -> Millis) -> Result<ItemResults> {
+        let is_late = || elapsed() >= SLOW_QUERY_EXPIRY;
         let (mut results, mut given_up) = (Vec::with_capacity(self.jobs.len()), Vec::new());
         let has_room = || self.result_bytes.load(Relaxed) <= MAX_RESULT_BYTES;
         let keys = self.jobs.iter().map(|(prefix, job)| (*prefix, job.key));
         let items =
             if has_room() { unless_damaged(self.reader.items_within(keys, self.max_bytes))? } else { None };
         for ((_, job), item) in self.jobs.iter().zip(items.into_iter().flatten()) {
-            let states = match has_room() {
-                false => None,
-                true if job.is_slow() => unless_damaged(job.run(item))?,
-                true => unless_damaged(item.briefly(|item| job.run(item)))?.and_then(|states| {
-                    given_up.extend(states.is_none().then_some(results.len()));
-                    states
-                }),
-            };
+            let patience = if job.is_slow() { Patience::Until(&is_late) } else { Patience::Brief };
+            let outcome =
+                if has_room() { unless_damaged(item.within(patience, |item| job.run(item)))? } else { None };
+            if matches!((&outcome, patience), (Some(None), Patience::Brief)) {
+                given_up.push(results.len());
+            }
+            let states = outcome.flatten();
             self.result_bytes.fetch_add(size_of_states(&states), Relaxed);
             results.push(states);
         }

@@ -285,6 +285,35 @@ fn a_short_walk_that_meets_many_deleted_links_is_repeated_in_the_slow_lane() {
 }
 
 #[test]
+fn many_offsets_from_a_lists_end_take_one_walk_and_a_walk_ends_with_its_commands_time() {
+    let mut cluster = Cluster::one_region();
+    let key = Key::list(cluster.an_id(), LIKES.id);
+    for first in (0..5000).step_by(1000) {
+        let adds = (first..first + 1000).filter_map(|id2| BlockWrite::new(add_link(key.id, LIKES, id2)));
+        cluster.propose(OTHER_FOLLOWER, LEADER, Operation::Block(Block(adds.collect())));
+    }
+    cluster.open_stream(FOLLOWER);
+    let offsets = (0..5000).step_by(100);
+    let queries = Vec::from_iter(offsets.clone().map(|offset| Query::FromEnd { offset, limit: 1 }));
+    // The time is looked at 20 times in a walk of the whole list, and once for each query.
+    let mut read = |millis_for_each_look| {
+        let elapsed = std::cell::Cell::new(0);
+        cluster.hold_reads();
+        cluster.send(
+            FOLLOWER,
+            LEADER,
+            Message::Query { request: 1, key, queries: queries.clone(), max_bytes: 1 << 20 },
+        );
+        cluster.finish_held_reads_timed(&|| elapsed.replace(elapsed.get() + millis_for_each_look));
+        cluster.take_events(FOLLOWER).pop()
+    };
+
+    let Some(StreamEvent::Answer { states, .. }) = read(50) else { panic!("the read was shed") };
+    assert!(states.iter().map(|state| List::decode(state).links.next().unwrap().position.id2).eq(offsets));
+    assert!(matches!(read(500), Some(StreamEvent::Busy { .. })));
+}
+
+#[test]
 fn small_items_form_large_batches_whose_parts_can_run_separately() {
     let mut cluster = Cluster::one_region();
     let ids: Vec<_> = cluster.ids_on(0).take(1_090).collect();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_engine::{CopyPrefix, Engine, RawKey, Read, Result, Space, decode, keys};
+use liana_engine::{CopyPrefix, Engine, RawKey, Read, Result, Space, Visit, decode, keys};
 use liana_model::command::LinkAssignment;
 use liana_model::list::{Capacity, Link, LinkPosition, Links, List};
 use liana_model::object::Object;
@@ -28,11 +28,23 @@ pub struct StoredItem<'a> {
     prefix: CopyPrefix,
     key: Key,
     head: Bytes,
-    /// Set while the item is [read briefly](StoredItem::briefly). It says whether a scan has given up.
-    has_given_up: Option<&'a Cell<bool>>,
+    /// Set in [`StoredItem::within`], with whether a scan has given up.
+    patience: Option<(Patience<'a>, &'a Cell<bool>)>,
 }
 
-/// For some offsets in a list, the position of the link before each.
+/// When a read of an item gives up.
+#[derive(Clone, Copy)]
+pub enum Patience<'a> {
+    /// At many deleted links in a row. Those can take seconds, however few links are wanted.
+    Brief,
+    /// Once this returns true. It is asked at the first link of each walk, and then now and again.
+    Until(&'a dyn Fn() -> bool),
+}
+
+/// Walking over this many links takes far longer than looking at the time.
+const LINKS_BETWEEN_LOOKS: u64 = 256;
+
+/// For some offsets in a list, counted from one end, the position of the link before each.
 type OffsetPositions = BTreeMap<u64, LinkPosition>;
 
 /// Links that are being collected for an answer, already encoded.
@@ -83,7 +95,7 @@ impl Reader {
                 }
                 None => cached_state(key, row),
             };
-            Ok(StoredItem { reader: self, prefix, key, head, has_given_up: None })
+            Ok(StoredItem { reader: self, prefix, key, head, patience: None })
         };
         wanted.zip(heads).map(item).collect()
     }
@@ -139,10 +151,14 @@ fn lacking_deadline(key: Key, row: &[u8]) -> Option<(Object<'_>, Millis)> {
 }
 
 impl StoredItem<'_> {
-    /// Runs `read`, unless that would have to pass many deleted links. Those can take seconds, however few links are wanted.
-    pub fn briefly<T>(self, read: impl FnOnce(StoredItem) -> Result<T>) -> Result<Option<T>> {
+    /// Runs `read`, and returns `None` if that has given up.
+    pub fn within<T>(
+        self,
+        patience: Patience,
+        read: impl FnOnce(StoredItem) -> Result<T>,
+    ) -> Result<Option<T>> {
         let has_given_up = Cell::new(false);
-        let result = read(StoredItem { has_given_up: Some(&has_given_up), ..self })?;
+        let result = read(StoredItem { patience: Some((patience, &has_given_up)), ..self })?;
         Ok((!has_given_up.get()).then_some(result))
     }
 
@@ -176,7 +192,8 @@ impl StoredItem<'_> {
     pub fn answer(&self, queries: &[Query], mut max_bytes: usize) -> Result<Vec<Bytes>> {
         let list = List::decode(&self.head);
         let mut states = Vec::new();
-        let offset_positions = self.offset_positions(&list, queries)?;
+        let offset_positions =
+            [self.offset_positions(&list, queries, false)?, self.offset_positions(&list, queries, true)?];
         for query in queries {
             let mut found = LinkBuffer::default();
             match query.select(&list) {
@@ -208,10 +225,12 @@ impl StoredItem<'_> {
         Ok(ids)
     }
 
-    /// An offset can be found only by counting links, so one scan finds all the offsets that the queries name.
-    fn offset_positions(&self, list: &List, queries: &[Query]) -> Result<OffsetPositions> {
+    /// An offset can be found only by counting links, so one scan finds all that the queries name from one end.
+    fn offset_positions(&self, list: &List, queries: &[Query], is_reversed: bool) -> Result<OffsetPositions> {
         let offsets = queries.iter().filter_map(|query| match *query {
-            Query::Range { offset, .. } if offset > 0 && query.select(list).is_none() => Some(offset),
+            Query::Range { offset: offset @ 1.., .. } | Query::FromEnd { offset: offset @ 1.., .. } => {
+                (query.is_reversed() == is_reversed && query.select(list).is_none()).then_some(offset)
+            }
             _ => None,
         });
         let mut offset_positions: OffsetPositions =
@@ -219,7 +238,7 @@ impl StoredItem<'_> {
         let mut sought = offset_positions.iter_mut().peekable();
         let mut passed = 0;
         if sought.peek().is_some() {
-            self.scan_links(LinkPosition::TOP, |link| {
+            self.scan_rows(self.prefix.link_rows_before(self.key, None), is_reversed, |link| {
                 passed += 1;
                 if let Some((_, start)) = sought.next_if(|(offset, _)| **offset == passed) {
                     *start = link.position;
@@ -234,20 +253,22 @@ impl StoredItem<'_> {
     fn search(
         &self,
         query: &Query,
-        offset_positions: &OffsetPositions,
+        [from_top, from_end]: &[OffsetPositions; 2],
         found: &mut LinkBuffer,
         max_bytes: usize,
     ) -> Result<()> {
         let (position, low, limit) = match *query {
             Query::Range { offset: 0, limit } => (LinkPosition::TOP, 0, limit),
-            Query::Range { offset, limit } => (offset_positions[&offset], 0, limit),
+            Query::Range { offset, limit } => (from_top[&offset], 0, limit),
             Query::After { position, low, limit } => (position, low, limit),
             Query::ByIds(ref ids) => return self.find_by_ids(ids, found, max_bytes),
             Query::FromEnd { offset, limit } => {
-                return self.search_back(None, offset, limit, found, max_bytes);
+                fail::fail_point!("reverse-scan-ignores-offset", |_| self
+                    .search_back(None, limit, found, max_bytes));
+                return self.search_back(from_end.get(&offset).copied(), limit, found, max_bytes);
             }
             Query::Before { position, limit } => {
-                return self.search_back(Some(position), 0, limit, found, max_bytes);
+                return self.search_back(Some(position), limit, found, max_bytes);
             }
             Query::Since { time, max } => {
                 return self.scan_links(LinkPosition::TOP, |link| {
@@ -266,23 +287,16 @@ impl StoredItem<'_> {
         })
     }
 
-    /// Takes links from just before the position, or from the list's end, after skipping `offset` of them.
+    /// Takes links from just before the position, or from the list's end.
     fn search_back(
         &self,
         before: Option<LinkPosition>,
-        mut offset: u64,
         limit: u64,
         found: &mut LinkBuffer,
         max_bytes: usize,
     ) -> Result<()> {
-        let range = self.prefix.link_rows_before(self.key, before);
-        fail::fail_point!("reverse-scan-ignores-offset", offset > 0, |_| self
-            .search_back(before, 0, limit, found, max_bytes));
-        self.scan_rows(range, true, |link| {
-            match offset.checked_sub(1) {
-                Some(left) => offset = left,
-                None => found.push(link),
-            }
+        self.scan_rows(self.prefix.link_rows_before(self.key, before), true, |link| {
+            found.push(link);
             found.count < limit && found.bytes.len() <= max_bytes
         })
     }
@@ -324,14 +338,25 @@ impl StoredItem<'_> {
         mut visit: impl FnMut(Link) -> bool,
     ) -> Result<()> {
         let (view, range) = (&self.reader.view, keys::borrow(&range));
-        let visit =
-            &mut |row: &[u8], data: &[u8]| visit(Link { position: keys::position_of_link_row(row), data });
-        match self.has_given_up {
-            None if is_reversed => view.scan_back(Space::Graph, range, visit)?,
-            None => view.scan(Space::Graph, range, visit)?,
-            Some(has_given_up) if has_given_up.get() => {}
-            Some(has_given_up) => {
-                has_given_up.set(!view.scan_briefly(Space::Graph, range, is_reversed, visit)?)
+        let mut visit =
+            |row: &[u8], data: &[u8]| visit(Link { position: keys::position_of_link_row(row), data });
+        let scan = |visit: Visit| match is_reversed {
+            true => view.scan_back(Space::Graph, range.clone(), visit),
+            false => view.scan(Space::Graph, range.clone(), visit),
+        };
+        match self.patience {
+            None => scan(&mut visit)?,
+            Some((_, has_given_up)) if has_given_up.get() => {}
+            Some((Patience::Brief, has_given_up)) => {
+                has_given_up.set(!view.scan_briefly(Space::Graph, range.clone(), is_reversed, &mut visit)?)
+            }
+            Some((Patience::Until(is_late), has_given_up)) => {
+                let mut passed = 0;
+                scan(&mut |row, data| {
+                    has_given_up.set(passed % LINKS_BETWEEN_LOOKS == 0 && is_late());
+                    passed += 1;
+                    !has_given_up.get() && visit(row, data)
+                })?
             }
         }
         Ok(())

@@ -11,5 +11,5 @@ mod scan;
 mod type_scan;
 
 pub use self::feed::FeedView;
-pub use self::items::{Reader, StoredItem, states_from_memory};
+pub use self::items::{Patience, Reader, StoredItem, states_from_memory};
 pub use self::scan::ShardView;

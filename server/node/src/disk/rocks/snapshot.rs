@@ -8,7 +8,7 @@ use liana_store::engine::{DiskError, RawKey, Read, Result, Space, Visit};
 use rocksdb::Snapshot;
 
 use super::RocksEngine;
-use super::database::view::{ReadAttempt, StoreView, read_options};
+use super::database::view::{ReadAttempt, StoreView, Walk, read_options};
 
 self_cell::self_cell!(
     struct SnapshotWithView {
@@ -41,6 +41,10 @@ impl RocksSnapshot {
             options
         };
         self.read(|view| view.scan(options, Space::Feed, range, &mut |_, _| false))
+    }
+
+    fn walk(&self, space: Space, range: Range<&[u8]>, walk: Walk, visit: Visit) -> Result<bool> {
+        self.read(|view| view.walk(|| read_options(self.snapshot()), space, range, walk, visit))
     }
 
     /// Runs a read. A snapshot cannot move to a repaired instance, so a read that meets damage fails. Before it fails
@@ -78,7 +82,7 @@ impl Read for RocksSnapshot {
     }
 
     fn scan_back(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        self.read(|view| view.scan_back(read_options(self.snapshot()), space, range, visit))
+        self.walk(space, range, Walk { is_reversed: true, is_brief: false }, visit).map(drop)
     }
 
     fn scan_briefly(
@@ -88,8 +92,6 @@ impl Read for RocksSnapshot {
         is_reversed: bool,
         visit: Visit,
     ) -> Result<bool> {
-        self.read(|view| {
-            view.scan_briefly(|| read_options(self.snapshot()), space, range, is_reversed, visit)
-        })
+        self.walk(space, range, Walk { is_reversed, is_brief: true }, visit)
     }
 }

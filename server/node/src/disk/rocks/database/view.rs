@@ -26,6 +26,8 @@ const CACHE_ONE_GET_IN: u32 = 16;
 /// With this many keys, the first pass uses RocksDB's `MultiGet`, which checks each table's Bloom filter for all keys
 /// at once. That halves the cost of a bulk load's gets, which look for new keys in many tables at level 0.
 const MIN_KEYS_FOR_MULTI_GET: usize = 8;
+/// RocksDB's value for an iterator that may skip any number of keys.
+const NO_LIMIT: u64 = 0;
 
 /// An instance together with the ranges that must not be read from it.
 pub struct StoreView {
@@ -136,63 +138,51 @@ impl StoreView {
         range: Range<&[u8]>,
         visit: Visit,
     ) -> ReadAttempt<()> {
-        self.scan_forwards(options, space, range, Patience::Endless, visit).map(|scanned| scanned.map(drop))
+        self.walk(options, space, range, Walk::default(), visit).map(|walked| walked.map(drop))
     }
 
-    /// Visits the rows of a range from its end. The scan fails if any part of the range is unreadable.
-    pub fn scan_back(
-        &self,
-        options: ReadOptions,
-        space: Space,
-        range: Range<&[u8]>,
-        visit: Visit,
-    ) -> ReadAttempt<()> {
-        self.scan_backwards(options, space, range, Patience::Endless, visit).map(|scanned| scanned.map(drop))
-    }
-
-    /// Like either of those, but returns false if it has given up among tombstones.
-    pub fn scan_briefly(
+    /// The same, in any way. From a range's end, it fails if any part is unreadable. Returns false if it has given up.
+    pub fn walk(
         &self,
         options: impl Fn() -> ReadOptions,
         space: Space,
         range: Range<&[u8]>,
-        is_reversed: bool,
-        visit: Visit,
-    ) -> ReadAttempt<bool> {
-        match is_reversed {
-            true => self.scan_backwards(options(), space, range, Patience::Brief, visit),
-            false => self.scan_forwards(options, space, range, Patience::Brief, visit),
-        }
-    }
-
-    fn scan_forwards(
-        &self,
-        options: impl Fn() -> ReadOptions,
-        space: Space,
-        range: Range<&[u8]>,
-        patience: Patience,
+        Walk { is_reversed, is_brief }: Walk,
         visit: Visit,
     ) -> ReadAttempt<bool> {
         let unreadable = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end);
+        if let Some(key) = unreadable.filter(|_| is_reversed) {
+            return Ok(Err(unreadable_error(space, key)));
+        }
         let end = unreadable.unwrap_or(range.end);
-        let mut limited = options();
-        limited.set_max_skippable_internal_keys(MAX_SKIPPED_KEYS);
-        let mut progress = self.iterate(limited, space, range.start..end, visit);
+        let mut iterate = |range: Range<&[u8]>, max_skipped| {
+            let mut options = options();
+            options.set_max_skippable_internal_keys(max_skipped);
+            self.iterate(options, space, range, is_reversed, visit)
+        };
+        let mut progress = iterate(range.start..end, MAX_SKIPPED_KEYS);
 
         // The iterator has met a long run of tombstones. Continue with more patience, and time the rest of the scan.
-        if has_skipped_too_many(&progress.status) {
-            let start = progress.last_key.as_deref().map_or_else(|| range.start.into(), just_after);
+        if progress.has_skipped_too_many() {
+            let mut rest = RawKey::from(range.start)..RawKey::from(end);
+            match progress.last_key {
+                Some(last_key) if is_reversed => rest.end = last_key,
+                Some(last_key) => rest.start = just_after(&last_key),
+                None => {}
+            }
             let timer = ScanTimer::start();
-            progress = self.iterate(patience.limit(options()), space, &start[..]..end, visit);
-            if has_skipped_too_many(&progress.status) {
+            progress = iterate(
+                &rest.start[..]..&rest.end[..],
+                if is_brief { MAX_SKIPPED_BRIEFLY } else { NO_LIMIT },
+            );
+            if progress.has_skipped_too_many() {
                 return Ok(Ok(false));
             }
             if space == Space::Graph && timer.is_slow_for(progress.rows) {
-                let stop = match &progress.last_key {
-                    Some(last_key) if progress.was_stopped => last_key.clone(),
-                    _ => end.into(),
-                };
-                self.instance.slow_range.report(start..stop);
+                if let Some(last_key) = progress.last_key.take().filter(|_| progress.was_stopped) {
+                    *if is_reversed { &mut rest.start } else { &mut rest.end } = last_key;
+                }
+                self.instance.slow_range.report(rest);
             }
         }
         progress.status.map_err(classify)?;
@@ -202,79 +192,44 @@ impl StoreView {
         }
     }
 
-    fn scan_backwards(
-        &self,
-        options: ReadOptions,
-        space: Space,
-        range: Range<&[u8]>,
-        patience: Patience,
-        visit: Visit,
-    ) -> ReadAttempt<bool> {
-        if let Some(key) = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end) {
-            return Ok(Err(unreadable_error(space, key)));
-        }
-        let mut options = patience.limit(options);
-        options.set_iterate_range(range.clone());
-        let mut iterator = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
-        let (timer, mut rows) = (ScanTimer::start(), 0u32);
-        iterator.seek_to_last();
-        while iterator.item().is_some_and(|(key, value)| visit(key, value)) {
-            rows = rows.saturating_add(1);
-            iterator.prev();
-        }
-        let status = iterator.status();
-        if has_skipped_too_many(&status) {
-            return Ok(Ok(false));
-        }
-        // A capped list loses its links at the end, which is where this begins.
-        if space == Space::Graph && timer.is_slow_for(rows) {
-            self.instance.slow_range.report(iterator.key().unwrap_or(range.start).into()..range.end.into());
-        }
-        status.map_err(classify).map(|()| Ok(true))
-    }
-
     fn iterate(
         &self,
         mut options: ReadOptions,
         space: Space,
         range: Range<&[u8]>,
+        is_reversed: bool,
         visit: Visit,
     ) -> ScanProgress {
         options.set_iterate_upper_bound(range.end);
+        if is_reversed {
+            options.set_iterate_lower_bound(range.start);
+        }
         let mut iterator = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
         let mut rows = 0u32;
         let mut last_key = None;
-        iterator.seek(range.start);
+        if is_reversed {
+            iterator.seek_to_last()
+        } else {
+            iterator.seek(range.start)
+        }
         while let Some((key, value)) = iterator.item() {
             rows = rows.saturating_add(1);
             last_key = Some(RawKey::from_slice(key));
             if !visit(key, value) {
                 return ScanProgress { rows, last_key, was_stopped: true, status: Ok(()) };
             }
-            iterator.next();
+            if is_reversed { iterator.prev() } else { iterator.next() }
         }
         ScanProgress { rows, last_key, was_stopped: false, status: iterator.status() }
     }
 }
 
-/// How long a run of tombstones a scan will pass.
-#[derive(Clone, Copy)]
-enum Patience {
-    Brief,
-    Endless,
-}
-
-impl Patience {
-    fn limit(self, mut options: ReadOptions) -> ReadOptions {
-        if let Patience::Brief = self {
-            options.set_max_skippable_internal_keys(MAX_SKIPPED_BRIEFLY);
-        }
-        options
-    }
-}
-
-fn has_skipped_too_many(status: &std::result::Result<(), rocksdb::Error>) -> bool {
-    status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete)
+/// How a range is visited.
+#[derive(Clone, Copy, Default)]
+pub struct Walk {
+    pub is_reversed: bool,
+    /// It gives up at a long run of tombstones.
+    pub is_brief: bool,
 }
 
 /// How far one iterator got.
@@ -284,6 +239,12 @@ struct ScanProgress {
     /// Whether the visitor ended the scan.
     was_stopped: bool,
     status: std::result::Result<(), rocksdb::Error>,
+}
+
+impl ScanProgress {
+    fn has_skipped_too_many(&self) -> bool {
+        self.status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete)
+    }
 }
 
 /// Returns the options for reading a snapshot, or else the present.

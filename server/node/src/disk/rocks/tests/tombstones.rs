@@ -67,3 +67,25 @@ fn a_brief_scan_gives_up_at_a_long_run_of_deleted_rows_and_only_there() {
         assert_eq!(counts, [Some(2500), None, None, None], "reversed: {is_reversed}");
     }
 }
+
+#[test]
+fn a_slow_scan_from_the_end_asks_for_a_compaction_only_if_it_has_met_deleted_rows() {
+    let mut disk = TestDisk::new();
+    let rocks = disk.open();
+    let is_reported_after = |disk: &mut TestDisk, rows: Range<u32>, value: Option<Bytes>| {
+        let values = rows.map(|row| ((Space::Graph, key(0, row)), value.clone())).collect();
+        disk.write(&rocks, Batch { values, cleared: Vec::new() });
+        let (range, mut found) = (keys_of(0), Vec::new());
+        let mut visit = |key: &[u8], _: &[u8]| {
+            let timer = database::tombstones::ScanTimer::start();
+            while found.len() % 100 == 99 && !timer.is_slow_for(1000) {}
+            found.push(RawKey::from_slice(key));
+            true
+        };
+        rocks.snapshot().scan_back(Space::Graph, &range.start[..]..&range.end[..], &mut visit).unwrap();
+        assert!(found.iter().eq(disk.expected.keys().rev().map(|(_, key)| key)));
+        rocks.view().instance.slow_range.take().is_some()
+    };
+    assert!(!is_reported_after(&mut disk, 0..1000, Some("link".into())));
+    assert!(is_reported_after(&mut disk, 500..900, None));
+}

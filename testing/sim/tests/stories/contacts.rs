@@ -85,19 +85,23 @@ fn a_follower_refuses_while_every_process_of_the_other_regions_hangs() -> Checke
 }
 
 /// The far region has missed a write, just after which the others lost power. All has been healed for five seconds, but the
-/// near leader's syncs take this long.
+/// home leader's syncs take this long.
 fn after_a_power_cut(stream_policy: StreamPolicy, sync: Micros) -> Checked<(Cluster, Id)> {
     let (mut cluster, id) = start_cluster(Setup { stream_policy, proofs: Proofs::None, ..three_regions() })?;
     save(&mut cluster, FAR.follower, put(id, "old"))?;
     cluster.run_for(SECOND)?;
     cluster.world.isolate(&FAR.nodes());
     cluster.run_for(5 * SECOND)?;
+    // The next write's sync saves this one's commit index, which is above the far replica's.
+    let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(other, "earlier"))?;
+    cluster.run_for(SECOND)?;
     save(&mut cluster, HOME.follower, put(id, "new"))?;
     let others = cluster.world.others(&FAR.nodes());
     others.iter().for_each(|&node| cluster.world.cut_power(node));
     cluster.world.reconnect_all();
     others.iter().try_for_each(|&node| cluster.world.start(node))?;
-    cluster.world.set_latencies(NEAR.leader, Latencies { sync, ..three_regions().latencies });
+    cluster.world.set_latencies(HOME.leader, Latencies { sync, ..three_regions().latencies });
     cluster.run_for(5 * SECOND)?;
     Ok((cluster, id))
 }

@@ -31,6 +31,7 @@ INTRODUCTION = """\
 
 These bugs are open, and the likeliest come first. The chances are estimates for one operator, and not measurements.
 `make test` runs [the tests of each](../testing/known-issues.toml) as expected failures.
+`make heavy-known-issues` runs those that need idle cores or much disk.
 The journal lists [further suspicions that have no test](../journal/open-suspicions.md).
 The fault model has [the losses and wrong answers that Liana cannot prevent](reference/fault-model.md#what-liana-cannot-prevent)."""  # noqa: E501
 
@@ -43,6 +44,7 @@ class Issue:
     when: str = ""
     then: str = ""
     scripts: list[str] = field(default_factory=list)
+    heavy_scripts: list[str] = field(default_factory=list)
     rust: list[str] = field(default_factory=list)
 
 
@@ -102,9 +104,9 @@ def description_problems(issue: Issue) -> Iterator[str]:
 def problems(issues: list[Issue]) -> Iterator[str]:
     for issue in issues:
         yield from description_problems(issue)
-        if not (issue.scripts or issue.rust):
+        if not (issue.scripts or issue.heavy_scripts or issue.rust):
             yield f"'{issue.title}' has no test"
-        for script in issue.scripts:
+        for script in issue.scripts + issue.heavy_scripts:
             if not (ROOT / "testing/defects" / script).is_file():
                 yield f"testing/defects/{script} is listed, and does not exist"
     listed = {name.rpartition("::")[2] for issue in issues for name in issue.rust}

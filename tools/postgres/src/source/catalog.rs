@@ -129,15 +129,13 @@ impl Postgres {
 /// `ADD COLUMN ... DEFAULT` leaves the old rows as they are. Older minor releases send such a row's value as a null, which nothing
 /// tells from a real one. `version` is as `server_version_num`.
 fn sends_added_defaults(version: u32) -> bool {
-    let (major, minor) = (version / 10_000, version % 10_000);
-    minor
-        >= match major {
-            ..=13 => 14,
-            14 => 11,
-            15 => 6,
-            16 => 2,
-            17.. => 0,
-        }
+    let first_minor = match version / 10_000 {
+        ..=14 => 11,
+        15 => 6,
+        16 => 2,
+        17.. => 0,
+    };
+    version % 10_000 >= first_minor
 }
 
 /// Takes the rows of [`TYPES`]. Domains and arrays may alternate to any depth.

@@ -66,6 +66,7 @@ func NewClient(options *redis.Options) *Client {
 	if own.MaxActiveConns > 0 && own.PoolSize > own.MaxActiveConns {
 		own.PoolSize = own.MaxActiveConns
 	}
+	guardConnections(&own)
 	forWrites := own
 	return &Client{redis: redis.NewClient(&own), writes: redis.NewClient(&forWrites), retryFor: defaultRetryFor, awaited: awaited, timeoutRefusedAt: new(atomic.Pointer[time.Time])}
 }

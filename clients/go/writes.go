@@ -174,7 +174,7 @@ func ReplaceLinks(id1 int64, linkType string, links []Link) *Write[Cleared] {
 	write := ClearLinks(id1, linkType)
 	write.words = []any{"LINK.REPLACE", id1, linkType, len(links)}
 	for _, link := range links {
-		write.words = append(write.words, link.ID2, link.Time, link.Data)
+		write.words = append(write.words, link.ID2, link.Time, string(link.Data))
 	}
 	return write
 }

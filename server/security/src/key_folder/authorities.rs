@@ -24,7 +24,7 @@ const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
 pub(super) struct Authority {
     pub name: String,
     pub issuer: Issuer<'static, KeyPair>,
-    pub pem: String,
+    pem: String,
     signs: bool,
 }
 
@@ -97,14 +97,23 @@ impl Authority {
     /// Each authority has a name of its own, by which TLS libraries find a certificate's issuer in `ca.pem`.
     fn generate(signs: bool) -> Result<Authority> {
         let name = format!("Liana cluster authority {:08x}", rand::random::<u32>());
-        let mut certificate = CertificateParams::default();
-        certificate.distinguished_name.push(DnType::CommonName, &name);
-        certificate.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        certificate.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        certificate.not_after = OffsetDateTime::now_utc() + VALIDITY;
+        let certificate = parameters(&name, Vec::new(), OffsetDateTime::now_utc() + VALIDITY)?;
         let key = KeyPair::generate()?;
         let pem = certificate.self_signed(&key)?.pem();
         Ok(Authority { name, issuer: Issuer::new(certificate, key), pem, signs })
+    }
+
+    /// The authority's certificate, which has a name for each of these serial numbers. The Go client is given only a
+    /// pool of certificates, so it can learn of a revocation in no other way.
+    pub fn certificate_that_revokes<'s>(&self, serials: impl Iterator<Item = &'s [u8]>) -> Result<String> {
+        let names = Vec::from_iter(serials.map(|serial| format!("{}.revoked.invalid", hex::encode(serial))));
+        if names.is_empty() {
+            return Ok(self.pem.clone());
+        }
+        let expires = Details::of(&CertificateDer::from_pem_slice(self.pem.as_bytes())?)?.expires;
+        let certificate =
+            parameters(&self.name, names, OffsetDateTime::from_unix_timestamp(expires as i64)?)?;
+        Ok(certificate.self_signed(self.issuer.key())?.pem())
     }
 
     fn load(pem: &str, keys: &[PrivatePkcs8KeyDer]) -> Result<Authority> {
@@ -124,4 +133,13 @@ impl Authority {
         }
         bail!("ca.key lacks the key of '{}', which is in ca.pem", details.subject)
     }
+}
+
+fn parameters(name: &str, other_names: Vec<String>, expires: OffsetDateTime) -> Result<CertificateParams> {
+    let mut certificate = CertificateParams::new(other_names)?;
+    certificate.distinguished_name.push(DnType::CommonName, name);
+    certificate.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    certificate.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    certificate.not_after = expires;
+    Ok(certificate)
 }

@@ -134,7 +134,9 @@ impl KeyFolder {
             if has_revoked {
                 certificates += &format!("{LIST_LABEL}{}\n", hex::encode(list.der()));
             }
-            certificates += &authority.pem;
+            let revoked =
+                register.all.iter().filter(|it| it.authority == authority.name && it.revoked_at.is_some());
+            certificates += &authority.certificate_that_revokes(revoked.map(|it| &it.serial[..]))?;
             lists += &list.pem()?;
         }
         self.write(AUTHORITY_CERTIFICATES, &certificates)?;

@@ -66,6 +66,7 @@ mod recover;
 mod replaced_lists;
 mod roll;
 mod rust_client;
+mod rust_client_drops;
 mod rust_client_writes;
 mod saved_caches;
 mod scans;

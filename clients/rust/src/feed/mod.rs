@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use redis::{Cmd, FromRedisValue, Value};
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
 pub use self::change::{Change, ChangeOp};
 use self::change::{Entry, decode_streams, take_field};
@@ -63,11 +64,20 @@ pub enum Start<'a> {
 /// # }
 /// ```
 pub struct Changes {
+    reader: Reader,
+    fetched: VecDeque<Entry>,
+    /// The one request that may be under way. A call that is dropped leaves it to the next call, since the follower
+    /// cannot be told to drop it, and many of them would hold up the connection for writes.
+    request: JoinSet<Result<Vec<Entry>>>,
+}
+
+/// All that a request for the next changes needs.
+#[derive(Clone)]
+struct Reader {
     pool: Arc<Pool>,
     cluster_id: String,
     /// The id of each shard's last change that has been handed out.
     positions: Vec<Position>,
-    fetched: VecDeque<Entry>,
     page_size: usize,
     first_route: Id,
     opened_at: Instant,
@@ -77,11 +87,10 @@ pub struct Changes {
 
 impl Changes {
     pub(crate) async fn open(pool: Arc<Pool>, start: Start<'_>, deadline: Deadline) -> Result<Changes> {
-        let mut feed = Changes {
+        let mut feed = Reader {
             pool,
             cluster_id: String::new(),
             positions: Vec::new(),
-            fetched: VecDeque::new(),
             page_size: DEFAULT_PAGE_SIZE,
             first_route: rand::random::<u32>().into(),
             opened_at: Instant::now(),
@@ -99,18 +108,22 @@ impl Changes {
                 ends.buffered(INFO_WINDOW).try_collect().await?
             }
         };
-        Ok(Changes { deadline: None, ..feed })
+        Ok(Changes {
+            reader: Reader { deadline: None, ..feed },
+            fetched: VecDeque::new(),
+            request: JoinSet::new(),
+        })
     }
 
     /// Fetches at most this many changes of each shard in one request. The default is 1,000.
     pub fn page_size(self, changes: usize) -> Changes {
-        Changes { page_size: changes.max(1), ..self }
+        Changes { reader: Reader { page_size: changes.max(1), ..self.reader }, ..self }
     }
 
     /// The position after the last change that was returned. Save it once that change is dealt with. It has about 20
     /// characters for each shard, all from `a-z 0-9 _ - .`.
     pub fn cursor(&self) -> String {
-        cursor::encode(&self.positions, &self.cluster_id)
+        cursor::encode(&self.reader.positions, &self.reader.cluster_id)
     }
 
     /// Waits for the next change, however long that takes.
@@ -137,11 +150,33 @@ impl Changes {
 
     fn take(&mut self) -> Option<Change> {
         let Entry { shard, position, change } = self.fetched.pop_front()?;
-        self.positions[shard] = position;
+        self.reader.positions[shard] = position;
         Some(change)
     }
 
     async fn fetch(&mut self, wait: Duration) -> Result<()> {
+        let began = Instant::now();
+        if !self.request.is_empty() {
+            // An earlier call's request may block for longer than this call may, or may have ended long ago.
+            let Ok(outcome) = timeout(wait, self.await_request()).await else { return Ok(()) };
+            if outcome.is_err() || !self.fetched.is_empty() {
+                return outcome;
+            }
+        }
+        self.request.spawn(self.reader.clone().read(wait.saturating_sub(began.elapsed())));
+        self.await_request().await
+    }
+
+    async fn await_request(&mut self) -> Result<()> {
+        let Some(outcome) = self.request.join_next().await else { return Ok(()) };
+        let stopped = |error| Error::Unavailable(format!("the request for changes has ended: {error}"));
+        self.fetched = outcome.map_err(stopped)??.into();
+        Ok(())
+    }
+}
+
+impl Reader {
+    async fn read(self, wait: Duration) -> Result<Vec<Entry>> {
         let reply = match self.ask(&self.read_command(wait, Some("STAMPED"))).await {
             // An older follower has no stamps.
             Err(Error::Invalid(_)) => self.ask(&self.read_command(wait, None)).await,
@@ -159,8 +194,7 @@ impl Changes {
         }
         // Versions are close to the time, and rise within a shard. So sorting keeps each shard's order.
         entries.sort_by_key(|entry| entry.position);
-        self.fetched = entries.into();
-        Ok(())
+        Ok(entries)
     }
 
     fn read_command(&self, wait: Duration, option: Option<&str>) -> Cmd {

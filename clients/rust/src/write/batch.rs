@@ -114,9 +114,9 @@ fn round_length(writes: &[Result<PendingWrite>], windows: usize) -> usize {
 
 /// The writes of a batch each return a token that lacks the others. A follower merges them, and needs no other node.
 async fn adopt_tokens(client: &Client, id: Id, session: &mut Session, tokens: Vec<String>) {
-    // The concatenated tokens are longer than the merged token, but cover the same writes. The session keeps them if no
-    // follower answers.
-    session.token = tokens.join(".");
+    // The concatenated tokens cover the same writes, but may be too long to use. So the session gets them only if no
+    // follower answers, and not if this future is dropped meanwhile.
+    let mut token = tokens.join(".");
     if tokens.len() > 1 {
         let mut command = redis::cmd("SESSION.MERGE");
         command.arg(tokens);
@@ -124,9 +124,10 @@ async fn adopt_tokens(client: &Client, id: Id, session: &mut Session, tokens: Ve
         let answer =
             client.pool.send_idempotent(ConnectionKind::Writes, Target::by(id, deadline), &command).await;
         if let Ok(merged) = answer.and_then(|answer| parse(answer.reply)) {
-            session.token = merged;
+            token = merged;
         }
     }
+    session.token = token;
 }
 
 #[cfg(test)]

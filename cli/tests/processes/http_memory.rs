@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use crate::harness::{Client, TestEnv, eventually, read_until_closed};
+use crate::harness::{Client, TestEnv, eventually, peak_mebibytes, read_until_closed};
 
 /// Sends a request's head, and as much of its body as is given.
 fn begin(address: &str, request: &str, length: usize, body: &str) -> TcpStream {
@@ -72,4 +72,26 @@ fn a_body_that_trickles_and_a_response_that_is_not_read_lose_their_memory() {
         unread.extend(Some(call("POST /v1/read", &batch)).filter(|socket| status(socket) == "200"));
         unread.len() > 2
     });
+}
+
+#[test]
+fn a_response_of_many_small_links_takes_little_more_memory_than_its_json() {
+    let env = TestEnv::new();
+    let server = env.serve("--client-memory 256MiB --threads 1");
+    let mut db = Client::connect(&env.address());
+    let http = db.http_addresses("follower").remove(0);
+    db.call::<String>("LINK.DEFINE saved");
+    db.write_all((1..=10_000).map(|id2| format!("LINK.ADD 1 saved {id2}")));
+    let read = |lists| {
+        let items = vec![r#"{"read":"range","id1":"1","type":"saved","limit":10000}"#; lists];
+        let body = format!(r#"{{"items":[{}]}}"#, items.join(","));
+        let response = read_until_closed(begin(&http, "POST /v1/read", body.len(), &body));
+        assert_eq!(response.matches(r#""id2":"#).count(), lists * 10_000, "{response:.300}");
+        response.len() as u64 >> 20
+    };
+    read(1);
+    let before = peak_mebibytes(server.pid());
+    let json = read(50);
+    let grown = peak_mebibytes(server.pid()) - before;
+    assert!(grown < 5 * json, "{grown} MiB for {json} MiB of JSON");
 }

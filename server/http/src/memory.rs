@@ -11,6 +11,7 @@ use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, Result};
+use crate::gateway::unexpected_reply;
 
 /// Memory is counted in units of this size, rounded down, so a small request or response is never refused.
 pub const UNIT: usize = 16 << 10;
@@ -85,7 +86,9 @@ impl Reservation {
     /// large as the data.
     pub fn into_json(self, response: &impl Serialize) -> Result<Response> {
         let mut buffer = Buffer { bytes: Vec::with_capacity(128), reservation: self };
-        serde_json::to_writer(&mut buffer, response).map_err(|_| response_too_large_for_budget())?;
+        serde_json::to_writer(&mut buffer, response).map_err(|error| {
+            if error.is_io() { response_too_large_for_budget() } else { unexpected_reply() }
+        })?;
         buffer.bytes.shrink_to_fit();
         let body = Body::from(Bytes::from_owner(buffer));
         Ok(([(header::CONTENT_TYPE, "application/json")], Extension(Charged), body).into_response())

@@ -6,7 +6,7 @@ use super::links::default_limit;
 use super::output::{Count, List, MergedLink, Object, Recent};
 use super::values::{Decimal, Name, whole_number};
 use crate::error::{ApiError, Result};
-use crate::gateway::{Command, Reply};
+use crate::gateway::{Command, LazyArray, Reply};
 
 #[derive(Deserialize)]
 #[serde(tag = "read", rename_all = "lowercase", deny_unknown_fields)]
@@ -100,7 +100,7 @@ pub enum Answer {
     Count(Count),
     List(List),
     Recent(Recent),
-    Merge { links: Vec<MergedLink> },
+    Merge { links: LazyArray<MergedLink> },
     Failed { error: ApiError },
 }
 
@@ -162,8 +162,8 @@ impl<Id: AsRef<[u8]>> Item<Id> {
 }
 
 impl Answer {
-    pub fn merge(reply: Reply) -> Result<Answer> {
-        Ok(Answer::Merge { links: reply.each(MergedLink::from_reply)? })
+    pub fn merge(reply: Reply) -> Answer {
+        Answer::Merge { links: LazyArray { array: reply, convert: MergedLink::from_reply } }
     }
 }
 
@@ -175,7 +175,7 @@ impl Shape {
             (Shape::Count, Ok(reply)) => Count::from_reply(reply).map(Answer::Count),
             (Shape::List, Ok(reply)) => List::from_reply(reply).map(Answer::List),
             (Shape::Recent, Ok(reply)) => Recent::from_reply(reply).map(Answer::Recent),
-            (Shape::Merge, Ok(reply)) => Answer::merge(reply),
+            (Shape::Merge, Ok(reply)) => Ok(Answer::merge(reply)),
         }
     }
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::values::{Data, Decimal};
 use crate::error::{ApiError, Result};
-use crate::gateway::Reply;
+use crate::gateway::{LazyArray, Reply};
 
 #[derive(Serialize)]
 pub struct Object {
@@ -36,7 +36,7 @@ pub struct Recent {
 pub struct List {
     version: Decimal,
     count: u64,
-    links: Vec<Link>,
+    links: LazyArray<Link>,
 }
 
 #[derive(Serialize)]
@@ -107,7 +107,7 @@ impl List {
         Ok(List {
             version: version.number()?.into(),
             count: count.number()?,
-            links: links.each(Link::from_reply)?,
+            links: LazyArray { array: links, convert: Link::from_reply },
         })
     }
 }

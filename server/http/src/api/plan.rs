@@ -85,7 +85,7 @@ impl Step {
         };
         match (self.item.id(), shape) {
             (IdOrRef::Id(id), _) => shape.answer(id, reply).map(Element::One),
-            (IdOrRef::Ref(_), Shape::Merge) => Answer::merge(reply).map(Element::One),
+            (IdOrRef::Ref(_), Shape::Merge) => Ok(Element::One(Answer::merge(reply))),
             (IdOrRef::Ref(_), _) => Ok(Element::Many { each: reply.each(for_id)? }),
         }
     }

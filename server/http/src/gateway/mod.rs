@@ -13,6 +13,7 @@ mod tests;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -23,15 +24,19 @@ use serde::Serialize;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::{ApiError, Result};
 use crate::memory::{MemoryBudget, Reservation, response_too_large_for_budget};
 
 pub use command::Command;
-pub use reply::{Reply, unexpected_reply};
+pub use reply::{LazyArray, Reply, unexpected_reply};
 
 /// A smaller reply is converted to JSON on the thread that serves HTTP.
-const QUICK_TO_CONVERT: usize = 256 << 10;
+const QUICK_TO_CONVERT: usize = 64 << 10;
+/// A read is refused if the conversion of its reply cannot begin this soon after the command, so that it is still
+/// answered within five seconds.
+const CONVERT_WITHIN: Duration = Duration::from_millis(4500);
 
 /// Opens a connection to the follower of this process, on behalf of the HTTP client at that address, whose own
 /// connection was accepted at that time.
@@ -157,6 +162,7 @@ impl Follower {
         command: Command,
         convert: impl FnOnce(Reply) -> Result<T> + Send + 'static,
     ) -> Result<Response> {
+        let began = Instant::now();
         let mut reservation = self.budget.reserve();
         let reply =
             self.gateway.send_for(&self.session, command, Access::Read, Some(&mut reservation)).await?;
@@ -166,7 +172,8 @@ impl Follower {
         if reservation.bytes() < QUICK_TO_CONVERT {
             return reservation.into_json(&convert(reply)?);
         }
-        let permit = self.gateway.converting.clone().acquire_owned().await;
+        let turn = timeout_at(began + CONVERT_WITHIN, self.gateway.converting.clone().acquire_owned());
+        let permit = turn.await.map_err(|_| response_too_large_for_budget())?;
         let converted = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             reservation.into_json(&convert(reply)?)

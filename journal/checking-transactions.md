@@ -61,3 +61,8 @@ Such a cluster refuses a transaction with an error that names the step. No clien
 |---|---|---|
 | 2701100637 | An unanswered add with `KEEP 1` was taken to have trimmed its own link, by a delete that a purge made 4 s later. A later `KEEP` needed that link. | All that a write changes in its own item must have one version, even without a reply. |
 | 2701104577 | A retype found nothing, and the block's next write found the retype's target. The search let purges delete both links first, and tried no fewer. | A retype that has found nothing does not count as a write of its target. |
+
+## `KEEP` in format 14
+
+A cap now deletes the links that await a purge first, and three seeds then had no serial order. The specification has that rule too. Where a purge has raced with a link's add, the feed says whether the link awaited it, as it already did for an increment.
+A history says until when its writes may have met format 13, and those may follow either rule. The simulator knows that time. `liana verify` does not, so it accepts both. `a_keep_deletes_a_link_that_awaits_its_clear_before_a_new_one_except_in_format_13` shows that the old rule is otherwise refused.

@@ -19,6 +19,9 @@ pub struct History {
     pub reads: Vec<Read>,
     /// All of the feed's entries for the ids, with those of each shard in order.
     pub changes: Vec<Change>,
+    /// The writes that were sent before this time may have met format 13, whose `KEEP` ranks the links that await a purge with the others.
+    #[serde(default)]
+    pub format_13_until: u64,
 }
 
 /// A block or a single write, with all of its attempts.

@@ -39,7 +39,7 @@ fn sides(link: Link, version: u64, is_set: bool) -> Vec<Change> {
 }
 
 fn history(transactions: Vec<Transaction>, changes: Vec<Change>) -> History {
-    History { ids: vec![10, 11, 12, 13], transactions, changes, reads: Vec::new() }
+    History { ids: vec![10, 11, 12, 13], transactions, changes, ..History::default() }
 }
 
 #[track_caller]
@@ -144,6 +144,31 @@ fn a_retype_that_finds_nothing_leaves_its_target_to_the_next_write() {
     assert_no_order_after(history(transactions, changes.concat()), |history| {
         history.transactions.remove(1);
     });
+}
+
+#[test]
+fn a_keep_deletes_a_link_that_awaits_its_clear_before_a_new_one_except_in_format_13() {
+    let [old, new] = [2, 1].map(|id2| Link(0, Kind::Tag, id2));
+    let capped = Write::Add {
+        link: new,
+        time: 0,
+        data: format!("{new:?}"),
+        if_absent: false,
+        limit: None,
+        keep: Some(1),
+    };
+    let with_deletes = |deletes: &[(Link, u64)], format_13_until| {
+        let transactions = vec![
+            block(1, 2, &[add(old, None)], acked(&[(1, 1)])),
+            block(3, 4, &[Write::Clear { id: 0, kind: Kind::Tag }], acked(&[(1, 0)])),
+            block(5, 6, std::slice::from_ref(&capped), acked(&[(1, 2)])),
+        ];
+        let deletes = deletes.iter().flat_map(|&(link, version)| sides(link, version, false));
+        let changes = [sides(old, 1, true), sides(new, 2, true), deletes.collect()].concat();
+        check(&History { format_13_until, ..history(transactions, changes) }).is_ok()
+    };
+    assert!(with_deletes(&[(old, 2)], 0) && with_deletes(&[(old, 2)], 9));
+    assert!(!with_deletes(&[(new, 2), (old, 3)], 0) && with_deletes(&[(new, 2), (old, 3)], 9));
 }
 
 /// The unanswered add could seem to have trimmed its own link, which the last add needs to be still there.

@@ -41,6 +41,8 @@ pub fn run(mix: Mix, scenario: &mut Scenario) -> Checked {
     run_without_faults(scenario)?;
     if !is_upgraded {
         upgrade::run(scenario)?;
+        let contest = &mut contenders(scenario).contest;
+        contest.history.format_13_until = contest.clock() + 1;
         scenario.cluster.world.set_default_release(Formats::KNOWN);
     }
     for _ in 0..scenario.random.pick(&[1, 1, 2]) {

@@ -33,10 +33,20 @@ pub struct Draft<'a, 'b> {
     feed: &'b Feed<'a>,
     graph: &'b Graph,
     doomed: Keys,
+    cap: Cap,
     /// Each change, with the place of the write that made it.
     changes: Vec<(usize, Key, Option<Value>)>,
     /// Each write's result. That of a clear is left out, since a link whose inverse is on its way is in only one list.
     results: Vec<Option<u64>>,
+}
+
+/// Which links `KEEP` deletes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cap {
+    /// Those that a purge has yet to delete, by their ids, and then the last.
+    DoomedFirst,
+    /// The last, as in format 13.
+    Last,
 }
 
 /// A condition has failed.
@@ -137,9 +147,14 @@ impl Graph {
     }
 
     /// Makes the writes on a draft.
-    pub fn run<'a, 'b>(&'b self, feed: &'b Feed<'a>, writes: &[Write]) -> Result<Draft<'a, 'b>, Conflict> {
+    pub fn run<'a, 'b>(
+        &'b self,
+        feed: &'b Feed<'a>,
+        writes: &[Write],
+        cap: Cap,
+    ) -> Result<Draft<'a, 'b>, Conflict> {
         let mut draft =
-            Draft { feed, graph: self, doomed: self.doomed, changes: Vec::new(), results: Vec::new() };
+            Draft { feed, graph: self, doomed: self.doomed, cap, changes: Vec::new(), results: Vec::new() };
         for write in writes {
             let result = draft.write(write)?;
             draft.results.push(write.key().map(|_| result));
@@ -211,6 +226,13 @@ impl<'a> Draft<'a, '_> {
         links.into_iter().map(|(_, link)| link).collect()
     }
 
+    fn beyond_cap(&self, id: Id, kind: Kind, keep: usize) -> Vec<Link> {
+        let goes_first = |link: &Link| self.cap == Cap::DoomedFirst && self.doomed.has(Key::Link(*link));
+        let mut links = self.list(id, kind);
+        links.sort_by_key(|link| goes_first(link).then_some(Reverse(link.2)));
+        links.split_off(keep.min(links.len()))
+    }
+
     fn set(&mut self, key: Key, value: Option<Value>) {
         if value.is_some() || self.find(key).is_some() {
             self.changes.push((self.results.len(), key, value));
@@ -270,7 +292,7 @@ impl<'a> Draft<'a, '_> {
                     return Err(Conflict);
                 }
                 self.set_link(link, Some(Value { time, data: data.clone() }));
-                let beyond = keep.map(|keep| self.list(link.0, link.1).into_iter().skip(keep));
+                let beyond = keep.map(|keep| self.beyond_cap(link.0, link.1, keep));
                 beyond.into_iter().flatten().for_each(|last| self.set_link(last, None));
                 return Ok((!was_found).into());
             }

@@ -15,10 +15,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::Written;
 use super::claims::Claims;
-use super::graph::{Feed, Graph, Keys};
+use super::graph::{Cap, Feed, Graph, Keys};
 use super::units::{self, Told, Unit};
 use crate::history::{Change, History};
-use crate::write::{Key, MAX_IDS, Write};
+use crate::write::{Key, Link, MAX_IDS, Write};
 
 /// The search gives up after this many states in a row that are no further than an earlier one. A history that has an order needs
 /// far fewer, but one that has none could otherwise take very long.
@@ -49,6 +49,7 @@ struct Search<'a> {
     /// A wrong guess among many concurrent units can take too long to undo. So a search that has failed is made again with
     /// other guesses: the earliest answer goes first, and no unit relies on a delete whose version is far beyond its own.
     is_second: bool,
+    format_13_until: u64,
 }
 
 /// Returns what each transaction has written in the order that was found, or says where the longest order ends.
@@ -58,7 +59,13 @@ pub fn find_order(history: &History) -> Result<Written, String> {
 
 fn search(history: &History, is_second: bool) -> Result<Written, String> {
     let units = units::of(history);
-    let search = Search { claims: Claims::of(&units), units, feed: Feed::of(history), is_second };
+    let search = Search {
+        claims: Claims::of(&units),
+        units,
+        feed: Feed::of(history),
+        is_second,
+        format_13_until: history.format_13_until,
+    };
     let start = search.admit(State { graph: Graph::empty(), open: Vec::new(), first_closed: 0 });
     let mut furthest = (0, start.clone());
     let mut untried = vec![(0, Step { state: start, transaction: None, changes: Vec::new() })];
@@ -205,9 +212,7 @@ impl<'a> Search<'a> {
         let mut changed = Keys::default();
         step.changes.iter().for_each(|change| changed.set(change.key, true));
         // What `KEEP` deletes depends on the whole list.
-        let has_cap =
-            self.units[unit].writes.iter().any(|write| matches!(write, Write::Add { keep: Some(_), .. }));
-        let at_stake = if has_cap { self.units[unit].keys } else { changed };
+        let at_stake = if self.units[unit].has_cap() { self.units[unit].keys } else { changed };
         let later = (state.first_closed..self.units.len())
             .take_while(|&it| self.units[it].sent < self.units[unit].ended);
         let mut rivals =
@@ -247,16 +252,26 @@ impl<'a> Search<'a> {
     }
 
     fn take(&self, state: &State, unit: usize) -> Result<Step<'_>, String> {
-        let Unit { transaction, writes, told, .. } = self.units[unit];
-        let mut step = self.make(state, writes, told).or_else(|reason| {
-            self.make(&self.with_races_reversed(state, writes).ok_or(reason)?, writes, told)
+        let Unit { transaction, writes, told, sent, .. } = self.units[unit];
+        let make = |cap| {
+            self.make_with(cap, state, writes, told).or_else(|reason| {
+                self.make_with(cap, &self.with_races_reversed(state, writes).ok_or(reason)?, writes, told)
+            })
+        };
+        let mut step = make(Cap::DoomedFirst).or_else(|reason| {
+            if sent < self.format_13_until && self.units[unit].has_cap() {
+                make(Cap::Last)
+            } else {
+                Err(reason)
+            }
         })?;
         // Nothing shows when a purge in doubt was made, so it may have several places.
         step.state.open.retain(|&other| other != unit || told == Told::Nothing && writes[0].is_purge());
         Ok(Step { state: self.admit(step.state), transaction: Some(transaction), ..step })
     }
 
-    /// An increment starts from 0 if a purge has found its link. Where the two have raced, this gives the other outcome.
+    /// An increment starts from 0 if a purge has found its link. Where the two have raced, this gives the other outcome. A cap deletes
+    /// such a link first, so there the feed says which outcome to take.
     fn with_races_reversed(&self, state: &State, writes: &[Write]) -> Option<State> {
         let mut reversed = None;
         for write in writes {
@@ -266,12 +281,24 @@ impl<'a> Search<'a> {
                 let doomed = &mut reversed.get_or_insert_with(|| state.clone()).graph.doomed;
                 doomed.set(Key::Link(link), !state.graph.doomed.has(Key::Link(link)));
             }
+            let &Write::Add { link: added, keep: Some(_), .. } = write else { continue };
+            let next = |link| self.feed.next(&state.graph, Key::Link(link));
+            let has_raced = |&link: &Link| self.claims.has_raced_with_purge(&self.feed, &state.graph, link);
+            for link in Link::all_in(added.0, added.1).filter(|&link| link != added).filter(has_raced) {
+                let is_deleted =
+                    next(link).zip(next(added)).is_some_and(|(it, add)| it.version == add.version);
+                reversed.get_or_insert_with(|| state.clone()).graph.doomed.set(Key::Link(link), is_deleted);
+            }
         }
         reversed
     }
 
     fn make(&self, state: &State, writes: &[Write], told: Told) -> Result<Step<'_>, String> {
-        let (graph, changes) = match (state.graph.run(&self.feed, writes), told) {
+        self.make_with(Cap::DoomedFirst, state, writes, told)
+    }
+
+    fn make_with(&self, cap: Cap, state: &State, writes: &[Write], told: Told) -> Result<Step<'_>, String> {
+        let (graph, changes) = match (state.graph.run(&self.feed, writes, cap), told) {
             (Err(_), Told::Conflict) => (state.graph.clone(), Vec::new()),
             (Err(_), _) => return Err("a condition would fail".into()),
             (Ok(_), Told::Conflict) => return Err("no condition would fail".into()),

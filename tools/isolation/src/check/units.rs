@@ -66,6 +66,10 @@ pub fn of(history: &History) -> Vec<Unit<'_>> {
 }
 
 impl Unit<'_> {
+    pub fn has_cap(&self) -> bool {
+        self.writes.iter().any(|write| matches!(write, Write::Add { keep: Some(_), .. }))
+    }
+
     /// Whether one of its writes has the link's `id1` as its own.
     pub fn names_id_of(&self, key: Key) -> bool {
         let mut named = self.writes.iter().filter_map(Write::key);

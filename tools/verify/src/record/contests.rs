@@ -106,7 +106,10 @@ async fn hold_contests(recorder: Arc<Recorder>, keys: Keys, pause: Duration) -> 
     while recorder.is_loading() {
         let ids =
             (0..rng.random_range(2..=liana_isolation::MAX_IDS)).map(|_| keys.unused_id(recorder.unique()));
-        let contest = Arc::new(Mutex::new(Contest::new(rng.random(), ids.collect(), Mix::Isolated)));
+        let mut contest = Contest::new(rng.random(), ids.collect(), Mix::Isolated);
+        // No reply says in which format its shard was.
+        contest.history.format_13_until = u64::MAX;
+        let contest = Arc::new(Mutex::new(contest));
         for _ in 0..CONTENDERS {
             let follower = rng.random_range(0..recorder.followers.len());
             clients.spawn(contend(recorder.clone(), contest.clone(), follower, pause));

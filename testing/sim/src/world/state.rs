@@ -145,6 +145,11 @@ impl World {
         }))
     }
 
+    /// The settings of the stores that are opened from now on.
+    pub fn store_settings_mut(&mut self) -> &mut liana_store::Settings {
+        &mut self.setup.leader.store
+    }
+
     /// The settings from which the world was built.
     pub fn setup(&self) -> &Setup {
         &self.setup

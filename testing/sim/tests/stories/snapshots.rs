@@ -7,6 +7,7 @@ use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Health, Message};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::engine::{CopyPrefix, Read as _, Space, keys};
 
 use crate::fixtures::*;
 
@@ -159,5 +160,51 @@ fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_
     cluster.world.start(FAR.leader)?;
     cluster.run_for(5 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?).trim(), "99");
+    Ok(())
+}
+
+/// The primary has too short a log for the far leader, and is killed during the snapshot. Its successor has the whole log.
+#[test]
+fn the_rows_of_a_snapshot_that_was_interrupted_and_then_not_needed_are_deleted() -> Checked {
+    for restarts in [false, true] {
+        let mut setup = three_regions();
+        setup.spec.rtt_ms = vec![vec![0.0, 100.0, 20.0], vec![100.0, 0.0, 110.0], vec![20.0, 110.0, 0.0]];
+        let store = &mut setup.leader.store;
+        (store.snapshot_chunk_bytes, store.snapshot_table_bytes, store.snapshot_bytes_per_second) =
+            (256, 512, 5000);
+        let (mut cluster, _) = start_cluster(setup)?;
+        cluster.world.store_settings_mut().log_entries = 20;
+        cluster.world.kill(HOME.leader);
+        cluster.world.start(HOME.leader)?;
+        cluster.run_for(15 * SECOND)?;
+        cluster.world.kill(FAR.leader);
+        for (round, id) in cluster.ids_on(SHARD).take(100).enumerate() {
+            save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
+        }
+        let copies = |cluster: &Cluster| {
+            let has_rows = |&copy: &_| {
+                let (rows, mut is_empty) = (CopyPrefix { shard: SHARD, copy }.all(), true);
+                let visit = &mut |_: &[u8], _: &[u8]| std::mem::replace(&mut is_empty, false);
+                cluster.world.disk(FAR.leader).scan(Space::Graph, keys::borrow(&rows), visit).unwrap();
+                !is_empty
+            };
+            (0..10).filter(has_rows).count()
+        };
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(4 * SECOND)?;
+        assert_eq!(copies(&cluster), 2, "no snapshot has begun");
+        cluster.world.kill(HOME.leader);
+        if restarts {
+            cluster.world.kill(FAR.leader);
+            cluster.world.start(FAR.leader)?;
+        }
+        cluster.world.take_captured();
+        cluster.run_for(10 * SECOND)?;
+        assert!(!senders(&chunks(&mut cluster)).contains(&NEAR.leader));
+        cluster.world.start(HOME.leader)?;
+        cluster.await_healthy()?;
+        assert_eq!(copies(&cluster), 1);
+        cluster.audit()?;
+    }
     Ok(())
 }

@@ -97,20 +97,23 @@ impl ChunkWrite {
         self.table.writer.take().map(TableWriter::finish).transpose()
     }
 
-    /// Unreadable rows count as rows, so that they are cleared too.
     fn spare_has_rows(&mut self) -> Result<bool> {
-        let Some(view) = self.view.take() else { return Ok(false) };
-        let mut has_rows = false;
-        let scanned = Space::STATE.into_iter().try_for_each(|space| {
-            view.scan(space, keys::borrow(&self.prefix.all()), &mut |_, _| {
-                has_rows = true;
-                false
-            })
-        });
-        match scanned {
-            Ok(()) => Ok(has_rows),
-            Err(DiskError::Damaged(_)) => Ok(true),
-            Err(error) => Err(error),
-        }
+        self.view.take().map_or(Ok(false), |view| has_rows(&*view, self.prefix))
+    }
+}
+
+/// Unreadable rows count as rows, so that they are cleared too.
+pub(super) fn has_rows(view: &dyn Read, prefix: CopyPrefix) -> Result<bool> {
+    let mut has_rows = false;
+    let scanned = Space::STATE.into_iter().try_for_each(|space| {
+        view.scan(space, keys::borrow(&prefix.all()), &mut |_, _| {
+            has_rows = true;
+            false
+        })
+    });
+    match scanned {
+        Ok(()) => Ok(has_rows),
+        Err(DiskError::Damaged(_)) => Ok(true),
+        Err(error) => Err(error),
     }
 }

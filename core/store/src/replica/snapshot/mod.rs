@@ -35,6 +35,7 @@ pub mod transfer;
 
 use std::collections::BTreeMap;
 
+use liana_engine::{CopyPrefix, Read, Result};
 use liana_model::NodeId;
 use liana_model::cluster::Members;
 
@@ -48,9 +49,15 @@ pub struct Snapshots {
     /// By receiver. It includes those that the replica may be asked to resume.
     outgoing: BTreeMap<NodeId, OutgoingSnapshot>,
     begun: u64,
+    /// Some snapshot that was not installed may have left rows in the spare copy.
+    has_filled_spare: bool,
 }
 
 impl Snapshots {
+    pub fn open(engine: &dyn Read, spare: CopyPrefix) -> Result<Snapshots> {
+        Ok(Snapshots { has_filled_spare: chunk_write::has_rows(engine, spare)?, ..Snapshots::default() })
+    }
+
     /// The connection to the receiver has changed, so its unacknowledged chunks must be sent again.
     pub fn rewind(&mut self, receiver: NodeId) {
         if let Some(transfer) = self.outgoing.get_mut(&receiver) {

@@ -11,8 +11,8 @@ use liana_engine::{Engine, Result, Space};
 use liana_model::cluster::{LogPosition, Role};
 use liana_model::history::Relation;
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, SnapshotChunk};
+use liana_protocol::peer::{Connections, Health};
 use liana_state::StateMachine;
 
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
@@ -69,6 +69,21 @@ impl Replica {
         }
     }
 
+    /// Deletes the rows of a snapshot that has proved needless, since no later purge would reach them. It waits until the live
+    /// copy is current, because an inventory that was rolled back may take the newer copy for the spare.
+    pub(crate) fn clear_needless_spare(&mut self, context: &mut Context) {
+        fail::fail_point!("needless-snapshot-is-kept", |_| ());
+        if self.snapshots.has_filled_spare
+            && self.health(context.now) == Health::Current
+            && self.consensus.has_caught_up()
+            && self.recent_snapshot_sender(context.now).is_none()
+            && !self.consensus.raft().has_pending_snapshot()
+        {
+            (self.snapshots.incoming, self.snapshots.has_filled_spare) = (None, false);
+            self.inventory.clear_spare(context.batch);
+        }
+    }
+
     /// Whether Raft would take a message from that node, as the primary of that term.
     fn could_be_primary(&self, node: NodeId, term: u64) -> bool {
         let is_leader =
@@ -78,6 +93,7 @@ impl Replica {
 
     fn begin_receiving(&mut self, sender: NodeId, transfer: u64, context: &mut Context) {
         self.inventory.renew_spare(context.batch);
+        self.snapshots.has_filled_spare = true;
         self.snapshots.incoming = Some(IncomingSnapshot {
             sender,
             transfer,
@@ -218,6 +234,7 @@ impl Replica {
         self.state = StateMachine::open(&**context.batch.engine(), new, &self.node.topology)?;
         self.consensus.note_installed(checkpoint(&self.state), context.batch);
         self.inventory.switch_to_spare();
+        self.snapshots.has_filled_spare = false;
         if self.relation(&old_position) == Relation::Forgotten {
             tracing::warn!(
                 self.shard,

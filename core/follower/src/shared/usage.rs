@@ -19,6 +19,7 @@ pub enum Gauge {
     /// The memory that unanswered writes take.
     WriteBytes,
     WritesInFlight,
+    BytesInFlight,
     /// The shards that have unanswered writes.
     BusyWriteQueues,
     Scans,

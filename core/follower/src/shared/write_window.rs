@@ -17,6 +17,12 @@ const SLOW_WRITE: Millis = 1800;
 const SLOW_MISS: Millis = 25;
 /// How many bytes of writes one shard may have in flight. One write of any size is always allowed.
 const QUEUE_BYTES: usize = 2 << 20;
+/// How many bytes of writes all shards together may have in flight, beyond an equal share for each. With the largest write
+/// more, that does not yet congest a connection.
+const NODE_BYTES: usize = 12 << 20;
+/// The lower limit for all shards that applies for [`AFTER_SLOW_WRITE`] after a slow write.
+const NODE_BYTES_AFTER_SLOW_WRITE: usize = 3 << 20;
+const AFTER_SLOW_WRITE: Millis = 3000;
 /// The lower limit that applies for [`AFTER_SLOW_MISS`] after a slow miss.
 const QUEUE_BYTES_AFTER_SLOW_MISS: usize = 256 << 10;
 const AFTER_SLOW_MISS: Millis = 1000;
@@ -34,20 +40,29 @@ pub struct WriteWindow {
     /// When a slow miss last halved the window.
     narrowed_at: AtomicU64,
     byte_limit_lowered_until: AtomicU64,
+    node_limit_lowered_until: AtomicU64,
 }
 
 impl Default for WriteWindow {
     /// The window starts wide enough for a deep pipeline to reach a remote primary in one round trip.
     fn default() -> WriteWindow {
         let size = AtomicUsize::new(INITIAL_WRITES * QUARTERS);
-        WriteWindow { size, narrowed_at: AtomicU64::new(0), byte_limit_lowered_until: AtomicU64::new(0) }
+        WriteWindow {
+            size,
+            narrowed_at: AtomicU64::new(0),
+            byte_limit_lowered_until: AtomicU64::new(0),
+            node_limit_lowered_until: AtomicU64::new(0),
+        }
     }
 }
 
 impl WriteWindow {
     /// Notes that a write has ended. A whole window of slow writes halves the window. A whole window of quick
     /// writes adds a quarter, but only while enough writes are `waiting` to fill it.
-    pub fn note(&self, took: Millis, waiting: usize) {
+    pub fn note(&self, took: Millis, waiting: usize, now: Millis) {
+        if took > SLOW_WRITE {
+            self.node_limit_lowered_until.store(now + AFTER_SLOW_WRITE, Relaxed);
+        }
         _ = self.size.fetch_update(Relaxed, Relaxed, |size| {
             if took > SLOW_WRITE {
                 Some((size - 2).max(MIN_WRITES * QUARTERS))
@@ -83,6 +98,17 @@ impl WriteWindow {
             QUEUE_BYTES_AFTER_SLOW_MISS
         } else {
             QUEUE_BYTES
+        }
+    }
+
+    /// How many bytes all shards together may have in flight. Beyond that, each must stay within an equal share, so a stalled or
+    /// flooded shard holds up only the others' large writes.
+    pub fn node_bytes(&self, now: Millis) -> usize {
+        fail::fail_point!("no-limit-on-bytes-in-flight", |_| usize::MAX);
+        if now < self.node_limit_lowered_until.load(Relaxed) {
+            NODE_BYTES_AFTER_SLOW_WRITE
+        } else {
+            NODE_BYTES
         }
     }
 

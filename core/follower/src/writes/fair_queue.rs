@@ -9,6 +9,9 @@ use liana_model::Map;
 
 use crate::job::ClientId;
 
+/// A small write may pass this many connections whose writes are too large for the moment.
+const LINES_TRIED: usize = 16;
+
 pub struct FairQueue<T> {
     /// No line is empty.
     lines: Map<ClientId, VecDeque<T>>,
@@ -45,9 +48,12 @@ impl<T> FairQueue<T> {
         self.line_of(client).push_front(item);
     }
 
-    pub fn pop(&mut self, size: impl Fn(&T) -> usize) -> Option<T> {
-        let ((turn, _), client) = self.turns.pop_first()?;
-        self.present_turn = turn;
+    /// Takes the first item that `fits`, of those at the front of the next few lines.
+    pub fn pop(&mut self, size: impl Fn(&T) -> usize, fits: impl Fn(&T) -> bool) -> Option<T> {
+        let mut next = self.turns.iter().take(LINES_TRIED);
+        let (&place @ (turn, _), &client) = next.find(|(_, client)| fits(&self.lines[client][0]))?;
+        self.turns.remove(&place);
+        self.present_turn = self.present_turn.max(turn);
         let line = self.lines.get_mut(&client).expect("a turn has a line");
         let item = line.pop_front().expect("no line is empty");
         if line.is_empty() {
@@ -98,7 +104,7 @@ mod tests {
     fn small_writes_pass_another_connections_large_ones_and_each_connection_keeps_its_order() {
         let mut queue = FairQueue::default();
         (1000..1005).for_each(|size| queue.push_back(1, size));
-        assert_eq!(queue.pop(|&size| size), Some(1000));
+        assert_eq!(queue.pop(|&size| size, |_| true), Some(1000));
         [400, 401, 402, 403].into_iter().for_each(|size| queue.push_back(2, size));
         queue.push_front(2, 399);
         queue.push_back(3, 7);
@@ -107,7 +113,7 @@ mod tests {
         assert_eq!(queue.take(|&size| matches!(size, 5 | 6 | 9)), [5, 6, 9]);
         assert_eq!(queue.take(|&size| size == 8), [8]);
 
-        let served = Vec::from_iter(std::iter::from_fn(|| queue.pop(|&size| size)));
+        let served = Vec::from_iter(std::iter::from_fn(|| queue.pop(|&size| size, |_| true)));
         assert_eq!(served, [399, 400, 401, 1001, 402, 403, 1002, 1004]);
     }
 }

@@ -64,8 +64,12 @@ impl ShardWindow {
         if self.size.is_none_or(|size| in_flight < size) {
             return true;
         }
-        (self.needed_at, self.has_held_back) = (now, true);
+        self.note_held_back(now);
         self.sent_in_tick < WRITES_BEYOND_WINDOW
+    }
+
+    pub fn note_held_back(&mut self, now: Millis) {
+        (self.needed_at, self.has_held_back) = (now, true);
     }
 
     /// Whether writes have been waiting for room, and so not for a route.

@@ -439,3 +439,30 @@ fn pipelines_with_timeouts_keep_every_promise_through_a_failover() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn large_writes_to_many_shards_take_turns_and_a_small_one_passes_them() -> Checked {
+    let mut setup = three_regions();
+    setup.spec.shards = 48;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.world.take_captured();
+    let mut command_ids = Vec::new();
+    for shard in 0..=40 {
+        let (id, client) = (cluster.ids_on(shard).next().unwrap(), cluster.connect(HOME.follower));
+        let data = "x".repeat(if shard < 40 { 1_000_000 } else { 1 });
+        let write = cluster.model.registry.register(put(id, data), false).expect("the write is new");
+        let command_id = cluster.send_write(client, write, None);
+        command_ids.push(cluster.keep_reply(command_id));
+    }
+    cluster.run_for(10 * MS)?;
+    let sent = cluster.world.take_captured().into_iter().filter_map(|(from, _, message)| match message {
+        Message::Propose(proposal) if from == HOME.follower => Some(proposal.shard),
+        _ => None,
+    });
+    let sent = Vec::from_iter(sent);
+    assert!(sent.len() == 14 && sent.contains(&40), "{sent:?}");
+    for command_id in command_ids {
+        assert_eq!(cluster.reply(command_id)?.code(), None);
+    }
+    Ok(())
+}

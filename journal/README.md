@@ -74,6 +74,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Safety before an upgrade is finalised](unfinalised-safety.md): how three losses were ended in format 10, with nothing new stored.
 - [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.
 - [Retiring formats 8 and 9](retired-formats.md): a migration that lets Raft make the logs equal, and the rules that old entries keep.
+- [Retiring format 12](retiring-format-12.md): two wrong answers that needed it, and the record that its recoveries leave.
 - [Retiring format 11](retiring-format-11.md): two planted defects that only it had shown, and rows that begin with their version.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 - [Signing session tokens](signed-tokens.md): where the key lives, what the signature costs, and seeding the hash tables.
@@ -95,6 +96,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
 - [Answering gets from summaries of RocksDB's tables](table-summaries.md): a reader of our own, compared with a hash index over rows.
 - [A miss on the leader](misses-on-the-worker.md): the worker reads the page cache itself, and the disk job turned out to be bound by its reads.
+- [One budget for the log's entries](log-memory.md): what does not fit is read again, and uncommitted entries get only half.
 - [One memory budget for each node](memory-budget.md): most of the excess was freed memory that the allocator kept.
 - [A graph ten times as large as the memory](big-graph.md): 30 GB for half an hour, indexes that outgrew their memory, and a missed target.
 - [One post that everyone reads and likes](celebrity-posts.md): merging its changes, and a Bloom filter of who liked it.

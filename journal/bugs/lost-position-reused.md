@@ -68,3 +68,12 @@ We tried that: every new primary leapt by a random distance of up to 2^50, which
 And versions must stay below 2^61, which about 4,000 such leaps would use up. So the attempt would trade a fault that needs both a wrong clock and old disks for worse ones that need no wrong clock, and we dropped it. A stamp in the entry's id would work, but would change the contract.
 
 Since [restarted voters hear every node](old-majority-overlooks-absent-witness.md), old disks get this far only if no witness survives anywhere.
+
+## A position without a stamp
+
+An independent test of the suspected cases showed what the stamp leaves: after old disks and a fast clock, 108 of 300 lost ids of format 12 passed, and so did every position that was made from a lost write's version. The consumer then skips the new changes before it.
+
+No node gives out ids without stamps any more, since [format 12 is retired](../retiring-format-12.md). For one that a consumer still has, and for a position that it makes up, no fix is possible. The two executions at the top of this file apply as they are: the nodes have the same state and get the same command, and one must be answered.
+To refuse every position without a stamp would end seeks by time, and the consumers that saved their positions before an upgrade. Both cases need old disks with no witness, so they belong to that entry of the known issues.
+
+**Test.** The story `a_position_that_is_made_from_a_lost_writes_version_is_trimmed` is expected to fail.

@@ -1,6 +1,6 @@
 # `NX` and `LINK.RETYPE` misjudge a link that has one side
 
-**Status: fixed.** Format 12 fixed it unless the recovery could not write to the catalog, and format 13 [needs no catalog](#in-format-13).
+**Status: fixed.** Format 12 fixed it unless the recovery could not write to the catalog, and format 13 [needs no catalog](#in-format-13). An independent test of the suspected cases showed that remainder, with 94 of 501 links overwritten, so [no node serves in format 12](../retiring-format-12.md) any more.
 
 **Found by** an independent test of the operator's tools.
 

@@ -197,6 +197,18 @@ fn a_lost_id_is_trimmed_although_a_new_change_has_its_version() -> Checked {
     Ok(())
 }
 
+#[test]
+#[ignore = "a known issue"]
+fn a_position_that_is_made_from_a_lost_writes_version_is_trimmed() -> Checked {
+    let (mut cluster, id, [_, (FeedId { version, .. }, _)]) = lose_a_write(NEW_FORMAT, [0, FAST])?;
+    write_through(&mut cluster, id, version)?;
+    assert!(
+        is_trimmed(&mut cluster, FeedId { version, sequence: 0 })?,
+        "the defect: the position is accepted"
+    );
+    Ok(())
+}
+
 /// Returns the versions of two changes before a restart, and of two after it.
 fn write_around_a_restart(cluster: &mut Cluster, id: Id) -> Checked<Vec<Version>> {
     let mut versions = Vec::new();

@@ -6,6 +6,8 @@
 
 A migrated cluster runs in format 13 before its config says so, and its catalog then records a lineage in that config. So the validation no longer goes by the format that a config names.
 
+We first deleted the rule by which format 12 skips a vacant seat when its voters restart. The saved cluster of format 11 then never served, since format 13 awaits every seat that it has not forgotten. The rule now holds until the config names format 13.
+
 **What went.** Every choice between formats 12 and 13 outside the state machine, and the record that `liana recover` made in the config. A record that format 12 has left is still honoured.
 The stories that ran a live cluster of format 12 went too. The golden transcripts and the saved servers, clusters and backups of formats 8 to 12 still check those formats' log entries and rows.
 

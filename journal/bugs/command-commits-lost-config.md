@@ -8,6 +8,6 @@
 
 **Fix.** The controller's proposals pass through no follower. So a leader [refuses a follower's](../../core/leader/src/workers/dispatcher.rs) if it is that far ahead, and says what to do.
 
-**Test.** `a_command_does_not_commit_a_followers_lost_config_that_has_skipped_epochs`, which fails with the program of 1c1d8044.
+**Test.** `a_command_does_not_commit_a_followers_lost_config_that_has_a_higher_epoch`, which fails with the program of 1c1d8044.
 
 **Cost.** A leader decodes each config that a command proposes. A command is also refused if its follower has heard of a true skip before that leader has, and must be run again.

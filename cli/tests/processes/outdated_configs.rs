@@ -416,7 +416,6 @@ fn lose_recovered_config(env: &TestEnv, format: u32) -> Cluster<'_> {
     })
 }
 
-/// With no follower silent, the recovery skips no epochs.
 fn restore_second_follower(cluster: &mut Cluster) {
     cluster.serve("a-follower-2", "cluster.toml");
     cluster.replace_machine("a-follower-2");
@@ -424,17 +423,22 @@ fn restore_second_follower(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_command_does_not_commit_a_followers_lost_config_that_has_skipped_epochs() {
+fn a_command_does_not_commit_a_followers_lost_config_that_has_a_higher_epoch() {
     let env = TestEnv::new();
     let mut cluster = lose_recovered_config(&env, 13);
     restore_second_follower(&mut cluster);
     cluster.attempt(RECOVER_RESTORED).unwrap();
     ["a-follower-1", "a-follower-2"].into_iter().for_each(|name| cluster.kill(name));
     cluster.serve("a-follower-1", "lost.toml");
-    eventually("the change is refused", || {
-        let refusal =
-            cluster.attempt("reconfigure repair-after 40m").expect_err("the lost config is committed");
-        refusal.contains("a cluster config that a recovery has lost")
+    // The follower may have taken the recovered config by now, whose epoch is 1.
+    eventually("the change is refused, or is based on the recovered config", || {
+        match cluster.attempt("reconfigure repair-after 40m") {
+            Ok(output) => {
+                assert!(output.contains("at epoch 2."), "the lost config is committed: {output}");
+                true
+            }
+            Err(refusal) => refusal.contains("a cluster config that a recovery has lost"),
+        }
     });
 }
 

@@ -111,9 +111,13 @@ impl Topology {
         self.absentees().muted.difference(&self.absentees().forgotten).copied()
     }
 
-    /// The nodes that may have seen a write which the config does not show.
+    /// The nodes that may have seen a write which the config does not show. A config from before a migration has forgotten nobody,
+    /// and can tell only by a seat's slots.
     pub fn possible_witnesses(&self) -> impl Iterator<Item = NodeId> {
-        (0..self.nodes().len() as NodeId)
-            .filter(move |&node| !self.is_removed(node) && !self.is_forgotten(node))
+        let is_skipped = |node| match self.spec().format.is_retired() {
+            true => self.is_vacant(node),
+            false => self.is_forgotten(node),
+        };
+        (0..self.nodes().len() as NodeId).filter(move |&node| !self.is_removed(node) && !is_skipped(node))
     }
 }

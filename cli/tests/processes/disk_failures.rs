@@ -363,3 +363,26 @@ fn overwritten_data_does_not_accumulate_on_disk() {
     };
     eventually("1,500 MiB of writes take less than 600", || megabytes() < 600);
 }
+
+#[test]
+fn a_bulk_load_whose_tables_would_fill_the_disk_is_abandoned_and_a_smaller_one_is_made() {
+    let env = TestEnv::new();
+    let volume = Volume(env.path("data"));
+    fs::create_dir_all(&volume.0).unwrap();
+    volume.mount("size=128m");
+    let _server = env.serve("");
+    let mut db = crate::harness::Client::connect(&env.address());
+    db.write("OBJ.PUT 1 post old");
+    let import = |users: u64| {
+        let links = (0..users * 2000).map(|n| format!("{},{}\n", 1_000_000 + n / 2000, 2_000_000 + n % 2000));
+        fs::write(env.path("rows.csv"), String::from("id1,id2\n") + &String::from_iter(links)).unwrap();
+        format!("import --bulk --links likes --inverse liked_by rows.csv --connect {}", env.address())
+    };
+    let refusal = env.run_failing(&import(1500));
+    assert!(
+        refusal.contains("nothing was loaded") && refusal.contains("the load's tables need"),
+        "{refusal}"
+    );
+    assert_eq!(db.data("1 FRESH").unwrap(), "old");
+    env.run(&import(50));
+}

@@ -107,6 +107,9 @@ pub struct Report {
     pub graph_bytes: u64,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
+    /// The free space of a leader's disk, if that is known.
+    #[serde(default)]
+    pub disk_free_bytes: Option<u64>,
     /// A leader's longest wait for a sync or a read in the last few seconds. The release of format 11 does not give it.
     #[serde(default)]
     pub disk_wait_ms: Millis,

@@ -89,7 +89,7 @@ impl ConnectArgs {
     }
 
     /// The nodes that the follower knows of, to be reached over HTTP.
-    pub(crate) async fn discover_nodes(&self) -> Result<Nodes> {
+    pub async fn discover_nodes(&self) -> Result<Nodes> {
         let (address, credentials) = self.first_follower()?;
         Nodes::discover(&address, &credentials).await
     }

@@ -348,7 +348,7 @@ async fn load_in_bulk(
     progress.bar.finish_and_clear();
     let confirm = async |load| args.confirm.confirm_close(load, cluster, &args.connect).await;
     let check = async || args.confirm.check_nodes(cluster, &args.connect).await;
-    bulk::load(cluster, sorted, args.in_flight, check, confirm).await?;
+    bulk::load(cluster, sorted, (args.in_flight, &args.connect), check, confirm).await?;
     println!("Imported {} {} {}", HumanCount(rows), args.row_type, progress.finish());
     Ok(())
 }

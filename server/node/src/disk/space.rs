@@ -111,6 +111,11 @@ impl SpaceMonitor {
         self.room
     }
 
+    /// The free bytes of the disk, as of the last check.
+    pub fn free(&self) -> Option<u64> {
+        self.room.map(|_| self.free)
+    }
+
     /// The space of feeds that take this much now, as of the last check.
     pub fn for_feeds(&self, used: u64) -> Option<FeedSpace> {
         self.room.map(|room| FeedSpace { disk: self.size, room, used })

@@ -253,6 +253,7 @@ impl<'a> Supervisor<'a> {
             graph_bytes: (context.metrics.disk.table_bytes.get() - context.metrics.disk.feed_bytes.get())
                 .max(0) as u64,
             disk_is_nearly_full: context.metrics.disk.nearly_full.get() == 1,
+            disk_free_bytes: self.space.free(),
             ..Report::default()
         };
         let topology = self.node.topology();

@@ -82,7 +82,7 @@ pub fn run(Args { place, until, inexact, in_flight, sorting, confirm, connect }:
             reserve_old_ids(cluster, &manifest).await
         };
         let confirm = async |load| confirm.confirm_close(load, cluster, &connect).await;
-        bulk::load(cluster, sorted, in_flight, reserve, confirm).await?;
+        bulk::load(cluster, sorted, (in_flight, &connect), reserve, confirm).await?;
         println!("Restored {} {}", contents(rows.objects, rows.links), progress.finish());
         Ok(())
     })

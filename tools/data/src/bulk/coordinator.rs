@@ -5,11 +5,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use liana_admin::ConnectArgs;
 use liana_client::LinkType;
 use liana_model::load::{LoadCommand, LoadStatus, Phase, STEP_BYTES};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::presence::{find_missing, refuse_existing};
+use super::room;
 use super::sorter::Sorted;
 use super::staging::{Staged, stage};
 use super::status::{Load, Statuses};
@@ -61,7 +63,7 @@ pub fn check_link_types(defined: &[LinkType], wanted: &BTreeMap<String, Option<S
 pub async fn load(
     cluster: &Cluster,
     sorted: Sorted,
-    in_flight: InFlightArgs,
+    (in_flight, connect): (InFlightArgs, &ConnectArgs),
     before_close: impl AsyncFnOnce() -> Result<()>,
     after_close: impl AsyncFnOnce(u64) -> Result<()>,
 ) -> Result<()> {
@@ -89,7 +91,7 @@ pub async fn load(
     let number =
         statuses.latest().max(UNIX_EPOCH.elapsed()?.as_micros() as u64) + rand::random_range(2..1 << 20);
     let load = Load { cluster, number };
-    let prepare = load.attend(load.prepare(sorted, in_flight, before_close, after_close));
+    let prepare = load.attend(load.prepare(sorted, (in_flight, connect), before_close, after_close));
     let staged = match unless_interrupted(prepare).await {
         Ok(staged) => staged,
         Err(error) => {
@@ -161,7 +163,7 @@ impl Load<'_> {
     async fn prepare(
         self,
         sorted: Sorted,
-        in_flight: InFlightArgs,
+        (in_flight, connect): (InFlightArgs, &ConnectArgs),
         before_close: impl AsyncFnOnce() -> Result<()>,
         after_close: impl AsyncFnOnce(u64) -> Result<()>,
     ) -> Result<Vec<Staged>> {
@@ -171,6 +173,7 @@ impl Load<'_> {
         self.cluster.on_every_shard(begin).await?;
         eprintln!("Sending the sorted rows to the shards");
         let staged = stage(self, runs, in_flight.limit()).await?;
+        room::check(&staged, connect).await?;
         define_link_types(self.cluster, &types).await?;
         before_close().await?;
 

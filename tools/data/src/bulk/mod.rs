@@ -10,6 +10,7 @@ mod coordinator;
 mod keys;
 mod lists;
 mod presence;
+mod room;
 mod runs;
 mod sorter;
 mod staging;

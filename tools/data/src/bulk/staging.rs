@@ -11,6 +11,7 @@ use liana_model::load::Phase;
 use liana_model::load::chunk::ChunkWriter;
 use tokio::sync::mpsc;
 
+use super::room;
 use super::runs::{Run, merge};
 use super::status::Load;
 use crate::cluster::Shard;
@@ -31,12 +32,15 @@ pub struct Staged {
     pub chunks: u64,
     pub bytes: u64,
     pub records: u64,
+    /// See [`room::table_bytes`].
+    pub table_bytes: u64,
 }
 
 struct Chunk {
     shard: Shard,
     bytes: Vec<u8>,
     records: usize,
+    table_bytes: u64,
 }
 
 /// Returns what each shard has been sent. At most `max_in_flight` chunks are unanswered.
@@ -55,6 +59,7 @@ pub async fn stage(load: Load<'_>, runs: Arc<[Run]>, max_in_flight: usize) -> Re
                 bytes_in_flight += chunk.bytes.len();
                 of_shard.bytes += chunk.bytes.len() as u64;
                 of_shard.records += chunk.records as u64;
+                of_shard.table_bytes += chunk.table_bytes;
                 in_flight.push(send(load, of_shard.chunks, chunk));
                 of_shard.chunks += 1;
             }
@@ -109,7 +114,11 @@ fn merge_shard(runs: &[Run], shard: Shard, sender: &mpsc::Sender<Result<Chunk>>)
     let (mut chunk, mut records) = (ChunkWriter::default(), 0);
     let send = |chunk: &mut ChunkWriter, records| match chunk.take() {
         Some(bytes) => {
-            sender.blocking_send(Ok(Chunk { shard, bytes, records })).ok().context("the load has stopped")
+            let table_bytes = room::table_bytes(&bytes, records);
+            sender
+                .blocking_send(Ok(Chunk { shard, bytes, records, table_bytes }))
+                .ok()
+                .context("the load has stopped")
         }
         None => Ok(()),
     };

@@ -22,4 +22,4 @@ Only the last was built. A longer list loses the doomed ones among its last 16 l
 
 **Tests.** The unit tests in `core/state/src/tests/caps.rs`, of which the first also shows the loss in format 13; the story `a_cap_deletes_the_links_that_await_a_purge_before_any_new_one`; and the planted defect `cap-ranks-doomed-links`.
 
-**Cost.** One lookup in memory for each add that exceeds its cap. While the list is being cleared, also one scan of about 17 rows. COST_CAP
+**Cost.** One lookup in memory for each add that exceeds its cap. While the list is being cleared, also one scan of about 17 rows.

@@ -1,6 +1,6 @@
 # A recovered catalog used the epochs of lost configs again
 
-**It is fixed.** The skip that is described here belongs to format 12, and format 13 [does without it](#in-format-13). An independent test of the operator's tools found it, on real processes. One case, [across the finalising](#back-to-before-the-finalising), is open.
+**It is fixed.** The skip that is described here belongs to format 12, and format 13 [does without it](#in-format-13). An independent test of the operator's tools found it, on real processes. One case, [across the finalising](#back-to-before-the-finalising), needed a recovery in format 12, and ended with [its retirement](../retiring-format-12.md).
 
 **How it showed.** The catalog's region was cut off, changed the config, and lost its leaders. One of its followers returned after the recovery, with the later epoch. It ignored every config up to that epoch, so it ran on after its removal and served stale data. It also held up the next cold start.
 
@@ -43,8 +43,8 @@ A config [names the catalog's history](../config-lineage.md#configs), which ends
 An independent test put whole machines back to images from before the finalising. They are then recovered in format 12, which skips epochs and names no history, while a node that was away has a lost config in format 13.
 
 - **A follower kept that config,** since it could neither go back to format 12 nor see a later history. It lacked the record of the recovery, so it refused none of 40 `NX`, where its neighbour refused 11. Commands that read its config failed, and `liana status` found nothing wrong. A follower now also takes a skip of epochs for a recovery, and stops. A leader does not, since the skip may be that of restored first leaders.
-- **A silent leader spreads that config, which is still open.** The catalog then refuses every change of it, because it names a lost history, and only one more recovery ends that. To let a catalog whose history began in format 12 take such a base was tried, and is not enough: the controller skips no epochs for a config that names a history, so each change is then a conflict.
+- **A silent leader spread that config, until format 12 was retired.** The catalog then refuses every change of it, because it names a lost history, and only one more recovery ends that. To let a catalog whose history began in format 12 take such a base was tried, and is not enough: the controller skips no epochs for a config that names a history, so each change is then a conflict.
 
-Neither showed without the finalising. The tests are `a_follower_stops_if_the_finalising_in_its_config_has_been_lost` and the expected failure `the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_finalising`.
+Neither showed without the finalising. The tests are `a_follower_stops_if_the_finalising_in_its_config_has_been_lost` and `the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_finalising`, which now go from format 13 to 14.
 
-**What is left.** A recovery in format 12 beside a silent leader records no shard as unrepaired. So `NX` can misjudge a link until `liana check --repair`, even once that leader has brought format 13 back.
+**What format 12 may have left.** A recovery in it beside a silent leader recorded no shard as unrepaired. So `NX` can misjudge a link until `liana check --repair`, even once that leader has brought format 13 back.

@@ -10,4 +10,4 @@
 
 **Tests.** The story `a_leader_that_has_missed_far_more_than_its_memory_for_entries_catches_up_within_that`, which misses 37 times its budget and has a power cut halfway; its planted defect `log-holds-every-entry`; and four unit tests in `core/log`. Half of the simulator's varied seeds have a budget of 2 or 32 KiB.
 
-**Cost.** COST_LOG
+**Cost.** Not yet measured.

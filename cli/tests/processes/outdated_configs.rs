@@ -333,7 +333,6 @@ fn a_follower_stops_if_the_finalising_in_its_config_has_been_lost() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_finalising() {
     let env = TestEnv::new();
     let mut cluster = lose_finalising(&env);
@@ -345,7 +344,7 @@ fn the_config_can_be_changed_after_a_silent_leader_has_brought_back_a_lost_final
         std::thread::sleep(Duration::from_secs(1));
         cluster.attempt("reconfigure repair-after 40m").is_ok()
     });
-    assert!(is_changed, "the defect: the catalog takes no change of the config");
+    assert!(is_changed, "the catalog takes no change of the config");
     remove_returning_follower(&mut cluster);
 }
 

@@ -183,7 +183,6 @@ fn trimmed_changes_leave_a_gap_and_the_times_on_both_sides_are_covered() {
 }
 
 #[test]
-#[ignore = "make test-backup runs it"]
 fn a_disk_that_has_gone_back_leaves_a_gap_and_another_cluster_ends_the_backup() {
     let env = TestEnv::new();
     let mut server = env.serve("");
@@ -215,7 +214,6 @@ fn a_disk_that_has_gone_back_leaves_a_gap_and_another_cluster_ends_the_backup() 
 }
 
 #[test]
-#[ignore = "make test-backup runs it"]
 fn a_backup_whose_region_is_cut_off_goes_on_through_another() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 5, "--followers 1 --threads 1 --shards 3");
@@ -230,7 +228,6 @@ fn a_backup_whose_region_is_cut_off_goes_on_through_another() {
 }
 
 #[test]
-#[ignore = "make test-backup runs it"]
 fn what_is_older_than_keep_is_deleted_but_not_in_favour_of_a_damaged_backup() {
     let env = TestEnv::new();
     let _server = env.serve("");

@@ -155,3 +155,53 @@ fn a_pause_of_a_backup_with_a_slow_clock_is_not_taken_for_a_leap() {
     shift_clock(&env.path("place"), 0);
     assert_eq!(restored(&env, Some(written)), "later");
 }
+
+#[test]
+fn a_servers_clock_that_was_behind_covers_none_of_the_times_over_which_it_has_returned() {
+    let (env, _server, mut db) = set_up();
+    let too_early = now() - 600_000_000;
+    let backup = start_backup(&env, "");
+    db.write("OBJ.PUT 1 post before");
+    let before = now();
+    db.write("OBJ.PUT 1 post mistake");
+    stop(backup);
+    shift_clock(&env.path("data"), -HOUR);
+    let backup = start_backup(&env, "");
+    shift_clock(&env.path("data"), 0);
+    await_covered(&env, "place", now());
+    db.write("OBJ.PUT 1 post after");
+    let after = now();
+    stop(backup);
+
+    assert_eq!([before, after].map(|it| restored(&env, Some(it))), ["before", "after"]);
+    let (_server, _, connect) = empty_server(&env);
+    env.run_failing(&format!("restore place {connect} --until {}", rfc3339(too_early)));
+    let undo =
+        format!("undo place --from {} --to {} --connect {}", rfc3339(before), rfc3339(after), env.address());
+    assert!(env.run_failing(&undo).contains("not covered"));
+}
+
+#[test]
+fn a_clock_that_was_ahead_for_longer_than_its_leap_covers_no_time_since_the_leap() {
+    const LEAP: u64 = 25;
+    let (env, _server, mut db) = set_up();
+    let clocks = |seconds| ["data", "place"].iter().for_each(|it| shift_clock(&env.path(it), seconds));
+    let backup = start_backup(&env, "");
+    db.write("OBJ.PUT 1 post before");
+    let before = now();
+    await_covered(&env, "place", before);
+    clocks(LEAP as i64);
+    db.write("OBJ.PUT 1 post ahead");
+    let written = now();
+    std::thread::sleep(std::time::Duration::from_secs(LEAP + 3));
+    clocks(0);
+    eventually("the gap has ended", || backup.output().matches("ready:").count() == 2);
+    stop(backup);
+
+    let (server, _, connect) = empty_server(&env);
+    let refusal =
+        env.run_failing(&format!("restore place {connect} --until {}", rfc3339(written + 10_000_000)));
+    assert!(refusal.contains("is not covered"), "{refusal}");
+    drop(server);
+    assert_eq!([Some(before), None].map(|it| restored(&env, it)), ["before", "ahead"]);
+}

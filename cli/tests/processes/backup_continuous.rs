@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::backup::count;
 use crate::harness::{
@@ -341,4 +341,31 @@ fn a_bucket_with_versions_and_locks_gets_no_key_twice() {
     let versions = s3.versions();
     assert!(versions.iter().any(|key| key.contains("1-of-1.ends/")));
     assert!(versions.windows(2).all(|pair| pair[0] != pair[1]), "{versions:?}");
+}
+
+#[test]
+fn an_interrupted_restore_leaves_no_copy_of_the_graph_and_the_next_deletes_that_of_a_killed_one() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    Client::connect(&env.address()).write("OBJ.PUT 1 user secret");
+    assert!(start_backup(&env, "").stop(Signal::TERM).success());
+    fs::create_dir(env.path("sort")).unwrap();
+    let copies = || fs::read_dir(env.path("sort")).unwrap().count();
+    // It has its copy when it first connects, and then waits for an answer.
+    let start = || {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let restore =
+            env.spawn(&format!("restore place --sort-dir sort --connect {}", silent.local_addr().unwrap()));
+        silent.set_nonblocking(true).unwrap();
+        (restore, wait_for("it connects", || silent.accept().ok()))
+    };
+    for (signal, left) in [(Signal::INT, 0), (Signal::TERM, 0), (Signal::KILL, 1)] {
+        let (mut restore, _connection) = start();
+        assert!(!restore.stop(signal).success());
+        assert_eq!(copies(), left);
+    }
+    let (running, _connection) = start();
+    kill_process(running.pid(), Signal::STOP).unwrap();
+    assert_eq!(restored_at(&env, "place --sort-dir sort", None).1.data(1).unwrap(), "secret");
+    assert_eq!(copies(), 1);
 }

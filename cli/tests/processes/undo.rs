@@ -595,3 +595,76 @@ fn no_more_data_is_sent_at_once_than_a_follower_takes() {
     env.run(&undo(from, to, &env.address()));
     assert!(ids.into_iter().all(|id| db.data(format!("{id} FRESH")).as_ref() == Some(&data)));
 }
+
+#[test]
+fn an_expiry_that_the_window_has_caused_is_undone_although_it_comes_later() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE friend INVERSE friend");
+    let ids @ [expired, purged_before, purged_after, renewed, expired_meanwhile] = [1, 2, 3, 4, 5];
+    db.write_all(ids.map(|id| format!("OBJ.PUT {id} user good")));
+    db.write_all(
+        ids.iter().flat_map(|id| (100..110).map(move |other| format!("LINK.ADD {id} friend {other}"))),
+    );
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write_all(ids.map(|id| {
+        format!("OBJ.PUT {id} user bad TTL {}", if id == expired_meanwhile { 15_000 } else { 3000 })
+    }));
+    let to = now();
+    db.write_all([format!("OBJ.PURGE {purged_before}"), format!("OBJ.PUT {renewed} user mine TTL 1000")]);
+    eventually("they expire", || [expired, purged_after, renewed].iter().all(|id| db.data(id).is_none()));
+    db.write(&format!("OBJ.PURGE {purged_after}"));
+    await_covered(&env, "place", to);
+
+    let is_in_time = Arc::new(Mutex::new(false));
+    let (mut waiter, seen) = (Some(Client::connect(&env.address())), is_in_time.clone());
+    let wait = move |commands: String| {
+        if let Some(mut db) = waiter.take_if(|_| commands.contains("SHARD.WATCH")) {
+            *seen.lock().unwrap() = db.data(expired_meanwhile).is_some();
+            eventually("the last one expires", || db.data(expired_meanwhile).is_none());
+        }
+        commands
+    };
+    let has_succeeded =
+        env.spawn(&undo(from, to, &editing_proxy(env.address(), wait, |replies| replies))).wait().success();
+    assert!(!(has_succeeded && *is_in_time.lock().unwrap()));
+    let report = env.run(&undo(from, to, &env.address()));
+    let state = ids.map(|id| {
+        (db.data(format!("{id} FRESH")), db.call::<(u64, u64)>(&format!("LINK.COUNT {id} friend FRESH")).1)
+    });
+    let (back, gone) = (|| (Some("good".into()), 10), || (None, 0));
+    assert_eq!(state, [back(), gone(), gone(), gone(), back()], "{report}");
+}
+
+/// An object may expire before its turn, and nothing would then purge a link that had come back first.
+#[test]
+fn objects_come_back_before_any_link_and_links_go_before_any_comes_back() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes");
+    db.write_all(
+        (0..20).flat_map(|id| {
+            [format!("OBJ.PUT {id} story good TTL 3600000"), format!("LINK.ADD {id} likes 1")]
+        }),
+    );
+    let (_backup, from) = (start_backup(&env, ""), now());
+    db.write_all(
+        (0..20).flat_map(|id| [format!("OBJ.PURGE {id}"), format!("LINK.ADD {} likes 1", 100 + id)]),
+    );
+    let to = now();
+    await_covered(&env, "place", to);
+
+    let sent = Arc::new(Mutex::new(String::new()));
+    let all = sent.clone();
+    let record = move |commands: String| {
+        all.lock().unwrap().push_str(&commands);
+        commands
+    };
+    env.run(&undo(from, to, &editing_proxy(env.address(), record, |replies| replies)));
+    let (sent, order) = (sent.lock().unwrap(), ["OBJ.PUT", "LINK.DEL", "LINK.ADD"]);
+    let mut verbs = Vec::from_iter(sent.lines().filter(|line| order.contains(line)));
+    verbs.dedup();
+    assert_eq!(verbs, order);
+}

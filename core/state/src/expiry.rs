@@ -7,6 +7,7 @@ use liana_engine::{Read, ReadableRows, Result, Space, WriteBatch, keys};
 use liana_model::access::Target;
 use liana_model::command::ObjectEdit;
 use liana_model::expiry::{self, Expiry};
+use liana_model::feed_row::Mark;
 use liana_model::format::Format;
 use liana_model::object::Object;
 use liana_model::purge::PurgeTarget;
@@ -209,6 +210,9 @@ impl Applier<'_> {
         }
         self.edit_object_unconditionally(id, ObjectEdit::Delete)?;
         self.add_purge(PurgeTarget { id, kind: None }, 0, true);
+        if self.applied.format >= Format::BOUNDED {
+            self.mark(Mark::Expired(id));
+        }
         Ok(())
     }
 

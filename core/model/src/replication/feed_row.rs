@@ -63,6 +63,8 @@ pub enum Mark {
     /// The changes of links that follow are inverse writes of this block, or of none, until the next such mark, even in a later row. If a
     /// recovery loses the block's other writes, nothing else shows it. It is new in [`Format::BOUNDED`].
     InversesOf(Option<Origin>),
+    /// Follows the [`Mark::PurgeBegun`] of this id if no client has asked for that purge, from [`Format::BOUNDED`] on.
+    Expired(Id),
 }
 
 /// Why changes were made.

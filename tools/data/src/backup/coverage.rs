@@ -3,7 +3,7 @@
 //! A restore, an undo, `--verify`, retention, the schedule of full backups and all that a running backup reports go by
 //! [`Coverage::of`], so none of them can believe in a time that another would refuse.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail};
 
 use super::archive::{Damaged, Full, damaged};
 use super::inventory::{Findings, Inventory};
+use super::leaps;
 use super::place::{Store, is_outage};
 use super::segment::Header;
 use super::time::{Time, merged};
@@ -85,6 +86,11 @@ impl Coverage {
             if let Some(time) = later.map(|later| later.full.manifest.start()).chain(settled).min() {
                 backup.drop_leap_over(time, inventory).await?;
             }
+            if !backup.reach.times.is_empty() {
+                for later in coverage.backups.iter_mut().filter(|later| later.follows(&backup)) {
+                    later.drop_times_before_return_to(*backup.reach.times.end(), inventory).await?;
+                }
+            }
             let is_enough = scope == Scope::Newest(backup.reach.ends.len()) && backup.last().is_some();
             coverage.backups.push(backup);
             if is_enough {
@@ -101,15 +107,36 @@ impl Coverage {
         let (mut coverage, now) = (Coverage::of(inventory, Scope::All).await?, Time::now());
         let present = coverage.newest().map_or(now, |(_, last)| last.max(now));
         // By the last segment. A full backup that was taken after a leap shares that with the one that shows the leap.
-        let mut leaps = HashMap::new();
+        let mut leaps = coverage.leaps_before_falls().await?;
         for backup in &mut coverage.backups {
             let last_segment = backup.reach.ends.first().map(|end| end.checksum);
             for time in backup.reach.written.into_iter().chain([now]) {
-                leaps.extend(backup.drop_leap_over(time, inventory).await?.map(|leap| (last_segment, leap)));
+                if let Some(leap) = backup.drop_leap_over(time, inventory).await? {
+                    leaps.entry(last_segment).and_modify(|it| *it = leap.min(*it)).or_insert(leap);
+                }
             }
             backup.reach.end_by(leaps.get(&last_segment).copied().unwrap_or(present));
         }
         Ok(coverage)
+    }
+
+    /// A clock that has fallen may have been ahead for any length of time. Returns the last right time, by the last segment.
+    async fn leaps_before_falls(&self) -> Result<HashMap<Option<u64>, Time>> {
+        let (mut leaps, mut searched) = (HashMap::new(), HashSet::new());
+        for backup in &self.backups {
+            let later = self.backups.iter().filter(|later| later.follows(backup));
+            let fall = later.map(|later| backup.reach.times.end().since(later.full.manifest.start())).max();
+            // The oldest backup of a run has all of its segments.
+            if let Some((fall, end)) = fall.filter(|fall| !fall.is_zero()).zip(backup.reach.ends.first())
+                && searched.insert(end.checksum)
+            {
+                let (chain, start) = &backup.full.chains()[0];
+                let least = SMALLEST_FALL.max(fall.saturating_sub(SMALLEST_FALL));
+                let before = leaps::last_time_before(chain, *start, end.number, least).await?;
+                leaps.extend(before.map(|time| (Some(end.checksum), time)));
+            }
+        }
+        Ok(leaps)
     }
 
     pub async fn read(store: &Store) -> Result<Coverage> {
@@ -268,23 +295,44 @@ impl Backup {
     /// cluster's clock has leapt over it, nothing since that leap is covered: the changes have wrong dates. Returns the
     /// last time before it.
     async fn drop_leap_over(&mut self, present: Time, inventory: &mut Inventory) -> Result<Option<Time>> {
-        let ahead = self.reach.times.end().since(present);
-        if ahead.is_zero() || !self.reach.times.contains(&present) {
+        let leap = self.leap_over(present, self.reach.times.end().since(present), inventory).await?;
+        Ok(leap.map(|(before, _)| before).inspect(|&time| self.reach.end_by(time)))
+    }
+
+    /// `reached` is the last time of a backup that this one follows. If this one begins earlier, the cluster's clock has fallen. If
+    /// it has then leapt back, it was wrong until that leap, and the times in between never passed.
+    async fn drop_times_before_return_to(&mut self, reached: Time, inventory: &mut Inventory) -> Result<()> {
+        if let Some((_, after)) =
+            self.leap_over(reached, reached.since(*self.reach.times.start()), inventory).await?
+        {
+            self.reach.times = after..=*self.reach.times.end();
+        }
+        Ok(())
+    }
+
+    /// The times on both sides of the step that has covered `time`, if that is a leap which explains this `error` of the clock.
+    async fn leap_over(
+        &self,
+        time: Time,
+        error: Duration,
+        inventory: &mut Inventory,
+    ) -> Result<Option<(Time, Time)>> {
+        if !(*self.reach.times.start()..*self.reach.times.end()).contains(&time) {
             return Ok(None);
         }
         let (chain, start) = &self.full.chains()[0];
         let (mut before, mut after) = (Header { number: start - 1, ..Header::default() }, self.reach.ends[0]);
         while before.number + 1 < after.number {
             match inventory.header(chain, before.number.midpoint(after.number)).await {
-                Ok(middle) if middle.covered <= present => before = middle,
+                Ok(middle) if middle.covered <= time => before = middle,
                 Ok(middle) => after = middle,
                 Err(error) if is_outage(&error) => return Err(error),
                 // No restore gets past this segment anyway.
                 Err(_) => return Ok(None),
             }
         }
-        let is_leap = after.covered.since(before.covered) >= ahead.max(SMALLEST_FALL);
-        Ok(is_leap.then_some(before.covered).inspect(|&time| self.reach.end_by(time)))
+        let is_leap = after.covered.since(before.covered) >= error.max(SMALLEST_FALL);
+        Ok(is_leap.then_some((before.covered, after.covered)))
     }
 }
 

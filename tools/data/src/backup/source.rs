@@ -1,14 +1,11 @@
 //! Turns a place and a time into one ordinary backup in a folder, all of which has been checked, for a restore to load.
 
 use std::collections::HashSet;
-use std::fs::{File, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::fs::File;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
 use liana_model::feed_row::Mark;
-use tempfile::TempDir;
 
 use super::archive::{self, Full, damaged};
 use super::boundary::Boundary;
@@ -19,6 +16,7 @@ use super::history::History;
 use super::moment::Moment;
 use super::place::Place;
 use super::records::What;
+use super::scratch::Scratch;
 use super::time::Time;
 use crate::bulk::BulkArgs;
 use crate::files::{OutputFile, json};
@@ -34,17 +32,7 @@ pub struct Source {
     pub folder: BackupFolder,
     pub manifest: Manifest,
     /// Holds `folder`, unless that is the place itself.
-    pub temporary: Option<TempDir>,
-}
-
-/// Is private, and is deleted when it is dropped.
-pub fn temporary_folder(parent: Option<&Path>) -> Result<TempDir> {
-    let parent = parent.map_or_else(std::env::temp_dir, Into::into);
-    let folder = tempfile::Builder::new()
-        .prefix("liana-")
-        .permissions(Permissions::from_mode(0o700))
-        .tempdir_in(&parent);
-    folder.with_context(|| format!("cannot make a temporary folder in {}", parent.display()))
+    pub temporary: Option<Scratch>,
 }
 
 impl Source {
@@ -77,7 +65,7 @@ impl Source {
         inexact: InexactArgs,
         room: &BulkArgs,
     ) -> Result<Source> {
-        let (store, temporary) = (place.open()?, temporary_folder(room.sort_dir.as_deref())?);
+        let (store, temporary) = (place.open()?, Scratch::new(room.sort_dir.as_deref())?);
         let folder = BackupFolder(temporary.path().into());
         let coverage = Coverage::read(&store).await?;
         let wanted = match until {
@@ -105,7 +93,7 @@ impl Source {
                     eprintln!(
                         "This moment cannot be restored exactly; looking for the nearest ones that can"
                     );
-                    remedy = name_exact_moments(&coverage, time, span, room).await?;
+                    remedy = name_exact_moments(&coverage, time, span, &history).await?;
                 }
                 inexact.check(&guesses, time, &remedy)?;
                 manifest
@@ -125,7 +113,7 @@ async fn name_exact_moments(
     coverage: &Coverage,
     time: Time,
     span: (Time, Time),
-    room: &BulkArgs,
+    inexact: &History,
 ) -> Result<String> {
     let covered = coverage.times();
     let earlier = |time: Time, (after, _): (Time, Time)| {
@@ -142,7 +130,7 @@ async fn name_exact_moments(
         let (mut time, mut span) = (time, span);
         for _ in 0..SEARCH_STEPS {
             let Some(candidate) = next(time, span) else { break };
-            match guesses_at(coverage, candidate, room).await?.span {
+            match guesses_at(coverage, candidate, inexact).await?.span {
                 Some(new) => (time, span) = (candidate, new),
                 None => return anyhow::Ok(Some(candidate)),
             }
@@ -162,13 +150,14 @@ async fn name_exact_moments(
     })
 }
 
-async fn guesses_at(coverage: &Coverage, time: Time, room: &BulkArgs) -> Result<Guesses> {
-    let folder = temporary_folder(room.sort_dir.as_deref())?;
+/// It works in the folder of another history, and with as much memory.
+async fn guesses_at(coverage: &Coverage, time: Time, other: &History) -> Result<Guesses> {
+    let folder = tempfile::tempdir_in(&other.folder.0)?;
     let download = async |full: &Full, reach: &Reach| {
         History::download(full, reach, time, folder.path()).await.map_err(damaged)
     };
     let mut history = coverage.read_covering(time, download).await?;
-    history.memory = u64::from(room.sort_memory) << 20;
+    history.memory = other.memory;
     Ok(bring_forward(&history, time)?.1)
 }
 

@@ -1,6 +1,7 @@
 //! Takes all shards through a load's phases, or back. Shard 0 decides, so it goes first, and opens last.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -128,8 +129,12 @@ pub async fn end_interrupted(cluster: &Cluster) -> Result<&'static str> {
     }
 }
 
+/// Set once a load handles SIGINT and SIGTERM. Nothing else may then end the process, since the load must open the cluster first.
+pub static HANDLES_SIGNALS: AtomicBool = AtomicBool::new(false);
+
 async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    HANDLES_SIGNALS.store(true, Ordering::Relaxed);
     tokio::select! {
         result = work => result,
         _ = interrupt.recv() => Err(anyhow!("interrupted")),

@@ -19,7 +19,9 @@ mod status;
 use std::path::PathBuf;
 
 pub use self::confirm::ConfirmArgs;
-pub use self::coordinator::{check_cluster, check_link_types, end_interrupted, finish_interrupted, load};
+pub use self::coordinator::{
+    HANDLES_SIGNALS, check_cluster, check_link_types, end_interrupted, finish_interrupted, load,
+};
 pub use self::keys::KeySorter;
 pub use self::lists::replace_lists;
 pub use self::sorter::{Sorted, Sorter};

@@ -38,7 +38,7 @@ use super::guesses::InexactArgs;
 use super::history::History;
 use super::place::Place;
 use super::records::{Event, Item, What, describe};
-use super::source::temporary_folder;
+use super::scratch::Scratch;
 use super::tail::{Bookmark, Tail};
 use super::time::Time;
 use crate::cluster::Cluster;
@@ -92,7 +92,7 @@ pub fn run(Args { place, from, to, kind, keep_erased, dry_run, inexact, connect 
     ensure!(from < to, "--from must be before --to");
     let erased = keep_erased.as_deref().map(read_ids).transpose()?.unwrap_or_default();
     connect.run_on_every_shard(async |client| {
-        let (cluster, temporary) = (&Cluster::new(client).await?, temporary_folder(None)?);
+        let (cluster, temporary) = (&Cluster::new(client).await?, Scratch::new(None)?);
         eprintln!("Reading the backup in {place}");
         let read = read_history(cluster, &place, (from, to), temporary.path()).await;
         let (history, feeds, window) = read.context("nothing was changed")?;
@@ -146,7 +146,7 @@ async fn read_history(
     // A purge that went on would delete links that the plan knows nothing of.
     let mut purges = HashSet::new();
     let note = |purges: &mut HashSet<_>, shard, event: Event| match event.what {
-        What::Mark(Mark::PurgeBegun(version, _)) if window.contains(&event) => {
+        What::Mark(Mark::PurgeBegun(version, _)) if window.contains(shard, &event) => {
             _ = purges.insert((shard, version))
         }
         What::Mark(Mark::PurgeEnded(version)) => _ = purges.remove(&(shard, version)),
@@ -189,6 +189,7 @@ impl Undo<'_> {
             let waiting = self.to_do().filter(|&item| self.plan.stage(item) == stage).collect();
             self.write_in_groups(waiting, &progress).await?;
         }
+        ensure!(!self.plan.has_missed_expiry, "a TTL that was set in the window has run out meanwhile");
         Ok(())
     }
 

@@ -51,6 +51,8 @@ pub struct Plan {
     watched_links: HashSet<Item>,
     /// The lists from which the window has taken a link. Each says whether it has got one since that it may have lacked before.
     emptier_lists: HashMap<Key, bool>,
+    /// A TTL of the window has run out since the window was found, so the plan lacks what that has deleted.
+    pub has_missed_expiry: bool,
     pub catalog: Catalog,
 }
 
@@ -73,6 +75,8 @@ pub struct Planned {
     /// The link was absent then.
     is_brought_back: bool,
     changed_at: Time,
+    /// The object's last put is one of the window's.
+    is_put_in_window: bool,
     /// The object's last change has deleted it.
     is_deleted: bool,
     /// The object was gone after its earlier deadline, and a new one has taken its id.
@@ -179,6 +183,7 @@ impl Plan {
             expiring_links,
             watched_links: HashSet::new(),
             emptier_lists,
+            has_missed_expiry: false,
             catalog: history.catalog.clone(),
         };
         for shard in 0..history.manifest.shards {
@@ -192,7 +197,9 @@ impl Plan {
 
     /// Takes the next event of a data shard. A write from after the window can precede a block's part from within it.
     pub fn note(&mut self, shard: Shard, event: &Event) {
-        let (shard, is_later) = (usize::from(shard), !self.window.to.has_decided(event));
+        let (is_later, is_in_window) =
+            (self.window.precedes(shard, event), self.window.contains(shard, event));
+        let shard = usize::from(shard);
         self.present_ages[shard] = event.age.map_or(self.present_ages[shard], Age::from);
         self.expiring_links.note(event, is_later);
         match event.what {
@@ -206,6 +213,9 @@ impl Plan {
                     planned.has_successor |=
                         planned.is_deleted && planned.earlier_value.has_expired_at(self.present_ages[shard]);
                     planned.is_deleted = matches!(change, FeedChange::Delete { .. });
+                    if !planned.is_deleted {
+                        planned.is_put_in_window = is_in_window;
+                    }
                 }
                 if is_later && matches!(change, FeedChange::Put { .. } | FeedChange::Link { .. }) {
                     self.note_use(item_of(change));
@@ -241,6 +251,15 @@ impl Plan {
                         planned.is_brought_back = planned.present_value.hash.is_none();
                     }
                 }
+            }
+            What::Mark(Mark::Expired(id)) if is_later => {
+                let is_missed = |it: &Planned| {
+                    it.is_put_in_window
+                        && it.is_of_type
+                        && it.earlier.is_some()
+                        && !it.earlier_value.has_expired_at(self.present_ages[shard])
+                };
+                self.has_missed_expiry |= self.items.get(&(Key::object(id), 0)).is_some_and(is_missed);
             }
             What::Mark(Mark::PurgeBegun(_, target) | Mark::Emptied(target)) if is_later => {
                 self.purged_since.insert((target.id, target.kind), event.made);
@@ -439,7 +458,7 @@ fn changed_items(
                 }
                 _ => moves_mistake,
             };
-        if window.contains(&event) || follows_from_window {
+        if window.contains(slice.shard, &event) || follows_from_window {
             let planned = items.entry(item).or_default();
             planned.shard = slice.shard;
             planned.is_of_type |= match change {
@@ -451,7 +470,7 @@ fn changed_items(
             };
             let origin = event.origin;
             planned.blocks.extend(
-                (origin.block > 0 && window.contains(&event))
+                (origin.block > 0 && window.contains(slice.shard, &event))
                     .then(|| ((origin.shard, origin.index, origin.block), event.decided())),
             );
         } else if !window.from.has_made(slice.shard, &event) {

@@ -1,17 +1,26 @@
 //! Finds the part of each shard's log that an undo takes back.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::{Context, Result, ensure};
+use liana_client::{Id, Version};
+use liana_model::feed::FeedChange;
+use liana_model::feed_row::Mark;
+use liana_model::origin::Origin;
 
 use crate::backup::boundary::{Boundary, Pass};
 use crate::backup::history::History;
-use crate::backup::records::Event;
+use crate::backup::records::{Event, What};
 use crate::backup::time::Time;
 use crate::cluster::Shard;
 
-/// The changes that were decided after `from`, and up to `to`.
+/// The changes that were decided after `from`, and up to `to`. A later expiry is one of them, with its purge, if the object's last
+/// write is.
 pub struct Window {
     pub from: Boundary,
     pub to: Boundary,
+    /// Those expiries by their ids, each with its origin and the version of its purge.
+    expiries: HashMap<Id, (Origin, Version)>,
 }
 
 impl Window {
@@ -36,11 +45,57 @@ impl Window {
             Ok((start, end))
         };
         let (starts, ends) = history.for_each_shard(of_shard)?.into_iter().unzip();
-        Ok(Window { from: Boundary::new(history, from, starts)?, to: Boundary { time: to, passes: ends } })
+        let (from, to) = (Boundary::new(history, from, starts)?, Boundary { time: to, passes: ends });
+        let window = Window { from, to, expiries: HashMap::new() };
+        let expiries = history.for_each_shard(|shard| window.later_expiries(history, shard))?;
+        Ok(Window { expiries: expiries.into_iter().flatten().collect(), ..window })
     }
 
-    pub fn contains(&self, event: &Event) -> bool {
-        self.to.has_decided(event) && !self.from.has_decided(event)
+    fn later_expiries(&self, history: &History, shard: Shard) -> Result<Vec<(Id, (Origin, Version))>> {
+        let (mut expiring, mut last_purge, mut expiries) = (HashSet::new(), 0, Vec::new());
+        history.events(shard, |event| {
+            match event.what {
+                What::Change { change: FeedChange::Put { id, .. }, ttl, .. } => {
+                    _ = if ttl.is_some() && self.contains(shard, &event) {
+                        expiring.insert(id)
+                    } else {
+                        expiring.remove(&id)
+                    }
+                }
+                What::Mark(Mark::PurgeBegun(version, _)) => last_purge = version,
+                What::Mark(Mark::Expired(id)) if expiring.remove(&id) && self.precedes(shard, &event) => {
+                    expiries.push((id, (event.origin, last_purge)))
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        Ok(expiries)
+    }
+
+    pub fn contains(&self, shard: Shard, event: &Event) -> bool {
+        !self.precedes(shard, event) && !self.from.has_decided(event)
+    }
+
+    /// Whether the event was decided after the window.
+    pub fn precedes(&self, shard: Shard, event: &Event) -> bool {
+        !self.to.has_decided(event) && !self.is_of_expiry(shard, event)
+    }
+
+    /// The clients' plain writes in the expiry's log entry have its origin too, but its purge deletes links only in later ones.
+    fn is_of_expiry(&self, shard: Shard, event: &Event) -> bool {
+        let purge_of = |id| self.expiries.get(&id).filter(|it| it.0 == event.origin).map(|it| it.1);
+        match event.what {
+            What::Change { change: FeedChange::Delete { id, .. }, .. } | What::Mark(Mark::Expired(id)) => {
+                purge_of(id).is_some()
+            }
+            What::Change { change: FeedChange::Unlink { list, id2 }, .. } => {
+                (shard, event.index) != (event.origin.shard, event.origin.index)
+                    && purge_of(list.id).or(purge_of(id2)).is_some()
+            }
+            What::Mark(Mark::PurgeBegun(version, target)) => purge_of(target.id) == Some(version),
+            _ => false,
+        }
     }
 
     /// Whether the event was decided before the window, and made in it or after it.

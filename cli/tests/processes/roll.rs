@@ -159,3 +159,19 @@ fn a_roll_ends_at_a_node_that_dies_after_it_was_back() {
     assert!(roll.output().contains(&format!("{first} has ")), "{}", roll.output());
     assert!(NODES.iter().all(|name| !env.path(&format!("restart-{name}")).exists()));
 }
+
+#[test]
+fn no_node_is_restarted_while_a_bulk_load_sends_its_rows() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    fs::write(env.path("rows.csv"), "id,data\n1,loaded\n").unwrap();
+    // A sole voter may never stop, but a load is the first reason that is given.
+    let awaits_load =
+        || env.run_failing(&format!("roll --dry-run --connect {}", env.address())).contains("a bulk load");
+    let import = "import --bulk --objects user rows.csv";
+    let (mut import, release) = crate::bulk::spawn_until(&env, &env.address(), import, ("CLOSE", "0"));
+    eventually("the roll waits for the load", awaits_load);
+    release.send(()).unwrap();
+    assert!(import.wait().success());
+    eventually("the roll no longer does", || !awaits_load());
+}

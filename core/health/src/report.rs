@@ -207,7 +207,7 @@ pub struct ReplicaReport {
     /// A bulk load or a restore has closed the shard to clients.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_closed_for_load: bool,
-    /// The number of that load.
+    /// The number of that load, or of one that is still sending its rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<u64>,
     /// The replica is none of those that the shard should have, and is kept only until they have its data.

@@ -104,7 +104,7 @@ fn no_voter_stops_beside_one_that_is_behind_and_no_node_during_a_bulk_load() {
     }
     assert!(largest_wave(&view, &[voters.last().unwrap()]).is_err());
     assert_eq!(largest_wave(&view, &[voters.last().unwrap(), "r2-follower-1"]).unwrap(), "r2-follower-1");
-    report(&mut view, &voters[0]).replicas[0].is_closed_for_load = true;
+    report(&mut view, &voters[0]).replicas[0].load = Some(1);
     assert!(largest_wave(&view, &["r2-follower-1"]).unwrap_err().contains("bulk load"));
 }
 

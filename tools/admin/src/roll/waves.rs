@@ -63,8 +63,8 @@ fn why_not_stop(view: &View, wave: &[&Member], pending: &BTreeSet<String>) -> Op
     if report.uptime_seconds < MIN_UPTIME_SECONDS {
         return Some("only just started".into());
     }
-    if view.reports().flat_map(|(_, report)| &report.replicas).any(|it| it.is_closed_for_load) {
-        return Some("a bulk load or a restore needs every node".into());
+    if view.reports().flat_map(|(_, report)| &report.replicas).any(|it| it.load.is_some()) {
+        return Some("a bulk load or a restore needs every node; `liana import --end-bulk` ends one whose command has gone".into());
     }
     let stopping = Vec::from_iter(wave.iter().map(|it| it.name.clone()));
     let stays = |member: &Member| !wave.iter().any(|it| it.http == member.http);

@@ -68,7 +68,10 @@ impl Consensus {
             return Some(Members { learners, ..base });
         }
         if !are_same_nodes(&placement.target.voters, &members.voters) {
-            return self.enter_joint_consensus(&placement.target.voters, Members { learners, ..base });
+            let next = Members { learners, ..base };
+            return self
+                .enter_joint_consensus(&placement.target.voters, next.clone())
+                .or_else(|| self.enter_joint_consensus(&self.with_lapsed_vote_restored()?, next));
         }
         if members.awaits_voters {
             return Some(Members { awaits_voters: false, ..base });
@@ -78,6 +81,16 @@ impl Consensus {
             return Some(Members { arrived: true, ..base });
         }
         None
+    }
+
+    /// The voters and one more of the target's, if a vote has lapsed. The group would otherwise survive no failure until the
+    /// target's last copy has been built.
+    fn with_lapsed_vote_restored(&self) -> Option<Vec<NodeId>> {
+        fail::fail_point!("lapsed-vote-awaits-copy", |_| None);
+        let (topology, voters) = (&self.node.topology, &self.members().voters);
+        let ready = topology.group(self.shard).voters.iter().copied();
+        let mut ready = ready.filter(|&node| !voters.contains(&node) && self.is_healthy_member(node));
+        ready.find_map(|node| topology.with_vote_restored_to(node, voters))
     }
 
     fn enter_joint_consensus(&self, new_voters: &[NodeId], mut next: Members) -> Option<Members> {

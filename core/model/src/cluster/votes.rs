@@ -94,21 +94,24 @@ pub(super) fn give_back(topology: &Topology, mut group: Group, target: &Group) -
     group
 }
 
-/// Returns the group with one more voter, if a vote has lapsed and some learner can now take it. The voters are otherwise odd in
-/// number. One of the `target`'s is preferred.
+impl Topology {
+    /// Returns the voters with the learner, if a vote has lapsed and the learner can take it. They are otherwise odd in number.
+    pub fn with_vote_restored_to(&self, learner: NodeId, voters: &[NodeId]) -> Option<Vec<NodeId>> {
+        let can_vote =
+            voters.len().is_multiple_of(2) && !self.upkeep().is_away(learner) && !self.is_muted(learner);
+        let restored = can_vote.then(|| [voters, &[learner]].concat())?;
+        keeps_survive(self, restored[0], &restored).then_some(restored)
+    }
+}
+
+/// Returns the group in which some learner has taken a lapsed vote. One of the `target`'s voters is preferred.
 pub(super) fn with_lapsed_vote_restored(topology: &Topology, group: &Group, target: &Group) -> Option<Group> {
-    let with = |learner| Vec::from_iter(group.voters.iter().copied().chain([learner]));
-    let can_vote = |&learner: &NodeId| {
-        group.voters.len().is_multiple_of(2)
-            && !topology.upkeep().is_away(learner)
-            && !topology.is_muted(learner)
-            && keeps_survive(topology, group.voters[0], &with(learner))
-    };
-    let heir = group.learners.iter().copied().filter(can_vote).min_by_key(|&it| target.rank(it).is_none())?;
-    Some(Group {
-        voters: with(heir),
-        learners: group.learners.iter().copied().filter(|&it| it != heir).collect(),
-    })
+    let options = group
+        .learners
+        .iter()
+        .filter_map(|&it| Some((it, topology.with_vote_restored_to(it, &group.voters)?)));
+    let (heir, voters) = options.min_by_key(|&(heir, _)| target.rank(heir).is_none())?;
+    Some(Group { voters, learners: group.learners.iter().copied().filter(|&it| it != heir).collect() })
 }
 
 /// Where all voters belong in one region, that of the first voter, `home`, is the shard's home, and must not change.

@@ -1,6 +1,6 @@
 //! Nodes that stay away in a cluster that has been told to forget them, while the leaders run the real controller.
 
-use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::cluster::{AbsenteeStep, ClusterSpec, Edit, Role, Survive};
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Proofs, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -274,4 +274,32 @@ fn a_power_cut_at_any_moment_of_a_leader_s_leaving_or_return_needs_no_operator_o
         assert!(serves_after_power_cut(&mut cluster, &[], id)?, "{delay} ms after the return");
     }
     Ok(())
+}
+
+/// No controller runs, so the receiver never counts as away, and its copy takes for ever.
+#[test]
+fn a_lapsed_vote_comes_back_while_another_voters_copy_is_being_built() -> Checked {
+    let spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+    let (mut cluster, id) = start_cluster(Setup { spec, ..three_regions() })?;
+    cluster.clients.allow_failures();
+    let config = cluster.world.topology().clone();
+    let [home, near, far] = config.group(SHARD).voters[..] else { unreachable!() };
+    let step = |step| Edit::Absentees(step, [far].into());
+    reconfigure(&mut cluster, &[Edit::Away(far, 0), step(AbsenteeStep::Mute)], 10 * SECOND)?;
+    assert_eq!(cluster.world.topology().group(SHARD).voters, [home, near]);
+
+    let to = config.present_in(config.region_of(near), Role::Leader).find(|&it| it != near).unwrap();
+    cluster.world.isolate(&[to]);
+    let edits = [Edit::Move { shard: SHARD, from: near, to }, step(AbsenteeStep::Unmute), Edit::Back(far)];
+    let edited = cluster.world.topology().edited(&edits).unwrap().unwrap();
+    let redirected = edited.next_step(&Default::default(), 0).unwrap();
+    assert_eq!(redirected.group(SHARD).voters, [home, to, far]);
+    let follower = cluster.world.tier(Role::Follower)[0];
+    for config in [edited, redirected] {
+        assert_eq!(cluster.admin(follower, &[b"CONFIG.SET", &config.encode()])?.code(), None);
+        cluster.run_for(4 * SECOND)?;
+    }
+    cluster.world.kill(near);
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, follower, put(id, "after"))
 }

@@ -403,7 +403,12 @@ fn find_or(flag: &Option<String>, usual: &str, names: &[String]) -> Result<Optio
 fn locate_data_and_ttl(names: &[String], columns: &Columns) -> Result<(Option<usize>, Option<usize>)> {
     let is_own = columns.ttl.is_none() && columns.metadata == Some(false);
     let ttl = if is_own { None } else { find_or(&columns.ttl, TTL, names)? };
-    let named = names.iter().filter(|name| !name.is_empty()).count();
+    // The id's column counts even without a name, as a data frame's index has none.
+    let id = match &columns.id {
+        Some(flag) => locate(flag, names)?,
+        None => places_of("id", names.iter()).next().unwrap_or(0),
+    };
+    let named = (0..names.len()).filter(|&index| index == id || !names[index].is_empty()).count();
     let is_export = ttl.is_some() && named == 3;
     let may_be_raw = (named == 2 || is_export) && columns.types.is_empty();
     let data =

@@ -47,6 +47,14 @@ fn empty_columns_change_nothing_and_unnamed_values_are_refused() {
 }
 
 #[test]
+fn an_id_without_a_name_counts_as_a_column() {
+    assert_eq!(read("--objects t", ",data\n1,x\n"), object(None));
+    assert_eq!(read("--objects t --id 2", "data,,\nx,1,\n"), object(None));
+    let both = Row::Object { id: 1, data: r#"{"data":"x","title":"a"}"#.into(), ttl: None };
+    assert_eq!(read("--objects t", ",title,data\n1,a,x\n"), Ok(vec![both]));
+}
+
+#[test]
 fn every_fields_name_may_have_any_letter_case() {
     for (flags, text, ttl) in [
         ("", r#"{"ID":1,"Data":"x"}"#, None),

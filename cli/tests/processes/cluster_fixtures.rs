@@ -71,7 +71,9 @@ impl Fixture {
         let is_new = !self.env.path("dev/cluster.toml").exists();
         let format = if is_new { format!("--format {}", self.format) } else { String::new() };
         let arguments = format!("dev --dir dev --port {PORT} {layout} {format}");
-        Process::spawn_program(program, &self.env.path("."), &arguments).await_ready()
+        // Every run unpacks the same old disks, and an earlier run's saved caches would rightly show that they have lost writes.
+        let arguments = format!("LIANA_SAVED_CACHE=none {} {arguments}", program.display());
+        Process::spawn_program("env".as_ref(), &self.env.path("."), &arguments).await_ready()
     }
 
     fn data(&self, node: &str) -> PathBuf {

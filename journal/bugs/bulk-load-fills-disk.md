@@ -6,7 +6,8 @@
 
 **Cause.** Nothing compared the free space with the tables before the commit, after which a load can only be finished.
 
-**Fix.** Each leader reports its free space. Once the rows are staged, and before the cluster is closed, the tool estimates each leader's tables, and abandons the load if they would not fit. It counts 24 bytes for each record, and its data as far as a sample of each chunk compresses.
+**Fix.** Each leader reports its free space. Once the rows are staged, and before the cluster is closed, the tool estimates each leader's tables, and abandons the load if they would not fit. It counts 32 bytes for each record, and its data as far as a sample of each chunk compresses.
+With 24, it gave 461 MiB for the load above, which left 621 MiB on a larger disk, with its log.
 To build the tables during the check would be exact, but would double the time for which the cluster is closed.
 
 **What is left.** The estimate can be wrong either way, and a disk can fill from something else during the load. That is a full disk with a closed cluster, which opens once the disk has grown. A leader of the previous release reports no figure, and is not checked.

@@ -12,7 +12,7 @@ use liana_admin::ConnectArgs;
 use super::staging::Staged;
 
 /// What a record's keys, version and filter take in compressed tables, if it is a link of a long list. Others take less.
-const BYTES_PER_RECORD: u64 = 24;
+const BYTES_PER_RECORD: u64 = 32;
 /// This much of each chunk shows how well its data compresses.
 const SAMPLE_BYTES: usize = 16 << 10;
 

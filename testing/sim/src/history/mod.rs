@@ -20,7 +20,6 @@ mod loads;
 mod model;
 mod moves;
 mod outbox;
-mod padding;
 mod pipeline;
 mod placement;
 mod purge_state;

@@ -8,7 +8,6 @@ use liana_model::command::{Command, Digest, ObjectEdit, Operation, Write};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::lanes::{self, Lane};
-use liana_model::pipeline::Handling;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
@@ -147,11 +146,6 @@ impl Model {
             if self.is_refused_by_load(shard, &command) {
                 continue;
             }
-            let owed = match &command {
-                Command::Write(write) => self.rows_owed(shard, &write.operation, Handling::Own),
-                Command::Pipelined(write, it) => self.rows_owed(shard, &write.operation, it.handling),
-                _ => Vec::new(),
-            };
             match command {
                 Command::Write(write) if write.lacks_key_hash(entry.format) => {}
                 Command::Write(Write {
@@ -188,7 +182,6 @@ impl Model {
                 }
                 Command::Write(_) | Command::Barrier | Command::HighestType | Command::ExpiredUpTo(_) => {}
             }
-            self.pad_unless_issued(shard, owed);
         }
         // Each has the mark of its purge, between two changes of the cause.
         let of_overdue = 4 * MAX_MARK_OVERHEAD * std::mem::take(&mut self.overdue_purged);
@@ -213,11 +206,6 @@ impl Model {
     /// Whether the catalog's present history has the link types that the clients use.
     pub fn has_link_types(&self) -> bool {
         definitions().all(|it| matches!(it, Operation::Define { name, .. } if self.types.contains(&name)))
-    }
-
-    /// The format in which the cluster began, whose writes every follower takes.
-    pub fn first_format(&self) -> Format {
-        self.topology.format()
     }
 
     /// The shard that holds the item.

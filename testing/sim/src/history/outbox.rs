@@ -35,7 +35,7 @@ pub enum Pending {
     PurgeInverse(Vec<ListEdit>, Version),
     /// A doomed link that the destination orders.
     PurgeDelete(PurgeDelete),
-    /// The retry of a write that has already taken effect, or [padding](super::padding). It uses up a number and a version too.
+    /// The retry of a write that has already taken effect. It uses up a number and a version too.
     Retry,
     /// The writes of a block that the destination orders.
     BlockPart { writes: Vec<WriteId>, is_retry: bool },

@@ -51,10 +51,7 @@ impl Model {
 
     /// `is_from_copy` says that the write comes from a recovered copy's outbox, or from a fork's.
     pub(super) fn apply_relayed(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked {
-        let owed = self.rows_owed(shard, &write.operation, Handling::Own);
-        self.write_passed_on(shard, write, is_from_copy)?;
-        self.pad_unless_issued(shard, owed);
-        Ok(())
+        self.write_passed_on(shard, write, is_from_copy).map(drop)
     }
 
     /// Returns false if the shard turns the write away.

@@ -116,9 +116,6 @@ impl Model {
     pub(super) fn apply_purge_step(&mut self, shard: ShardId, step: PurgeStep) {
         let key = (shard, step.purge);
         if self.purges.unfinished.get(&key).is_none_or(|purge| purge.has_ended || purge.cursor != step.from) {
-            for (kind, ids) in step.links {
-                ids.into_iter().for_each(|id2| self.spare_link(shard, kind, id2));
-            }
             return;
         }
         let mut has_sent_deletes = self.purges.unfinished[&key].has_sent_deletes;
@@ -126,8 +123,6 @@ impl Model {
             for id2 in ids {
                 if self.purges.unfinished[&key].doomed.contains(&(Key::list(step.id, kind.id), id2)) {
                     has_sent_deletes |= self.visit_doomed_link(shard, (step.id, kind, id2));
-                } else {
-                    self.spare_link(shard, kind, id2);
                 }
             }
         }
@@ -137,13 +132,6 @@ impl Model {
         purge.has_ended = !has_sent_deletes && step.next.is_none();
         if purge.has_ended && purge.doomed.is_empty() {
             self.purges.unfinished.remove(&key);
-        }
-    }
-
-    fn spare_link(&mut self, shard: ShardId, kind: LinkType, id2: Id) {
-        let far = self.topology.shard_of(id2);
-        if kind.inverse.is_some() && far != shard {
-            self.pad(shard, far);
         }
     }
 

@@ -3,7 +3,6 @@
 use liana_follower::ClientId;
 use liana_isolation::{AUDIENCE_IDS, AUTHORS, Audience, Cue};
 use liana_model::cluster::Role;
-use liana_model::format::Format;
 use liana_model::{Id, RegionId};
 
 use super::contenders::take_replies;
@@ -60,10 +59,7 @@ impl AudienceClients {
                 client.next_at = cluster.world.now() + pause + if is_refused { 100 * MS } else { 0 };
             }
             let world = &cluster.world;
-            if client.waiting.is_some()
-                || world.now() < client.next_at
-                || world.topology().format() < Format::EXACT
-            {
+            if client.waiting.is_some() || world.now() < client.next_at {
                 continue;
             }
             let mut followers = world.tier(Role::Follower);

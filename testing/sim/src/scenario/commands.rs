@@ -5,7 +5,6 @@ use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation, Replacement};
-use liana_model::format::Format;
 use liana_model::list::LinkPosition;
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
@@ -33,15 +32,13 @@ pub struct CommandGenerator {
     data_count: u64,
     /// An expiry clears its lists, so most runs have none, and keep their long list.
     has_ttls: bool,
-    /// A follower refuses them, and `SINCE`, until it has heard that the upgrade is finalised.
-    has_reverse_reads: bool,
 }
 
 impl CommandGenerator {
     /// The long list's length is drawn near the thresholds at which a list is handled differently. A list
     /// outgrows its head row at 64 links or 4 KiB, is no longer fetched whole at 128 links, and outgrows a
     /// cache entry at 1,280.
-    pub fn new(mut random: Random, first_format: Format) -> CommandGenerator {
+    pub fn new(mut random: Random) -> CommandGenerator {
         let length = if random.one_in(60) { 1300 } else { random.pick(&[0, 8, 8, 62, 66, 135]) };
         let padding = if length > 8 { 8 } else { random.pick(&[8, 100, 2000]) };
         let long_list = (1, if length > 70 { TAG } else { random.pick(&KINDS) });
@@ -52,7 +49,6 @@ impl CommandGenerator {
             padding,
             data_count: 0,
             has_ttls: random.one_in(4),
-            has_reverse_reads: first_format >= Format::EXACT,
             random,
         }
     }
@@ -124,12 +120,11 @@ impl CommandGenerator {
     }
 
     /// Draws a `LINK.CLEAR`, an `OBJ.PURGE` or a `LINK.REPLACE`.
-    pub fn purge(&mut self, model: &Model) -> Operation {
+    pub fn purge(&mut self) -> Operation {
         let (id, kind) = self.list();
         let is_of_object = self.random.one_in(3);
         let mut random = Random::new(self.data_count);
-        if is_of_object || kind.inverse.is_some() || model.first_format() < Format::EXACT || random.one_in(3)
-        {
+        if is_of_object || kind.inverse.is_some() || random.one_in(3) {
             return Operation::Purge(PurgeTarget { id, kind: (!is_of_object).then_some(kind.id) });
         }
         let (data, length) = (self.data(), random.pick(&[0, 1, 3, 3, 70, 140]));
@@ -195,7 +190,7 @@ impl CommandGenerator {
         let Link { time, id2, .. } = self.link_in(key, model);
         let length = model.items.latest(key).links().len() as u64;
         let limit = if self.random.one_in(16) { 10_000 } else { self.random.skewed(40) };
-        match self.random.in_range(..if self.has_reverse_reads { 10 } else { 7 }) {
+        match self.random.in_range(..10) {
             0 => ReadQuery::Count,
             1..=2 => ReadQuery::Range { offset: 0, limit },
             3 => ReadQuery::Range { offset: self.random.in_range(..length + 2), limit },

@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 
 use liana_model::RegionId;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
-use liana_model::format::Format;
 
 use super::disk_rollbacks::DiskRollbacks;
 use super::operator::Operator;
@@ -85,18 +84,12 @@ struct Plan {
     regions: BTreeSet<RegionId>,
     survive: Survive,
     copies: usize,
-    may_differ_by_region: bool,
 }
 
 impl Plan {
     fn of(spec: &ClusterSpec) -> Plan {
         let regions = (0..spec.regions.len() as RegionId).collect();
-        Plan {
-            regions,
-            survive: spec.survive,
-            copies: spec.copies,
-            may_differ_by_region: spec.format >= Format::EXACT,
-        }
+        Plan { regions, survive: spec.survive, copies: spec.copies }
     }
 
     /// Draws a stage that the cluster will accept. A region is retired only as the first of two stages, so that the
@@ -124,7 +117,7 @@ impl Plan {
                         return Stage::Survive(survive);
                     }
                 }
-                7 if self.may_differ_by_region && first.is_none() && random.one_in(2) => {
+                7 if first.is_none() && random.one_in(2) => {
                     return Stage::RegionCopies(region, random.pick(&[1, 2, 3, 3]));
                 }
                 7 if !matches!(first, Some(Stage::Copies(_) | Stage::RegionCopies(..))) => {

@@ -54,7 +54,7 @@ impl Traffic {
     pub fn new(mut random: Random, cluster: &Cluster) -> Traffic {
         let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
         let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
-        let commands = CommandGenerator::new(random.fork(), cluster.world.topology().format());
+        let commands = CommandGenerator::new(random.fork());
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
             has_purges: random.clone().fork().one_in(3) || shrinking::is_on(),
@@ -124,7 +124,7 @@ impl Traffic {
             last = match self.random.in_range(..40) {
                 0 => self.commands.write(&cluster.model),
                 1 => self.commands.block(Some(last), &cluster.model),
-                2 if self.has_purges => self.commands.purge(&cluster.model),
+                2 if self.has_purges => self.commands.purge(),
                 3 => {
                     self.retry(client, region, cluster);
                     continue;
@@ -175,7 +175,7 @@ impl Traffic {
                     last = self.send_new(block, client, region, cluster);
                 }
                 9 if may_write && self.has_purges => {
-                    let purge = self.commands.purge(&cluster.model);
+                    let purge = self.commands.purge();
                     last = self.send_new(purge, client, region, cluster);
                 }
                 10 if may_write && self.defines_types && self.random.one_in(8) => {

@@ -115,6 +115,7 @@ fn a_leader_that_has_missed_far_more_than_its_memory_for_entries_catches_up_with
     let mut setup = three_regions();
     (setup.workers, setup.leader.store.unapplied_bytes, setup.leader.store.append_bytes) =
         (1, MEMORY, 32 << 10);
+    setup.leader.store.prefetch_bytes = 0;
     let latencies = Latencies { read: 20 * MS, cached_percent: 0, ..setup.latencies };
     let (mut cluster, _) = start_cluster(setup)?;
     cluster.world.kill(FAR.leader);

@@ -7,6 +7,10 @@ use liana_model::list::{Link, LinkPosition};
 use liana_model::{Id, Version};
 use liana_protocol::resp::{Parsed, Reply};
 
+/// Links that are no longer wanted count against the connection's limit until they are dropped. Above this much data, that
+/// matters more than the cost of sorting after each list.
+const PRUNE_EAGERLY_BYTES: usize = 1 << 20;
+
 #[derive(Debug)]
 pub struct Merge {
     limit: usize,
@@ -55,6 +59,9 @@ impl Merge {
                 self.prune();
             }
         }
+        if self.data_bytes > PRUNE_EAGERLY_BYTES && self.candidates.len() > self.limit {
+            self.prune();
+        }
         Ok(())
     }
 
@@ -82,5 +89,22 @@ impl Merge {
 
     pub fn bytes(&self) -> usize {
         self.candidates.capacity() * size_of::<Candidate>() + self.data_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn between_lists_a_large_merge_holds_no_more_than_its_reply() {
+        let (limit, data) = (100, [0; 20_000]);
+        let mut merge = Merge::new(limit);
+        for id1 in 1..=5 {
+            let position = |at| LinkPosition { time: 1000 - 10 * at + id1, id2: 10 * at + id1 };
+            let links = (0..limit).map(|at| Ok(Link { position: position(at), data: &data }));
+            merge.offer_list(Source { rank: id1 as usize, id1, version: 1 }, links).unwrap();
+            assert_eq!(merge.data_bytes, limit as usize * data.len(), "after {id1} lists");
+        }
     }
 }

@@ -43,13 +43,15 @@ A lock took about 600 bytes, most of it a B-tree for its one claimant. It now ta
 
 - **The opener is charged for the whole block,** since only it can refuse cheaply. That includes the roles in every piece, which on 1,024 shards are most of it.
 - **A command may take a quarter of what is left,** so a flood of large blocks leaves room for small ones.
-- **Each shard has a small share of its own.** Otherwise the locks that wait for one absent decider would stop every shard's blocks.
+- **Each shard has a small share of its own,** so no flood stops its small blocks.
+- **Stuck locks are counted apart,** up to twice the budget. We first relied on the shares, and an independent test showed that the locks which an outage had left then refused every large block of the healthy shards.
+- **A block counts for what it will grow to.** We first counted merges and retypes by their commands, and the same test took a leader to 950 MiB with merges. A merge now counts as its object's size, if that is in memory, and otherwise as a megabyte. A retype with an inverse counts as 128 KiB.
 - **A delivery is never refused,** since its later rows may be the commits that free the memory. At twice the budget, a primary logs it without its `Prepare`s, and those attempts time out.
 
 ## What is not bounded
 
 - A committed plain block's write that meets a lock is still kept in memory, which is [a known issue](../docs/known-issues.md). To stop its delivery would stop every other write from that shard, and could deadlock: three full shards could each hold up the vote that frees the next.
   To keep such writes on disk needs an index of their locks on disk, since later writes must wait behind them. We built neither.
-- A piece's merges become whole objects when it gets its locks, up to 16 MiB. The budget counts those only from then on, so the blocks that were admitted just before can pass it.
+- A piece that has to wait for its locks is not charged for its merges meanwhile. Many that wait on different shards, and are freed together, can pass the budget.
 - A replica applies what other nodes' primaries have admitted. The budget counts that, but cannot refuse it.
 - A recovery applies the end of its log in one batch, which does not spill.

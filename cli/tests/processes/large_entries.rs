@@ -180,3 +180,37 @@ fn blocks_that_take_an_entry_each_once_they_are_released_are_all_made() {
         assert_margin_holds_when_blocks_are_released_together("", are_isolated);
     }
 }
+
+/// Each client sends one isolated block of a few kilobytes, which holds megabytes of stored data on its shards until its commit.
+#[test]
+fn isolated_blocks_that_grow_when_they_get_their_locks_keep_a_leader_within_its_margin() {
+    let env = TestEnv::new();
+    let flags = "--survive nothing --followers 1 --leader-memory 64MiB --threads 2 --shards 64";
+    let dev = DevCluster::start(&env, &["a"], 0, flags);
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE inbox INVERSE in_inbox");
+    db.call::<()>("LINK.DEFINE archive INVERSE in_archive");
+    let mut merges = Vec::new();
+    for id in 1..=64 {
+        db.write_with_retries(&format!(r#"OBJ.PUT {id} note {{"text":"{}"}}"#, "x".repeat(1_000_000)));
+        let own = (0..15).map(|n| format!(r#"OBJ.MERGE {id} {{"n":{n}}}"#));
+        merges.push(Vec::from_iter(own.chain([format!("OBJ.PUT {} note x ISOLATED", 1000 + id)])));
+    }
+    let mut retypes = vec![Vec::new(); 24];
+    for (id, block) in (10_000..10_000 + 24 * 16).zip((0..24).cycle()) {
+        let link = |kind| format!("{id} {kind} {}", 5 * id);
+        db.write_with_retries(&format!("LINK.ADD {} DATA {}", link("inbox"), "x".repeat(64 << 10)));
+        let kinds = [("inbox", "archive"), ("archive", "inbox")].into_iter().cycle().take(20);
+        retypes[block].extend(kinds.map(|(old, new)| format!("LINK.RETYPE {} {new} ISOLATED", link(old))));
+    }
+    for blocks in [merges, retypes] {
+        let clients = Vec::from_iter(blocks.iter().map(|block| (dev.client("a"), block)));
+        std::thread::scope(|scope| {
+            for (mut db, block) in clients {
+                scope.spawn(move || _ = db.block::<Value>(block));
+            }
+        });
+        assert_peak_below(&dev, 490);
+        eventually("a lone block is made", || db.block::<Value>(&blocks[0]).is_ok());
+    }
+}

@@ -9,6 +9,7 @@ use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::lanes::Lane;
+use liana_model::limit::Limit;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
@@ -24,7 +25,7 @@ use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
 
 /// Once an entry has written this much, the caches drop the items that it changes, instead of being sent their data.
-const MAX_BYTES_FOR_CACHES: usize = 32 << 20;
+const MAX_BYTES_FOR_CACHES: Limit = Limit::new("an entry's bytes for caches", 32 << 20, 1024);
 
 /// The state machine's fields and outputs, borrowed while one entry is applied.
 pub(super) struct Applier<'a> {
@@ -250,7 +251,7 @@ impl Applier<'_> {
     /// The changes stay in memory until the entry has ended, so their data must have a bound.
     #[inline]
     pub fn tell_caches(&mut self, mut change: Change) {
-        if self.rows.written() > MAX_BYTES_FOR_CACHES && change.is_worth_invalidating() {
+        if MAX_BYTES_FOR_CACHES.is_passed_by(self.rows.written()) && change.is_worth_invalidating() {
             change.make_invalidation();
         }
         self.changes.push(change);

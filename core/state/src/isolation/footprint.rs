@@ -2,17 +2,20 @@
 //!
 //! Applying never looks at a node's memory, since every replica must decide alike. A primary does, before it logs a command.
 
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 
-use liana_model::access::Cost;
-use liana_model::block::Block;
+use liana_engine::Engine;
+use liana_model::access::{Cost, Target};
+use liana_model::block::{Block, BlockWrite, MAX_MERGED_BYTES};
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, OutboxWrite, Write};
-use liana_model::isolation::{Roles, Share, Step};
+use liana_model::isolation::{PATIENCE, Roles, Share, Step};
 use liana_model::ledger::MAX_ITEMS;
 use liana_model::list::Link;
-use liana_model::pipeline::{Handling, Pipelining};
-use liana_model::{Key, ShardId};
+use liana_model::object::MAX_DATA;
+use liana_model::pipeline::Handling;
+use liana_model::{Id, Key, ShardId};
 
 use super::lock_table::Claimant;
 use super::locks::Locks;
@@ -23,6 +26,9 @@ use crate::StateMachine;
 const RECORD_BYTES: usize = 768;
 /// The memory of a write or of a link's side, apart from its data. Most of it is that of its locks.
 const WRITE_BYTES: usize = 640;
+/// A block's retypes count for no more than this. It is enough to keep a node from opening two such blocks, and leaves room for the pieces
+/// of one.
+const MAX_MOVED_BYTES: usize = 16 << 20;
 /// While a shard's records could write more than this, any of its entries may be [large](crate::large_entries).
 const LARGE_BYTES: usize = 8 << 20;
 
@@ -62,12 +68,15 @@ impl Footprint {
     }
 
     /// Only its opener can turn a block away cheaply, so that shard is charged for what all the others will hold. Each write has up to
-    /// two sides. Each piece has the roles, and so have its `Prepare` and its vote.
+    /// two sides. Each piece has the roles, and so have its `Prepare` and its vote. The data of a retyped link with an inverse is in a
+    /// `Prepare` and a piece too, and its size is not known yet.
     fn of_opened(block: &Block, shards: usize) -> Footprint {
         let (nominal, sides) =
             (block.0.iter().map(|write| write.access().cost.bytes).sum(), 2 * block.0.len());
         let of_piece = RECORD_BYTES + 3 * bytes_of_roles(shards, sides.min(MAX_ITEMS));
-        let memory = 3 * nominal + sides * WRITE_BYTES + sides.min(shards * shards) * of_piece;
+        let moves_two_sides = |write: &&BlockWrite| matches!(write.access().target, Target::Link { kind, new_kind: Some(_), .. } if kind.inverse.is_some());
+        let moved = MAX_MOVED_BYTES.min(2 * Link::MAX_DATA * block.0.iter().filter(moves_two_sides).count());
+        let memory = 3 * nominal + moved + sides * WRITE_BYTES + sides.min(shards * shards) * of_piece;
         Footprint { nominal, memory, output: 0 }
     }
 }
@@ -125,23 +134,37 @@ impl StateMachine {
         self.isolation.footprint.memory
     }
 
-    /// About how much the command would add to that, if it were applied now.
-    #[inline]
-    pub fn lock_memory_for(&self, command: &Command, topology: &Topology) -> usize {
-        if let Command::Delivery { writes, .. } = command {
-            return writes.iter().map(memory_for_row).sum();
-        }
-        let pipelining =
-            if let Command::Pipelined(_, pipelining) = command { Some(*pipelining) } else { None };
-        command.as_write().map_or(0, |write| self.memory_for_write(write, pipelining, topology))
+    /// Whether the oldest piece has outlasted every timer, so that the shard's records stay until some other shard returns.
+    pub fn are_locks_stuck(&self) -> bool {
+        let now = self.applied.watermark.age.saturating_add(self.isolation.stopped);
+        self.isolation
+            .pieces
+            .values()
+            .next()
+            .is_some_and(|piece| now.saturating_sub(piece.since) >= 2 * PATIENCE)
     }
 
-    fn memory_for_write(&self, write: &Write, pipelining: Option<Pipelining>, topology: &Topology) -> usize {
+    /// About how much the command would add to [`StateMachine::lock_memory`], if it were applied now.
+    #[inline]
+    pub fn lock_memory_for(&self, command: &Command, topology: &Topology, engine: &dyn Engine) -> usize {
+        let of_row = |row: &OutboxWrite| {
+            let Some(Step::Prepare { roles, share, .. }) = row.step() else { return 0 };
+            let writes = if let Share::Writes(writes) = share { &writes[..] } else { &[] };
+            let merged = self.merged_bytes(writes.iter().map(|(_, write)| write), topology, engine);
+            Footprint::of_piece(roles, share).memory + merged
+        };
+        if let Command::Delivery { writes, .. } = command {
+            return writes.iter().map(of_row).sum();
+        }
+        let Some(write) = command.as_write() else { return 0 };
+        let pipelining =
+            if let Command::Pipelined(_, pipelining) = command { Some(*pipelining) } else { None };
         if let Some(block) = write.operation.block()
             && (pipelining.is_some_and(|it| it.handling == Handling::InLine)
                 || write.operation.takes_locks(topology))
         {
-            return Footprint::of_opened(block, block.shards(topology).len()).memory;
+            let merged = self.merged_bytes(block.0.iter(), topology, engine);
+            return Footprint::of_opened(block, block.shards(topology).len()).memory + merged;
         }
         let locks = || locks_of_command(write, pipelining, Locks::new(topology, self.prefix.shard));
         let must_wait = self.isolation.has_locks()
@@ -149,16 +172,39 @@ impl StateMachine {
         if must_wait { Footprint::of_parked(write).memory } else { 0 }
     }
 
+    /// Each merge of a piece becomes a whole object when the piece gets its locks. This must not wait for the disk, so an object that is
+    /// not in memory counts as one of the largest.
+    fn merged_bytes<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a BlockWrite> + Clone,
+        topology: &Topology,
+        engine: &dyn Engine,
+    ) -> usize {
+        let own_objects = writes.filter_map(|write| {
+            let BlockWrite::Object { id, .. } = *write else { return None };
+            (topology.shard_of(id) == self.prefix.shard).then_some((id, write))
+        });
+        let ids = Vec::from_iter(own_objects.clone().filter(|(_, write)| write.is_merge()).map(|(id, _)| id));
+        if ids.is_empty() {
+            return 0;
+        }
+        let mut sizes = BTreeMap::from_iter(ids.into_iter().map(|id| (id, MAX_DATA)));
+        let (keys, mut stored): (Vec<_>, Vec<_>) =
+            sizes.iter_mut().map(|(&id, size)| (self.prefix.item(Key::object(id)), size)).unzip();
+        engine.get_from_memory(&keys, &mut |at, row| {
+            *stored[at] = row.map_or(0, <[u8]>::len);
+            true
+        });
+        let after = |(id, write): (Id, &BlockWrite)| {
+            let size = sizes.get_mut(&id)?;
+            *size = MAX_DATA.min(*size + write.data_len());
+            write.is_merge().then_some(*size)
+        };
+        own_objects.filter_map(after).sum::<usize>().min(MAX_MERGED_BYTES)
+    }
+
     /// Whether the next entry may write much data. A step of a few bytes, or a timer, can set off all that the records hold.
     pub fn next_is_large(&self) -> bool {
         self.lookahead.next_is_large() || self.isolation.footprint.output > LARGE_BYTES
-    }
-}
-
-fn memory_for_row(row: &OutboxWrite) -> usize {
-    if let Some(Step::Prepare { roles, share, .. }) = row.step() {
-        Footprint::of_piece(roles, share).memory
-    } else {
-        0
     }
 }

@@ -6,12 +6,13 @@
 
 use liana_model::format::Format;
 use liana_model::isolation::Step;
+use liana_model::limit::Limit;
 
 use crate::StateMachine;
 use crate::applier::Applier;
 
 /// In bytes that are written, or read and parsed. One block can go beyond it, since it must take one step.
-const MAX_WORK: usize = 16 << 20;
+const MAX_WORK: Limit = Limit::new("an entry's work on blocks", 16 << 20, 1024);
 
 impl Applier<'_> {
     /// Counts what `task` takes towards the limit.
@@ -23,7 +24,7 @@ impl Applier<'_> {
     }
 
     pub(super) fn has_worked_enough(&self) -> bool {
-        self.isolation.work >= MAX_WORK && self.applied.format >= Format::BOUNDED
+        self.applied.format >= Format::BOUNDED && MAX_WORK.is_passed_by(self.isolation.work)
     }
 
     /// Whether a delivery must stop before this step, which may commit a block.

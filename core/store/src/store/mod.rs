@@ -288,7 +288,8 @@ impl Store {
         }
         let replicas_on_node = self.replicas.len() * self.shards.workers();
         let replica = self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?;
-        let lock_memory = replica.admit_locks(&mut command, &self.lock_budget, replicas_on_node)?;
+        let lock_memory =
+            replica.admit_locks(&mut command, &self.lock_budget, replicas_on_node, &**self.batch.engine())?;
         let is_held = replica.propose(term, reply_to, command, self.holds_proposals, &self.batch);
         if lock_memory > 0 && is_held.is_ok() {
             replica.reserve_lock_memory(lock_memory, &self.lock_budget);

@@ -1,5 +1,6 @@
 //! Keeps a primary from logging more isolated blocks, and more writes that wait for them, than its node [has room for](crate::lock_budget).
 
+use liana_engine::Engine;
 use liana_model::command::{Command, OutboxWrite, Refusal};
 use liana_model::isolation::Step;
 
@@ -17,9 +18,10 @@ impl Replica {
         command: &mut Command,
         budget: &LockBudget,
         replicas: usize,
+        engine: &dyn Engine,
     ) -> Result<usize, Refusal> {
         let (bytes, account) =
-            (self.state.lock_memory_for(command, &self.node.topology), &self.writes.lock_account);
+            (self.state.lock_memory_for(command, &self.node.topology, engine), &self.writes.lock_account);
         if bytes == 0 || self.term_for_commands().is_none() {
             return Ok(0);
         }
@@ -56,6 +58,7 @@ impl Replica {
     }
 
     pub(crate) fn report_lock_memory(&mut self, budget: &LockBudget) {
-        self.writes.lock_account.set(self.state.lock_memory() + self.writes.proposals.lock_memory(), budget);
+        let bytes = self.state.lock_memory() + self.writes.proposals.lock_memory();
+        self.writes.lock_account.set(bytes, self.state.are_locks_stuck(), budget);
     }
 }

@@ -9,7 +9,9 @@ use rustix::process::Signal;
 use crate::backup::count;
 use crate::backup_continuous::{await_covered, now, rfc3339, start_backup};
 use crate::backup_races::time_left;
-use crate::harness::{Client, List, TestEnv, editing_proxy, eventually, shift_clock};
+use crate::harness::{
+    Client, List, TIMEOUT, TestEnv, editing_proxy, eventually, peak_mebibytes, shift_clock,
+};
 use crate::import_keys::{COLLIDING_USERS, assert_first_keeps_its_id, import_user};
 
 fn undo(from: u64, to: u64, address: &str) -> String {
@@ -667,4 +669,45 @@ fn objects_come_back_before_any_link_and_links_go_before_any_comes_back() {
     let mut verbs = Vec::from_iter(sent.lines().filter(|line| order.contains(line)));
     verbs.dedup();
     assert_eq!(verbs, order);
+}
+
+/// The most memory that an undo has taken by its first write, if a window has purged the first ids.
+fn peak_of_undo(fill: impl FnOnce(&mut Client)) -> u64 {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE fans");
+    fill(&mut db);
+    let (_backup, from) = (start_backup(&env, "--rate 1GiB"), now());
+    db.write_all((0..LARGE_OBJECTS).map(|id| format!("OBJ.PURGE {id}")));
+    let to = now();
+    await_covered(&env, "place", to);
+    let (tell, has_planned) = std::sync::mpsc::channel();
+    let hold = move |commands: String| {
+        if commands.contains("SHARD.WATCH") {
+            tell.send(()).map_or(commands, |()| String::new())
+        } else {
+            commands
+        }
+    };
+    let undo = env.spawn(&undo(from, to, &editing_proxy(env.address(), hold, |replies| replies)));
+    has_planned.recv_timeout(TIMEOUT).unwrap();
+    peak_mebibytes(undo.pid())
+}
+
+const LARGE_OBJECTS: u64 = 200;
+
+#[test]
+fn the_earlier_data_is_not_held_in_memory() {
+    let peak = peak_of_undo(|db| (0..LARGE_OBJECTS).for_each(|id| db.put_a_megabyte(id, "x")));
+    assert!(peak < LARGE_OBJECTS, "{peak} MiB");
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn nor_is_anything_else_for_each_item() {
+    let peak = peak_of_undo(|db| {
+        _ = db.write_all((0..400_000).map(|fan| format!("LINK.ADD {} fans {fan}", fan % LARGE_OBJECTS)))
+    });
+    assert!(peak < LARGE_OBJECTS, "the defect: {peak} MiB");
 }

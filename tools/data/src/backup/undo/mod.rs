@@ -13,6 +13,7 @@
 mod expiring_links;
 mod feeds;
 mod plan;
+mod stash;
 mod window;
 
 use std::collections::{BTreeMap, HashSet};
@@ -30,7 +31,7 @@ use redis::{Cmd, Value, cmd};
 use tokio::sync::Semaphore;
 
 use self::feeds::{Feeds, WRITTEN_SINCE_UNKNOWN};
-use self::plan::{Plan, Stage, Verdict};
+use self::plan::{Earlier, Plan, Stage, Verdict};
 use self::window::Window;
 use super::archive::{Full, damaged};
 use super::coverage::{Coverage, Reach};
@@ -44,7 +45,6 @@ use super::time::Time;
 use crate::cluster::Cluster;
 use crate::files::Lines;
 use crate::progress::Progress;
-use crate::row::Row;
 
 /// So many items are watched together, unless their data reaches [`GROUP_BYTES`] first. A watch lasts half a minute, and a group is halved if that has not been enough.
 const GROUP: usize = 16_384;
@@ -243,7 +243,7 @@ impl Undo<'_> {
         let room = Semaphore::new(BYTES_IN_FLIGHT);
         let write = async |(item, number)| {
             let _room = room.acquire_many(self.plan.bytes(item) as u32).await?;
-            let mut command = write_of(item, &self.plan);
+            let mut command = write_of(item, &self.plan)?;
             match cluster.client.call::<Value>(command.arg("WATCHED").arg(number)).await {
                 Ok(_) => Ok((item, true)),
                 Err(Error::Conflict(_)) => Ok((item, false)),
@@ -314,22 +314,24 @@ fn name<'c>(command: &'c mut Cmd, (key, id2): Item, catalog: &Catalog) -> &'c mu
     command.arg(key.id).arg(catalog.name(key.kind).map(|kind| (kind, id2)))
 }
 
-fn write_of(item: Item, plan: &Plan) -> Cmd {
+fn write_of(item: Item, plan: &Plan) -> Result<Cmd> {
     let wanted = plan.items[&item].earlier.as_ref().filter(|_| plan.verdict(item) == Verdict::Undo);
     let verb = match wanted {
         None if item.0.is_object() => "OBJ.DEL",
         None => "LINK.DEL",
-        Some((_, Row::Object { .. })) => "OBJ.PUT",
-        Some((_, Row::Link { .. })) => "LINK.ADD",
+        Some((Earlier::Object { .. }, _)) => "OBJ.PUT",
+        Some((Earlier::Link { .. }, _)) => "LINK.ADD",
     };
     let mut command = cmd(verb);
     let named = name(&mut command, item, &plan.catalog);
     match wanted {
-        Some((kind, Row::Object { data, .. })) => {
-            named.arg(kind).arg(data).arg(plan.ttl(item).map(|ttl| ("TTL", ttl)))
+        Some((Earlier::Object { kind }, data)) => {
+            named.arg(&**kind).arg(plan.stash.get(*data)?).arg(plan.ttl(item).map(|ttl| ("TTL", ttl)))
         }
-        Some((_, Row::Link { time, data, .. })) => named.arg("TIME").arg(time).arg("DATA").arg(data),
+        Some((Earlier::Link { time }, data)) => {
+            named.arg("TIME").arg(time).arg("DATA").arg(plan.stash.get(*data)?)
+        }
         None => named,
     };
-    command
+    Ok(command)
 }

@@ -11,6 +11,7 @@ use liana_model::{Key, MAX_NUMBER, Millis, TypeId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::expiring_links::ExpiringLinks;
+use super::stash::{Stash, Stashed};
 use super::window::Window;
 use crate::backup::ages::{Age, Ages};
 use crate::backup::guesses::{Guess, Guesses};
@@ -54,13 +55,14 @@ pub struct Plan {
     /// A TTL of the window has run out since the window was found, so the plan lacks what that has deleted.
     pub has_missed_expiry: bool,
     pub catalog: Catalog,
+    pub stash: Stash,
 }
 
 #[derive(Default)]
 pub struct Planned {
     shard: Shard,
-    /// The row at the window's start, with its type.
-    pub earlier: Option<(String, Row)>,
+    /// The item at the window's start.
+    pub earlier: Option<(Earlier, Stashed)>,
     earlier_value: Value,
     /// The earlier state is not certain.
     guess: Option<Box<Guess>>,
@@ -86,6 +88,12 @@ pub struct Planned {
     /// This run has given the object an earlier deadline.
     expires_sooner: bool,
     blocks: Vec<(BlockId, Time)>,
+}
+
+/// What an item had besides its data.
+pub enum Earlier {
+    Object { kind: Box<str> },
+    Link { time: Option<u64> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -155,10 +163,11 @@ impl Plan {
     pub fn new(history: &History, window: Window, kind: Option<&str>, erased: HashSet<Id>) -> Result<Plan> {
         let mut moment = Moment::new(history, &window.from)?;
         moment.ages.iter_mut().for_each(Ages::count_later_pauses);
+        let stash = Stash::new()?;
         let of_shard = |shard| {
             let mut items = Vec::new();
             history.for_each_slice(shard, |slice| {
-                items.extend(changed_items(slice, &window, &moment, kind, &history.catalog)?);
+                items.extend(changed_items(slice, &window, &moment, kind, &history.catalog, &stash)?);
                 Ok(())
             })?;
             Ok(items)
@@ -183,6 +192,7 @@ impl Plan {
             expiring_links,
             watched_links: HashSet::new(),
             emptier_lists,
+            stash,
             has_missed_expiry: false,
             catalog: history.catalog.clone(),
         };
@@ -350,7 +360,7 @@ impl Plan {
 
     /// The size of the item's earlier data.
     pub fn bytes(&self, item: Item) -> usize {
-        self.items[&item].earlier.as_ref().map_or(0, |(_, row)| row.data().len())
+        self.items[&item].earlier.as_ref().map_or(0, |(_, data)| data.length)
     }
 
     pub fn stage(&self, item: Item) -> Stage {
@@ -437,6 +447,7 @@ fn changed_items(
     moment: &Moment,
     kind: Option<&str>,
     catalog: &Catalog,
+    stash: &Stash,
 ) -> Result<BTreeMap<Item, Planned>> {
     let is_wanted = |name: &[u8]| kind.is_none_or(|kind| kind.as_bytes() == name);
     let mut items = BTreeMap::<Item, Planned>::new();
@@ -485,7 +496,11 @@ fn changed_items(
         if let Some(planned) = moment.item_of_row(kind, &row).and_then(|item| items.get_mut(&item)) {
             planned.earlier_value = Value::of_row(kind, &row, moment.ages[usize::from(slice.shard)].moment);
             planned.is_of_type |= matches!(row, Row::Object { .. }) && is_wanted(kind.as_bytes());
-            planned.earlier = Some((kind.into(), row));
+            let earlier = match row {
+                Row::Object { .. } => Earlier::Object { kind: kind.into() },
+                Row::Link { time, .. } => Earlier::Link { time },
+            };
+            planned.earlier = Some((earlier, stash.put(row.data())?));
         }
         Ok(())
     })?;

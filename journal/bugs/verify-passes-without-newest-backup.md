@@ -9,7 +9,7 @@
 **Cause.** Every sign that a backup had been completed lay in its own folder.
 
 **Fix.** A second empty mark lies beside the chains. It is written last and deleted first, and a folder that has one counts as present, and so as damaged. A running process adds the marks of older backups within ten minutes.
-A mark does not count if every folder that is left is later, since a bucket's rule or an earlier release may delete the oldest. Among single backups only the newest counts, since their owner prunes them.
+A mark does not count if every complete backup that is left is later, since a bucket's rule or an earlier release may delete the oldest. Among single backups only the newest counts, since their owner prunes them.
 
 **Not chosen.** To name the backup in the chain's record of its end: single backups have no chain, and the previous release would call a longer record damaged. A file at the top of the place: the previous release would refuse to continue there after a rollback.
 
@@ -17,3 +17,6 @@ A mark does not count if every folder that is left is later, since a bucket's ru
 `no_step_at_which_a_full_backup_is_finished_or_deleted_looks_like_damage` has the new step.
 
 **Cost.** One more listing of a small folder at each look, which is every two seconds.
+
+**The first attempt** went by the first folder, complete or not. An independent test showed a false alarm beside an older unfinished one, and that the loss of all full backups was not reported as a gap.
+`the_oldest_full_backup_may_be_deleted_by_other_means_and_the_loss_of_all_is_a_gap` has both.

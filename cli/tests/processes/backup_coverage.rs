@@ -487,6 +487,19 @@ fn a_full_backup_that_has_vanished_fails_the_verification_and_no_older_one_is_ta
 }
 
 #[test]
+fn the_oldest_full_backup_may_be_deleted_by_other_means_and_the_loss_of_all_is_a_gap() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let oldest = &take_several_fulls(&env)[0];
+    let unfinished = env.path("place/full/20190101T000000.000000Z-00000000");
+    fs::rename(oldest, &unfinished).unwrap();
+    ["COMPLETE", "SHA256SUMS"].iter().for_each(|name| fs::remove_file(unfinished.join(name)).unwrap());
+    env.run("backup place --verify");
+    fs::remove_dir_all(env.path("place/full")).unwrap();
+    assert!(stop(start_backup(&env, "")).contains("has vanished"));
+}
+
+#[test]
 fn of_single_backups_any_but_the_newest_may_be_deleted_by_other_means() {
     let env = TestEnv::new();
     let _server = env.serve("");

@@ -98,7 +98,7 @@ pub async fn claim(store: &Store, cluster: &str) -> Result<()> {
     verdict
 }
 
-/// The folders of the full backups, complete or not, oldest first. Those that have vanished are included, unless all that are left
+/// The folders of the full backups, complete or not, oldest first. Those that have vanished are included, unless all complete ones
 /// are later: the oldest may be deleted by other means, and so may any single backup but the newest.
 pub async fn full_folders(store: &Store) -> Result<Vec<String>> {
     let beside_chains = store.entries(Chain::FOLDER).await?;
@@ -109,7 +109,15 @@ pub async fn full_folders(store: &Store) -> Result<Vec<String>> {
         beside_chains.iter().filter_map(|name| folder_of(name.strip_prefix("full-")?.strip_suffix(".end")?));
     let marked = Vec::from_iter(marked);
     let has_chains = beside_chains.iter().any(|name| name.contains("-of-"));
-    let first = if has_chains { folders.first() } else { marked.last() }.cloned();
+    let mut first = marked.last().filter(|_| !has_chains).cloned();
+    if has_chains && marked.iter().any(|folder| !folders.contains(folder)) {
+        for folder in &folders {
+            if store.exists(&format!("{folder}{CHECKSUMS}")).await? {
+                first = Some(folder.clone());
+                break;
+            }
+        }
+    }
     folders.extend(marked.into_iter().filter(|folder| Some(folder) >= first.as_ref()));
     Ok(folders.into_iter().collect())
 }

@@ -9,6 +9,7 @@ import contextlib
 import os
 import random
 import re
+import shutil
 import ssl
 import subprocess
 import sys
@@ -97,13 +98,25 @@ def cluster(request, tmp_path):
         yield Cluster(tmp_path / "dev")
 
 
+def in_rotation(authority, keys):
+    """Gives a `ca.pem` with a revocation and two authorities, of which the second has signed the nodes."""
+    shutil.copytree(Path(authority).parent, keys)
+    for words in ["ca", "add"], ["revoke", "a-leader-1"]:
+        subprocess.run([os.environ["LIANA_BIN"], "keys", *words, "--keys", keys], check=True)
+    first, second = re.findall(r".*?END CERTIFICATE-----\n", (keys / "ca.pem").read_text(), re.S)
+    (keys / "ca.pem").write_text(second + first)
+    return str(keys / "ca.pem")
+
+
 @pytest.fixture(params=EXAMPLES)
-def example(request, cluster):
+def example(request, cluster, tmp_path):
     # Its only seed is the follower that will die.
     command, environment = (
         [*EXAMPLES[request.param], "127.0.0.1", str(PORT + 2)],
         os.environ | cluster.secrets,
     )
+    if cluster.authority:
+        environment["LIANA_CA"] = in_rotation(cluster.authority, tmp_path / "keys")
     with running(command, stdin=subprocess.PIPE, env=environment) as process:
         assert process.stdout.readline() == "liked by 9007199254740993\n"
         yield process

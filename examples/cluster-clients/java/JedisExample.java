@@ -73,7 +73,10 @@ public class JedisExample {
         var store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null);
         try (var file = new FileInputStream(authority)) {
-            store.setCertificateEntry("liana", CertificateFactory.getInstance("X.509").generateCertificate(file));
+            // During a rotation, the file has two authorities.
+            for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(file)) {
+                store.setCertificateEntry("liana-" + store.size(), certificate);
+            }
         }
         var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         trust.init(store);

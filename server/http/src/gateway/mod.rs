@@ -7,6 +7,7 @@
 
 mod command;
 mod reply;
+mod scanner;
 #[cfg(test)]
 mod tests;
 

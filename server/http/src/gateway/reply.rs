@@ -9,15 +9,15 @@ use axum::body::Bytes;
 use liana_protocol::resp::Header;
 use serde::ser::{Error, SerializeSeq};
 use serde::{Serialize, Serializer};
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt};
 
+use super::scanner::Scanner;
 use crate::error::{ApiError, Result};
 use crate::memory::Reservation;
 
-/// These limits are both well above what a follower sends.
-const MAX_LINE: u64 = 4096;
-const MAX_BULK: usize = 16 << 20;
-const LINE_BREAK: usize = 2;
+/// About how much longer a link's values are as JSON. This is reserved as the reply arrives, or else later replies would
+/// take that room, and conversions would fail half-way.
+const JSON_BYTES_PER_VALUE: usize = 6;
 
 /// A reply, or a part of one, in well-formed RESP. Its accessors fail with `INTERNAL` if it has another type than they
 /// expect.
@@ -35,23 +35,18 @@ impl Reply {
         input: &mut (impl AsyncBufRead + Unpin + Send),
         mut reservation: Option<&mut Reservation>,
     ) -> io::Result<Reply> {
-        let mut has_room = |bytes| reservation.as_mut().is_none_or(|reservation| reservation.grow_to(bytes));
-        let (mut bytes, mut values_left) = (Vec::new(), 1usize);
-        while values_left > 0 {
-            let start = bytes.len();
-            input.take(MAX_LINE).read_until(b'\n', &mut bytes).await?;
-            let (body, elements) = Header::parse(&bytes[start..])
-                .and_then(what_follows)
-                .ok_or_else(|| io::Error::other("the reply is not in the Redis protocol"))?;
-            values_left = (values_left - 1).saturating_add(elements);
-            let end = bytes.len();
-            if has_room(end + body) {
-                bytes.resize(end + body, 0);
-                input.read_exact(&mut bytes[end..]).await?;
+        let (mut bytes, mut scanner) = (Vec::new(), Scanner::new());
+        while !scanner.is_done() {
+            let chunk = input.fill_buf().await?;
+            let length = scanner.scan(chunk).filter(|&length| length > 0);
+            let length = length.ok_or_else(|| io::Error::other("the reply is cut short or malformed"))?;
+            let charge = bytes.len() + length + scanner.values_seen * JSON_BYTES_PER_VALUE;
+            if reservation.as_mut().is_none_or(|reservation| reservation.grow_to(charge)) {
+                bytes.extend_from_slice(&chunk[..length]);
             } else {
                 bytes = Vec::new();
-                tokio::io::copy_buf(&mut input.take(body as u64), &mut tokio::io::sink()).await?;
             }
+            input.consume(length);
         }
         Ok(Reply(if bytes.is_empty() { Bytes::from_static(b"_\r\n") } else { bytes.into() }))
     }
@@ -114,9 +109,12 @@ impl Reply {
             return Err(unexpected_reply());
         };
         Ok((1..=length).map(move |number| {
-            let start = rest;
-            rest = if number == length { &[] } else { skip_value(rest)? };
-            Ok(Reply(self.0.slice_ref(&start[..start.len() - rest.len()])))
+            let is_last = number == length;
+            let size =
+                if is_last { rest.len() } else { Scanner::new().scan(rest).ok_or_else(unexpected_reply)? };
+            let element;
+            (element, rest) = rest.split_at(size);
+            Ok(Reply(self.0.slice_ref(element)))
         }))
     }
 }
@@ -137,28 +135,8 @@ pub fn unexpected_reply() -> ApiError {
     ApiError::new("INTERNAL", "the follower's reply has an unexpected shape")
 }
 
-/// How many bytes, and how many values, belong to the value with this header. A follower sends no other headers.
-fn what_follows(header: Header) -> Option<(usize, usize)> {
-    match header {
-        Header::Bulk(length) => (length <= MAX_BULK).then(|| (length + LINE_BREAK, 0)),
-        Header::Array(length) => Some((0, length)),
-        Header::Push(_) => None,
-        _ => Some((0, 0)),
-    }
-}
-
 fn split_header(bytes: &[u8]) -> Result<(Header<'_>, &[u8])> {
     let end = bytes.iter().position(|&byte| byte == b'\n').ok_or_else(unexpected_reply)?;
     let (line, rest) = bytes.split_at(end + 1);
     Ok((Header::parse(line).ok_or_else(unexpected_reply)?, rest))
-}
-
-fn skip_value(mut bytes: &[u8]) -> Result<&[u8]> {
-    let mut values_left = 1;
-    while values_left > 0 {
-        let (header, rest) = split_header(bytes)?;
-        let (body, elements) = what_follows(header).ok_or_else(unexpected_reply)?;
-        (bytes, values_left) = (&rest[body..], values_left - 1 + elements);
-    }
-    Ok(bytes)
 }

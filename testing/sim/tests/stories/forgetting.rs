@@ -1,5 +1,6 @@
 //! Nodes that stay away in a cluster that has been told to forget them, while the leaders run the real controller.
 
+use liana_follower::StreamPolicy;
 use liana_model::cluster::{AbsenteeStep, ClusterSpec, Edit, Role, Survive};
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Proofs, Setup};
@@ -12,7 +13,11 @@ const FORGET_AFTER_SECONDS: u32 = 10;
 
 fn start_with(mut spec: ClusterSpec, forget_after_seconds: Option<u32>) -> Checked<(Cluster, Id)> {
     spec.controller.forget_after_seconds = forget_after_seconds;
-    let mut setup = Setup { spec, proofs: Proofs::None, ..three_regions() };
+    start_in(Setup { spec, ..three_regions() })
+}
+
+fn start_in(mut setup: Setup) -> Checked<(Cluster, Id)> {
+    setup.proofs = Proofs::None;
     setup.leader.runs_controller = true;
     let (mut cluster, id) = start_cluster(setup)?;
     let follower = cluster.world.tier(Role::Follower)[0];
@@ -135,8 +140,13 @@ fn old_disks_serve_nothing_although_the_only_witness_of_their_loss_is_forgotten(
 
 /// [`FAR`]'s leader is forgotten, and learns of a write from its follower. Every other node then loses that write, and is started
 /// again. Only the nodes `in_reach` can talk to that leader.
-fn lose_write_that_a_forgotten_leader_knows_of(in_reach: &[NodeId]) -> Checked<(Cluster, Id)> {
-    let (mut cluster, id) = start()?;
+fn lose_write_that_a_forgotten_leader_knows_of(
+    in_reach: &[NodeId],
+    stream_policy: StreamPolicy,
+) -> Checked<(Cluster, Id)> {
+    let mut setup = Setup { stream_policy, ..three_regions() };
+    setup.spec.controller.forget_after_seconds = Some(FORGET_AFTER_SECONDS);
+    let (mut cluster, id) = start_in(setup)?;
     cluster.world.isolate(&[FAR.leader]);
     connect_to_witness(&mut cluster, &[FAR.follower]);
     await_forgotten(&mut cluster, &[FAR.leader])?;
@@ -169,8 +179,10 @@ fn assert_never_serves(cluster: &mut Cluster, id: Id) -> Checked {
 
 #[test]
 fn old_disks_serve_nothing_while_any_follower_can_reach_a_forgotten_witness() -> Checked {
-    for follower in [FAR.follower, HOME.follower] {
-        let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[follower])?;
+    // The last follower has no reason of its own to ask a remote replica about the shard.
+    let (all, on_demand) = (StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 60_000 });
+    for (follower, policy) in [(FAR.follower, all), (HOME.follower, all), (NEAR.follower, on_demand)] {
+        let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[follower], policy)?;
         assert_never_serves(&mut cluster, id)?;
     }
     Ok(())
@@ -178,7 +190,7 @@ fn old_disks_serve_nothing_while_any_follower_can_reach_a_forgotten_witness() ->
 
 #[test]
 fn old_disks_stop_as_soon_as_a_follower_reaches_a_forgotten_witness() -> Checked {
-    let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[])?;
+    let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[], StreamPolicy::AllShards)?;
     cluster.run_for(15 * SECOND)?;
     connect_to_witness(&mut cluster, &[FAR.follower]);
     cluster.run_for(5 * SECOND)?;
@@ -188,7 +200,7 @@ fn old_disks_stop_as_soon_as_a_follower_reaches_a_forgotten_witness() -> Checked
 #[test]
 #[ignore = "a known issue"]
 fn old_disks_serve_nothing_although_no_node_can_reach_a_forgotten_witness() -> Checked {
-    let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[])?;
+    let (mut cluster, id) = lose_write_that_a_forgotten_leader_knows_of(&[], StreamPolicy::AllShards)?;
     assert_never_serves(&mut cluster, id)
 }
 

@@ -6,8 +6,10 @@
 
 **Cause.** They send each link with a time, and took the default from the local clock.
 
-**Fix.** They take it from a follower, whose clock the other nodes correct. `INFO` gives that in Redis's field `server_time_usec`. A shard's version would have served too, but asking for one needs an admin. A follower of the previous release lacks the field, so until the followers are upgraded the local clock is still used.
+**Fix.** They take it from `INFO`, which gives the latest time that both the follower and some primary have reached. A shard's version would have served too, but asking for one needs an admin. A follower of the previous release lacks the field, so until the followers are upgraded the local clock is still used.
 
-**Tests.** `clocks::the_wrong_clock_of_an_imports_machine_dates_no_link`, which fails on 1d5d46e6.
+**What failed.** Our first fix used the follower's corrected clock alone. For some seconds after a jump ahead, a follower must believe that clock, since it may have been stopped. Our copy of the script had left the follower's clock out, and an independent test of the fix found that.
+
+**Tests.** `clocks::the_wrong_clock_of_an_imports_machine_dates_no_link`, which moves the clocks of the command and of its follower.
 
 **Cost.** One command for each import.

@@ -12,4 +12,6 @@
 
 **Tests.** `export::an_export_leaves_out_the_links_that_an_unfinished_purge_has_yet_to_delete`, which fails on 1d5d46e6.
 
-**Cost.** Eight bytes of memory for each doomed link, and one cut. 200,000 links took 1.5, 1.6 and 1.5 s against 1.4, 1.1 and 1.2, on a shared machine and with a less optimized build. An export and a backup that begin together can make each other open their cuts again.
+**Cost.** Eight bytes of memory for each doomed link, and one cut. 200,000 links took 1.5, 1.6 and 1.5 s against 1.4, 1.1 and 1.2, on a shared machine and with a less optimized build. A shard keeps one cut, so each export that begins makes the others start theirs again.
+
+At first, a command whose cut was replaced opened another after a pause. An independent test of the fix ran 48 exports side by side: they took up to 88 s in place of 3, and some failed. A command now joins the cut that has replaced its own, and none of 316 failed, but the slowest still took 18 s on four shared cores. `a_backup_whose_cuts_are_replaced_by_other_backups_pauses_nothing` now has twelve rivals in place of four.

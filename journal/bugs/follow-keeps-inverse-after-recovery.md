@@ -10,6 +10,6 @@
 
 **What else was tried.** Scanning the inverse type too would double every such scan, and each link's lookup in PostgreSQL. It was not built.
 
-**Tests.** `after_a_recovery_nothing_is_copied_again_or_compared_until_the_links_are_repaired`, which fails on 1d5d46e6. The script now does what the refusal says, and then demands the same result.
+**Tests.** `after_a_recovery_nothing_is_copied_again_until_the_links_are_repaired`, which fails on 1d5d46e6. The script now does what the refusal says, and then demands the same result.
 
 **Cost.** One query for each shard before a scan. After a recovery, the repair must come first.

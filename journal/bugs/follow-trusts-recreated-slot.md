@@ -8,7 +8,7 @@
 
 **Fix.** The checkpoint has the log's lineage: where each timeline ended, and when the server started. At each connection, the command finds where this log left that one: at the first timeline that differs, or else where the server's recovery ended, if it has restarted. If that is before the checkpoint and the slot is past it, the command stops. A synchronised slot is never past it. A checkpoint of an earlier release is trusted, and gains the lineage at its next save.
 
-**What is left.** PostgreSQL starts from an old copy without a promotion, the slot is made again, and the server restarts once more before the command reaches it. The timeline is the same, and the second start has erased where the first recovery ended. It is a known issue.
+**What is left.** PostgreSQL starts from an old copy without a promotion, and before the command reaches it, the server restarts once more and the slot is made again, in either order. The timeline is the same, and the second start has erased where the first recovery ended. It is a known issue.
 
 **What else was tried.** We thought through two ways to end the rest, and built neither.
 

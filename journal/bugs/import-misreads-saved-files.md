@@ -23,7 +23,7 @@
 
 An id that another program has rounded, and printed in full, shows in no file, and is still imported as it stands.
 
-**What failed.** Our first fix counted only named columns, so the header `,title,data`, whose id has no name, lost its titles. An independent test of the fix found that, and `an_id_without_a_name_counts_as_a_column` now covers it.
+**What failed.** Our first fix counted only named columns, so the header `,title,data`, whose id has no name, lost its titles. An independent test of the fix found that, and `an_id_without_a_name_counts_as_a_column` now covers it. It also found that a row's own `"Version":"3"` had come to pass for an export's, so in another letter case that field must have an export's 16 digits.
 
 **Tests.** `tools/data/src/files/tests.rs` and `every_spelling_is_saved_in_iso_8601`; and `import_wraps_data_beside_empty_column.py`, `import_saves_timestamps_that_are_not_iso.py` and `headerless_import_drops_ttls.py` in `testing/defects/tools`. Two older tests changed: an export in capitals is now read, where it was refused, and a value that begins a line with a byte order mark now needs quotes.
 

@@ -197,7 +197,8 @@ fn a_backup_holds_many_megabytes_of_late_blocks_and_pauses_nothing() {
 fn a_backup_whose_cuts_are_replaced_by_other_backups_pauses_nothing() {
     let mut scene = Scene::new(0);
     scene.db.write(&format!("OBJ.PUT {PERSON} user name"));
-    let mut rivals = 0..4;
+    // These are more than its attempts, so it must join the cuts that replace its own.
+    let mut rivals = 0..12;
     let (_server, mut restored) = scene.back_up_without_pause(move |db, number| {
         if rivals.next().is_some() {
             db.write(&format!("SHARD.OPENCUT 0 {}", number + 1));

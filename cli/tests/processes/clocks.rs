@@ -96,10 +96,11 @@ fn one_wrong_clock_is_reported_and_dates_no_link() {
 #[test]
 fn the_wrong_clock_of_an_imports_machine_dates_no_link() {
     let env = TestEnv::with_fault_injection();
-    let _server = env.serve("");
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 0, "--followers 1 --shards 6");
     std::fs::write(env.path("links.csv"), "id1,id2\n1,2\n").unwrap();
     shift_clock(&env.path("import"), YEAR);
-    for (kind, flag) in [("plain", ""), ("bulk", "--bulk"), ("replaced", "--replace-lists")] {
+    shift_clock(&dev.data_folder("a-follower-1"), YEAR);
+    for (kind, flag) in [("replaced", "--replace-lists"), ("bulk", "--bulk"), ("plain", "")] {
         env.run(&format!("import --connect {} --links {kind} --no-inverse links.csv {flag}", env.address()));
         let list: List = Client::connect(&env.address()).call(&format!("LINK.GET 1 {kind} 2 FRESH"));
         let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;

@@ -2,7 +2,8 @@
 
 Promise: one wrong clock sets the time of no link.
 
-Trigger: the command's clock is a day ahead. With CONTROL=1 it is right.
+Trigger: the command's clock is a day ahead. With CONTROL=1 it is right. The test in
+cli/tests/processes/clocks.rs moves the follower's clock too.
 """
 
 import os

@@ -224,7 +224,7 @@ fn it_outlives_a_restart_of_liana_during_the_scan_for_a_truncate() {
 }
 
 #[test]
-fn after_a_recovery_nothing_is_copied_again_or_compared_until_the_links_are_repaired() {
+fn after_a_recovery_nothing_is_copied_again_until_the_links_are_repaired() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --shards 4 --followers 1");
     let migration = Migration::new(&env);

@@ -107,7 +107,7 @@ fn info(view: &NodeView, mode: &str, max_request: usize, now: Now) -> String {
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("redis_version:{REDIS_VERSION}\r\nredis_mode:{mode}"),
         format!("node:{}\r\nregion:{}\r\nmax_request:{max_request}", node.name, node.region),
-        format!("cut_off:{}\r\nserver_time_usec:{}", u8::from(is_cut_off), now.wall_us),
+        format!("cut_off:{}\r\ncluster_time_usec:{}", u8::from(is_cut_off), cluster_time(view, now)),
         // Every follower takes writes, which is what clients and balancers ask by the role.
         "# Replication\r\nrole:master\r\nconnected_slaves:0".to_owned(),
         format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
@@ -123,6 +123,13 @@ fn info(view: &NodeView, mode: &str, max_request: usize, now: Now) -> String {
         ),
     ];
     lines.join("\r\n")
+}
+
+/// The latest time that both this follower and some primary have reached, so that no one clock can put it ahead.
+fn cluster_time(view: &NodeView, now: Now) -> u64 {
+    let of_primaries =
+        (0..=view.topology().catalog_shard()).map(|shard| view.shared.route_status(shard).wall_us);
+    of_primaries.filter(|&time| time > 0).max().map_or(now.wall_us, |time| time.min(now.wall_us))
 }
 
 /// A line that names the region's followers that have lent slots, if any have.

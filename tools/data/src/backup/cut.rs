@@ -10,8 +10,10 @@ use liana_client::LinkType;
 use super::late_writes::Redo;
 use crate::cluster::{Cluster, LateWrite, ReadView, Shard};
 
-/// An attempt fails if another backup begins at the same moment, or if it takes longer than the shards keep a cut.
+/// An attempt fails if it takes longer than the shards keep a cut.
 const ATTEMPTS: u32 = 8;
+/// Each backup or export that begins meanwhile replaces the cut once.
+const MAX_REPLACEMENTS: u32 = 1000;
 const MAX_BACKOFF: Duration = Duration::from_secs(30);
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -29,15 +31,23 @@ pub struct Cut {
 
 impl Cut {
     pub async fn open(cluster: &Cluster) -> Result<Cut> {
-        let mut backoff = Duration::ZERO;
-        for _ in 0..ATTEMPTS {
-            // Two backups would otherwise replace each other's cuts again and again.
-            tokio::time::sleep(backoff.mul_f64(rand::random())).await;
+        let (mut backoff, mut attempts, mut tried) = (Duration::ZERO, 0, None);
+        for _ in 0..MAX_REPLACEMENTS {
             let began = Instant::now();
             let latest = cluster.on_every_shard(async |shard| cluster.latest_cut(shard).await).await?;
             let latest = latest.into_iter().max().unwrap_or(0);
-            // No shard had this number when the backup began, so every view has the writes acknowledged by then.
-            if let Some(cut) = Cut::open_numbered(cluster, latest + 1).await? {
+            // No shard had either number when the command began, so every view has the writes acknowledged by then. To join
+            // the cut that has replaced its own keeps commands from replacing each other's again and again.
+            let joins = tried.is_some_and(|tried| latest > tried);
+            if !joins {
+                attempts += 1;
+                if attempts > ATTEMPTS {
+                    break;
+                }
+                tokio::time::sleep(backoff.mul_f64(rand::random())).await;
+            }
+            let number = *tried.insert(if joins { latest } else { latest + 1 });
+            if let Some(cut) = Cut::open_numbered(cluster, number).await? {
                 return Ok(cut);
             }
             backoff = MAX_BACKOFF.min(2 * backoff.max(began.elapsed()));

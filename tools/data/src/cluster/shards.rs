@@ -229,12 +229,12 @@ impl Cluster {
         Ok(self.client.call::<(Value, Version, Value)>(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?.1)
     }
 
-    /// The default time of a link, by a follower's clock, which the other nodes correct. This machine's may be wrong.
+    /// The default time of a link, by the cluster's clocks. This machine's may be wrong.
     pub async fn link_time(&self) -> Result<u64> {
         let info: redis::InfoDict = self.client.call(&cmd("INFO")).await?;
         // During an upgrade, the follower may be of the release before that field.
         let micros =
-            info.get("server_time_usec").unwrap_or(std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64);
+            info.get("cluster_time_usec").unwrap_or(std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64);
         Ok(micros / 1000)
     }
 

@@ -116,8 +116,9 @@ pub fn may_have_ttl(line: &[u8]) -> bool {
 /// Whether an export could have written this field about its object.
 fn is_metadata(name: &str, value: &RawValue) -> bool {
     let (json, digits) = (value.get(), value.get().trim_matches('"'));
+    let is_as_exported = name == VERSION && digits != json;
     let is_version =
-        || number("", digits.as_bytes()).is_ok() && (digits != json || json.len() >= VERSION_DIGITS);
+        || number("", digits.as_bytes()).is_ok() && (is_as_exported || digits.len() >= VERSION_DIGITS);
     is_same_name(name, TTL) || (is_same_name(name, VERSION) && is_version())
 }
 

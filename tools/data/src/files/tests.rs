@@ -75,6 +75,12 @@ fn every_fields_name_may_have_any_letter_case() {
 }
 
 #[test]
+fn a_rows_own_version_in_capitals_stays_in_its_data() {
+    let own = Row::Object { id: 1, data: r#"{"Data":"x","Version":"3"}"#.into(), ttl: None };
+    assert_eq!(read("--objects t", r#"{"Id":1,"Version":"3","Data":"x"}"#), Ok(vec![own]));
+}
+
+#[test]
 fn nothing_of_a_joined_files_start_becomes_a_row() {
     for header in
         ["id,name", "\u{feff}id,name", "\u{feff}\"id\",\"name\"", "ID,Name", "id, name", "# id,name"]

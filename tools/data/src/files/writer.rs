@@ -68,12 +68,15 @@ impl OutputFile {
 
 /// The file that a path leads to, through any symbolic links. `None` for a pipe, a device or an open descriptor.
 fn replaceable_file(path: &Path) -> Option<PathBuf> {
-    let is_descriptor =
-        ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it));
     if fs::symlink_metadata(path).is_err() {
         return Some(path.into());
     }
-    fs::canonicalize(path).ok().filter(|target| !is_descriptor && target.is_file())
+    let target = fs::canonicalize(path).ok().filter(|target| target.is_file())?;
+    // That succeeded, so the links have an end.
+    let mut links = std::iter::successors(Some(path.to_owned()), |link| {
+        Some(link.parent()?.join(link.read_link().ok()?))
+    });
+    (!links.any(|link| link.starts_with("/dev/fd") || link.starts_with("/proc"))).then_some(target)
 }
 
 /// Keeps other commands from writing a file or a folder, until it is closed or the process dies.

@@ -22,4 +22,4 @@ Only the last was built. A longer list loses the doomed ones among its last 16 l
 
 **Tests.** The unit tests in `core/state/src/tests/caps.rs`, of which the first also shows the loss in format 13; the story `a_cap_deletes_the_links_that_await_a_purge_before_any_new_one`; and the planted defect `cap-ranks-doomed-links`.
 
-**Cost.** One lookup in memory for each add that exceeds its cap. While the list is being cleared, also one scan of about 17 rows.
+**Cost.** One lookup in memory for each add that exceeds its cap. While the list is being cleared, also one scan of about 17 rows. In one run on a shared machine, a Python client made 19,300 such adds a second in a cleared list of 10,000 links, where 1d5d46e6 made 22,400. Without a clear it made 23,400 and 21,600, so the noise is about as large.

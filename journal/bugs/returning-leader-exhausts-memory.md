@@ -10,4 +10,14 @@
 
 **Tests.** The story `a_leader_that_has_missed_far_more_than_its_memory_for_entries_catches_up_within_that`, which misses 37 times its budget and has a power cut halfway; its planted defect `log-holds-every-entry`; and four unit tests in `core/log`. Half of the simulator's varied seeds have a budget of 2 or 32 KiB.
 
-**Cost.** Not yet measured.
+**Result.** These runs had four cores of a shared machine, builds without link-time optimisation, and mostly a tmpfs for their data.
+
+| Missed | Peak with `--memory 256MiB` | At 1d5d46e6 |
+|---|---|---|
+| 150 MB | 250 MiB | 282 MiB |
+| 250 MB | 262 MiB | 392 MiB |
+| 1.5 GB | 354 MiB, where the healthy leaders took 345 | Over 1,100 MiB in the test's report |
+
+Under the limit on its address space, 1d5d46e6 aborted twice on one store. This release then started on it, and caught up at 405 MiB with `--memory 384MiB`. We did not run an outage of 15 GB.
+
+**Cost.** Nothing is read while the entries fit. To catch up with 150 MB took 8.9 s of CPU, where it took 7.4, in one run each. The 1.5 GB took 95 s, and about as much CPU as the other leaders had needed for those writes.

@@ -11,6 +11,7 @@ from harness import PORT, TMP, os, ready, spawn
 
 CONTROL = bool(os.environ.get("CONTROL"))
 SOURCE = os.environ.get("LIANA_SOURCE") or os.path.abspath(f"{os.path.dirname(__file__)}/../../..")
+os.chdir(TMP)
 
 
 def start(*flags, regions="a,b,c", rtt=40, threads=1, memory="64MiB"):

@@ -33,6 +33,8 @@ const STOP: Race<0> = Race("stop", stop_of_the_backup);
 const STOP_OF_BOTH: Race<1> = Race("stop-of-both", stop_of_both);
 const JUMP: Race<1> = Race("jump", jump_of_all_clocks);
 
+const SERVED_FORMATS: [u8; 2] = [13, 14];
+
 impl<const N: usize> Race<N> {
     fn in_format(&self, format: u8) -> (TestEnv, u64, [u64; N]) {
         let env = TestEnv::with_fault_injection();
@@ -174,7 +176,9 @@ fn check_adds_that_race_a_clear(race: Race<4>, format: u8) {
 
 #[test]
 fn a_link_whose_inverse_was_on_its_way_outlives_a_clear() {
-    check_adds_that_race_a_clear(CLEAR_AND_ADD, 14);
+    for format in SERVED_FORMATS {
+        check_adds_that_race_a_clear(CLEAR_AND_ADD, format);
+    }
 }
 
 #[test]
@@ -217,7 +221,9 @@ fn check_add_that_races_a_whole_clear(race: Race<2>, format: u8) {
 
 #[test]
 fn a_link_that_raced_a_whole_clear_outlives_it_whatever_is_written_later() {
-    check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_DELETE, 14);
+    for format in SERVED_FORMATS {
+        check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_DELETE, format);
+    }
     check_add_that_races_a_whole_clear(WHOLE_CLEAR_AND_ADD, 11);
 }
 
@@ -298,7 +304,7 @@ fn a_stop_of_the_backup_lengthens_no_restored_ttl_in_format_11() {
 
 #[test]
 fn a_stop_of_both_the_cluster_and_the_backup_shortens_no_restored_ttl() {
-    for (format, place) in [(11, "place --inexact"), (14, "place")] {
+    for (format, place) in [(11, "place --inexact"), (13, "place"), (14, "place")] {
         let (env, moment, [live]) = STOP_OF_BOTH.in_format(format);
         let (_server, mut restored) = restored_at(&env, place, Some(moment));
         assert!(time_left(&mut restored, 1) > live - 7000);
@@ -343,104 +349,128 @@ fn stop_of_both(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
 /// The cluster never has that link with that data. But nothing else has the whole block, and no write from after the moment.
 #[test]
 fn a_retype_that_was_on_its_way_moves_the_link_that_the_moment_has() {
-    let env = TestEnv::new();
-    let (dev, [mut a, mut b]) = two_regions(&env, 14);
-    let (note, [user, group]) = (ids_in(&mut a, "b")[0], *ids_in(&mut a, "a").first_chunk().unwrap());
-    let _backup = start_backup(&env, "");
-    a.write(&format!("LINK.ADD {user} joined {group} DATA early"));
+    for format in SERVED_FORMATS {
+        let env = TestEnv::new();
+        let (dev, [mut a, mut b]) = two_regions(&env, format);
+        let (note, [user, group]) = (ids_in(&mut a, "b")[0], *ids_in(&mut a, "a").first_chunk().unwrap());
+        let _backup = start_backup(&env, "");
+        a.write(&format!("LINK.ADD {user} joined {group} DATA early"));
 
-    dev.fault("cut b-leader-1 a");
-    let _block = begin_block(&dev, "b", note, &[format!("LINK.RETYPE {user} joined {group} left")]);
-    assert_eq!(b.write(&format!("OBJ.UPDATE {note} acknowledged")).0, 1);
-    let moment = now();
-    a.write(&format!("LINK.ADD {user} joined {group} DATA late"));
-    dev.fault("heal");
-    eventually("the block is made", || links(&mut a, user, "left") == [(group, "late".into())]);
-    await_covered(&env, "place", moment);
+        dev.fault("cut b-leader-1 a");
+        let _block = begin_block(&dev, "b", note, &[format!("LINK.RETYPE {user} joined {group} left")]);
+        assert_eq!(b.write(&format!("OBJ.UPDATE {note} acknowledged")).0, 1);
+        let moment = now();
+        a.write(&format!("LINK.ADD {user} joined {group} DATA late"));
+        dev.fault("heal");
+        eventually("the block is made", || links(&mut a, user, "left") == [(group, "late".into())]);
+        await_covered(&env, "place", moment);
 
-    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
-    assert_eq!((restored.data(note), count(&mut restored, user, "joined")), (Some("acknowledged".into()), 0));
-    assert_eq!(links(&mut restored, user, "left"), [(group, "early".into())]);
+        let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+        assert_eq!(
+            (restored.data(note), count(&mut restored, user, "joined")),
+            (Some("acknowledged".into()), 0)
+        );
+        assert_eq!(links(&mut restored, user, "left"), [(group, "early".into())]);
+    }
 }
 
 #[test]
 fn a_retype_and_an_update_that_were_on_their_way_and_found_nothing_change_nothing() {
-    let env = TestEnv::new();
-    let (dev, [mut a, _]) = two_regions(&env, 14);
-    let (note, [user, group]) = (ids_in(&mut a, "b")[0], *ids_in(&mut a, "a").first_chunk().unwrap());
-    let _backup = start_backup(&env, "");
-    a.write_all([format!("OBJ.PUT {user} user early"), format!("LINK.ADD {user} joined {group}")]);
+    for format in SERVED_FORMATS {
+        let env = TestEnv::new();
+        let (dev, [mut a, _]) = two_regions(&env, format);
+        let (note, [user, group]) = (ids_in(&mut a, "b")[0], *ids_in(&mut a, "a").first_chunk().unwrap());
+        let _backup = start_backup(&env, "");
+        a.write_all([format!("OBJ.PUT {user} user early"), format!("LINK.ADD {user} joined {group}")]);
 
-    dev.fault("cut b-leader-1 a");
-    let writes = [format!("OBJ.UPDATE {user} never"), format!("LINK.RETYPE {user} joined {group} left")];
-    let _block = begin_block(&dev, "b", note, &writes);
-    let moment = now();
-    a.write_all([format!("OBJ.DEL {user}"), format!("LINK.DEL {user} joined {group}")]);
-    dev.fault("heal");
-    await_covered(&env, "place", moment);
+        dev.fault("cut b-leader-1 a");
+        let writes = [format!("OBJ.UPDATE {user} never"), format!("LINK.RETYPE {user} joined {group} left")];
+        let _block = begin_block(&dev, "b", note, &writes);
+        let moment = now();
+        a.write_all([format!("OBJ.DEL {user}"), format!("LINK.DEL {user} joined {group}")]);
+        dev.fault("heal");
+        await_covered(&env, "place", moment);
 
-    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
-    assert_eq!([note, user].map(|id| restored.data(id).unwrap()), ["new", "early"]);
-    assert_eq!(["joined", "left"].map(|kind| count(&mut restored, user, kind)), [1, 0]);
+        let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+        assert_eq!([note, user].map(|id| restored.data(id).unwrap()), ["new", "early"]);
+        assert_eq!(["joined", "left"].map(|kind| count(&mut restored, user, kind)), [1, 0]);
+    }
 }
 
 #[test]
 fn an_undo_brings_back_a_link_that_an_earlier_block_has_capped_because_of_the_mistake() {
-    let env = TestEnv::new();
-    let (dev, [mut a, _]) = two_regions(&env, 14);
-    let (note, user) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a")[0]);
-    dev.client("b").call::<()>("LINK.DEFINE seen");
-    let _backup = start_backup(&env, "");
-    a.write(&format!("LINK.ADD {user} seen 1 TIME 1"));
+    for format in SERVED_FORMATS {
+        let env = TestEnv::new();
+        let (dev, [mut a, _]) = two_regions(&env, format);
+        let (note, user) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a")[0]);
+        dev.client("b").call::<()>("LINK.DEFINE seen");
+        let _backup = start_backup(&env, "");
+        a.write(&format!("LINK.ADD {user} seen 1 TIME 1"));
 
-    dev.fault("cut b-leader-1 a");
-    let _block = begin_block(&dev, "b", note, &[format!("LINK.ADD {user} seen 3 TIME 3 KEEP 2")]);
-    let from = now();
-    a.write(&format!("LINK.ADD {user} seen 2 TIME 2"));
-    dev.fault("heal");
-    let mut ids = || Vec::from_iter(links(&mut a, user, "seen").into_iter().map(|link| link.0));
-    eventually("the block is made", || ids() == [2, 3]);
-    let to = now();
-    await_covered(&env, "place", to);
+        dev.fault("cut b-leader-1 a");
+        let _block = begin_block(&dev, "b", note, &[format!("LINK.ADD {user} seen 3 TIME 3 KEEP 2")]);
+        let from = now();
+        a.write(&format!("LINK.ADD {user} seen 2 TIME 2"));
+        dev.fault("heal");
+        let mut ids = || Vec::from_iter(links(&mut a, user, "seen").into_iter().map(|link| link.0));
+        eventually("the block is made", || ids() == [2, 3]);
+        let to = now();
+        await_covered(&env, "place", to);
 
-    env.run(&format!("undo place --from {} --to {} --connect {}", rfc3339(from), rfc3339(to), env.address()));
-    assert_eq!(count(&mut a, user, "seen"), 2);
-    assert_eq!(links(&mut a, user, "seen"), [1, 3].map(|id| (id, String::new())));
+        env.run(&format!(
+            "undo place --from {} --to {} --connect {}",
+            rfc3339(from),
+            rfc3339(to),
+            env.address()
+        ));
+        assert_eq!(count(&mut a, user, "seen"), 2);
+        assert_eq!(links(&mut a, user, "seen"), [1, 3].map(|id| (id, String::new())));
+    }
 }
 
 #[test]
 fn an_undo_reverses_what_an_earlier_block_has_done_after_the_window_only_if_the_mistake_caused_it() {
-    let env = TestEnv::new();
-    let (dev, [mut a, mut b]) = two_regions(&env, 14);
-    let (note, local) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a"));
-    let (user, bystander) = (local[0], local[1]);
-    for kind in ["seen", "unread", "read"] {
-        [&mut a, &mut b].into_iter().for_each(|db| db.call(&format!("LINK.DEFINE {kind}")));
+    for format in SERVED_FORMATS {
+        let env = TestEnv::new();
+        let (dev, [mut a, mut b]) = two_regions(&env, format);
+        let (note, local) = (ids_in(&mut a, "b")[0], ids_in(&mut a, "a"));
+        let (user, bystander) = (local[0], local[1]);
+        for kind in ["seen", "unread", "read"] {
+            [&mut a, &mut b].into_iter().for_each(|db| db.call(&format!("LINK.DEFINE {kind}")));
+        }
+        let _backup = start_backup(&env, "");
+        let unread = |id, data| format!("LINK.ADD {user} unread {id} DATA {data}");
+        a.write_all([user, bystander].map(|id| format!("LINK.ADD {id} seen 1 TIME 1")));
+        a.write_all([1, 2, 3].map(|id| unread(id, "good")));
+
+        dev.fault("cut b-leader-1 a");
+        let caps = [user, bystander].map(|id| format!("LINK.ADD {id} seen 3 TIME 3 KEEP 2"));
+        let retypes = [1, 2, 3, 4].map(|id| format!("LINK.RETYPE {user} unread {id} read"));
+        let _block = begin_block(&dev, "b", note, &[&retypes[..], &caps].concat());
+        let from = now();
+        a.write(&format!("LINK.ADD {user} seen 2 TIME 2"));
+        a.write_all([1, 2, 4].map(|id| unread(id, "mistake")));
+        let to = now();
+        a.write(&format!("LINK.ADD {bystander} seen 2 TIME 2"));
+        a.write_all([2, 3].map(|id| unread(id, "later")));
+        dev.fault("heal");
+        let seen = |db: &mut Client, id| Vec::from_iter(links(db, id, "seen").into_iter().map(|link| link.0));
+        eventually("the block is made", || seen(&mut a, user) == [2, 3]);
+        await_covered(&env, "place", to);
+
+        env.run(&format!(
+            "undo place --from {} --to {} --connect {}",
+            rfc3339(from),
+            rfc3339(to),
+            env.address()
+        ));
+        await_covered(&env, "place", now());
+        assert_eq!([user, bystander].map(|id| seen(&mut a, id)), [[1, 3], [2, 3]]);
+        assert_eq!(
+            links(&mut a, user, "read"),
+            [(1, "good".into()), (2, "later".into()), (3, "later".into())]
+        );
     }
-    let _backup = start_backup(&env, "");
-    let unread = |id, data| format!("LINK.ADD {user} unread {id} DATA {data}");
-    a.write_all([user, bystander].map(|id| format!("LINK.ADD {id} seen 1 TIME 1")));
-    a.write_all([1, 2, 3].map(|id| unread(id, "good")));
-
-    dev.fault("cut b-leader-1 a");
-    let caps = [user, bystander].map(|id| format!("LINK.ADD {id} seen 3 TIME 3 KEEP 2"));
-    let retypes = [1, 2, 3, 4].map(|id| format!("LINK.RETYPE {user} unread {id} read"));
-    let _block = begin_block(&dev, "b", note, &[&retypes[..], &caps].concat());
-    let from = now();
-    a.write(&format!("LINK.ADD {user} seen 2 TIME 2"));
-    a.write_all([1, 2, 4].map(|id| unread(id, "mistake")));
-    let to = now();
-    a.write(&format!("LINK.ADD {bystander} seen 2 TIME 2"));
-    a.write_all([2, 3].map(|id| unread(id, "later")));
-    dev.fault("heal");
-    let seen = |db: &mut Client, id| Vec::from_iter(links(db, id, "seen").into_iter().map(|link| link.0));
-    eventually("the block is made", || seen(&mut a, user) == [2, 3]);
-    await_covered(&env, "place", to);
-
-    env.run(&format!("undo place --from {} --to {} --connect {}", rfc3339(from), rfc3339(to), env.address()));
-    await_covered(&env, "place", now());
-    assert_eq!([user, bystander].map(|id| seen(&mut a, id)), [[1, 3], [2, 3]]);
-    assert_eq!(links(&mut a, user, "read"), [(1, "good".into()), (2, "later".into()), (3, "later".into())]);
 }
 
 /// The block's shard only checks a link, so it has no row by which the backup would notice the leap.
@@ -486,45 +516,49 @@ fn a_block_that_was_decided_while_the_clocks_were_ahead_is_restored_whole() {
 
 #[test]
 fn a_link_that_a_slow_clock_dates_before_a_clear_outlives_it() {
-    let env = TestEnv::with_fault_injection();
-    let (dev, [mut a, mut b]) = two_regions(&env, 14);
-    skew_clock(&dev.data_folder("b-leader-1"), -0.4);
-    let group = ids_in(&mut a, "a")[0];
-    let [old, new] = ordering(&ids_in(&mut a, "b"), group);
-    let _backup = start_backup(&env, "");
-    b.write(&format!("LINK.ADD {old} joined {group}"));
+    for format in SERVED_FORMATS {
+        let env = TestEnv::with_fault_injection();
+        let (dev, [mut a, mut b]) = two_regions(&env, format);
+        skew_clock(&dev.data_folder("b-leader-1"), -0.4);
+        let group = ids_in(&mut a, "a")[0];
+        let [old, new] = ordering(&ids_in(&mut a, "b"), group);
+        let _backup = start_backup(&env, "");
+        b.write(&format!("LINK.ADD {old} joined {group}"));
 
-    dev.fault("isolate b");
-    a.write(&format!("LINK.CLEAR {group} members"));
-    let _block = begin_block(&dev, "b", new, &[format!("LINK.ADD {new} joined {group}")]);
-    let moment = now();
-    dev.fault("heal");
-    await_covered(&env, "place", moment);
+        dev.fault("isolate b");
+        a.write(&format!("LINK.CLEAR {group} members"));
+        let _block = begin_block(&dev, "b", new, &[format!("LINK.ADD {new} joined {group}")]);
+        let moment = now();
+        dev.fault("heal");
+        await_covered(&env, "place", moment);
 
-    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
-    assert_eq!(restored.data(new), Some("new".into()));
-    assert_eq!(links(&mut restored, group, "members"), [(new, String::new())]);
+        let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+        assert_eq!(restored.data(new), Some("new".into()));
+        assert_eq!(links(&mut restored, group, "members"), [(new, String::new())]);
+    }
 }
 
 #[test]
 fn a_cleared_link_does_not_stay_for_an_add_that_a_fast_clock_dates_later() {
-    let env = TestEnv::with_fault_injection();
-    let (dev, [mut a, mut b]) = two_regions(&env, 14);
-    let group = ids_in(&mut a, "a")[0];
-    let [user] = ordering(&ids_in(&mut a, "b"), group);
-    let _backup = start_backup(&env, "");
-    b.write(&format!("LINK.ADD {user} joined {group} DATA old"));
-    skew_clock(&dev.data_folder("b-leader-1"), 0.4);
+    for format in SERVED_FORMATS {
+        let env = TestEnv::with_fault_injection();
+        let (dev, [mut a, mut b]) = two_regions(&env, format);
+        let group = ids_in(&mut a, "a")[0];
+        let [user] = ordering(&ids_in(&mut a, "b"), group);
+        let _backup = start_backup(&env, "");
+        b.write(&format!("LINK.ADD {user} joined {group} DATA old"));
+        skew_clock(&dev.data_folder("b-leader-1"), 0.4);
 
-    let shard = a.call::<(u16, Value, Value)>(&format!("LOCATE {group}")).0;
-    a.write_all([format!("LINK.CLEAR {group} members"), format!("SHARD.PAUSE {shard} 30000")]);
-    b.write(&format!("LINK.ADD {user} joined {group} DATA new"));
-    let moment = now();
-    await_covered(&env, "place", moment);
+        let shard = a.call::<(u16, Value, Value)>(&format!("LOCATE {group}")).0;
+        a.write_all([format!("LINK.CLEAR {group} members"), format!("SHARD.PAUSE {shard} 30000")]);
+        b.write(&format!("LINK.ADD {user} joined {group} DATA new"));
+        let moment = now();
+        await_covered(&env, "place", moment);
 
-    // The add is within the skew of the moment, so the restore may lack it.
-    let (_server, mut restored) = restored_at(&env, "place", Some(moment));
-    assert_ne!(links(&mut restored, group, "members"), [(user, "old".into())]);
+        // The add is within the skew of the moment, so the restore may lack it.
+        let (_server, mut restored) = restored_at(&env, "place", Some(moment));
+        assert_ne!(links(&mut restored, group, "members"), [(user, "old".into())]);
+    }
 }
 
 /// The number is how long all this has taken, in milliseconds.
@@ -549,7 +583,7 @@ fn jump_of_all_clocks(env: &TestEnv, format: u8) -> (u64, [u64; 1]) {
 
 #[test]
 fn a_clock_that_jumps_ahead_shortens_no_restored_ttl() {
-    for format in [11, 14] {
+    for format in [11, 13, 14] {
         let (env, moment, [passed]) = JUMP.in_format(format);
         let (began, (_server, mut restored)) = (now(), restored_at(&env, "place", Some(moment)));
         for id in [1, 2] {

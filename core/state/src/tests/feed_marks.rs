@@ -52,3 +52,29 @@ fn rows_of_marks_are_trimmed_in_their_turn_and_consumers_are_not_told() {
         );
     }
 }
+
+#[test]
+fn a_migrated_feed_counts_as_stamped_only_once_its_older_ids_are_trimmed() {
+    let mut shard = Shard::new(0);
+    let mut pass = |format, elapsed, writes| {
+        let edit = ObjectEdit::Put { kind: "user".into(), data: "a".into(), keep_type: false };
+        let operation = Operation::Object { id: shard.some_id(), if_version: None, edit };
+        let commands = vec![Command::Write(Write { operation, once: None, expires: Millis::MAX }); writes];
+        let feed_retention = FeedRetention { age: 1600, ..FeedRetention::default() };
+        shard.apply_entry(EntryPayload {
+            format,
+            nonce: 7,
+            elapsed,
+            feed_retention,
+            commands,
+            ..Default::default()
+        });
+        shard.restart();
+        (shard.state.feed_info().last.stamp().is_some(), shard.state.is_feed_stamped())
+    };
+    assert_eq!(pass(Format::STRICT, 1, 1), (false, false));
+    assert_eq!(pass(Format::EXACT, 1, 0), (false, false));
+    assert_eq!(pass(Format::EXACT, 1, 1), (true, false));
+    let later = [(); 4].map(|()| pass(Format::EXACT, 900, 0));
+    assert_eq!(later[3], (true, true));
+}

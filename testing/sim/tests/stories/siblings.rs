@@ -79,6 +79,9 @@ fn a_recovery_that_is_repeated_out_of_reach_does_not_supersede_a_sibling_with_wr
         save(&mut cluster, HOME.follower, put(id, "new"))?;
         recover_from(&mut cluster, FAR.leader, CopyState::Damaged, &FAR.nodes())?;
         (0..2).try_for_each(|_| repeat_far_recovery(&mut cluster, &FAR.nodes()))?;
+        // A witness has only the two ids to go by.
+        let history = |node| cluster.world.store(node).unwrap().replica(SHARD).unwrap().history();
+        assert!(history(FAR.leader).is_sibling_of(history(HOME.leader)));
 
         cluster.world.reconnect_all();
         assert_refuses(&mut cluster, id)?;

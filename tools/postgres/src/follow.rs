@@ -9,7 +9,7 @@ use liana_client::Client;
 use pg_walstream::format_lsn;
 
 use crate::changes::Lsn;
-use crate::continuity::LOG_DIFFERS;
+use crate::continuity::{LOG_DIFFERS, Lineage};
 use crate::copy::{Reason, begin_copy, copy};
 use crate::lag::LagMeter;
 use crate::mapping::Mapping;
@@ -90,6 +90,9 @@ impl Migration {
         checkpoint: Option<&Checkpoint>,
         attempts: &Attempts,
     ) -> Result<Option<StandIn>> {
+        if !attempts.may_be_awaited {
+            return Ok(None);
+        }
         let name = &self.mapping.name;
         let slot = sql.read_slot(name)?;
         match checkpoint {
@@ -163,15 +166,8 @@ impl Migration {
              run again with --copy-again"
         );
         let lineage = replication.read_lineage()?;
-        if let (Some(Checkpoint::Following(progress)), Some(slot)) = (&checkpoint, &slot)
-            && let Some(followed) = progress.lineage.as_ref().filter(|_| !attempts.must_copy_again)
-        {
-            lineage.check(followed, progress.writing.lsn, slot.confirmed)?;
-        }
-        let mut stand_in = None;
-        if attempts.may_be_awaited {
-            stand_in = self.end_deadlock(&mut sql, checkpoint.as_ref(), attempts).await?;
-        }
+        check_lineage(&lineage, checkpoint.as_ref().filter(|_| !attempts.must_copy_again), slot.as_ref())?;
+        let mut stand_in = self.end_deadlock(&mut sql, checkpoint.as_ref(), attempts).await?;
         let may_deadlock = stand_in.is_none() && slot.is_some() && sql.may_be_standby()?;
         sql.limit_lock_waits(may_deadlock)?;
         replication.limit_lock_waits(may_deadlock)?;
@@ -180,11 +176,10 @@ impl Migration {
         attempts.has_connected = true;
 
         let (start, progress) = match self.find_start(&mut sql, &schema, checkpoint, slot, attempts)? {
-            Start::Stream(start, mut progress) => {
+            Start::Stream(start, progress) => {
                 drop(stand_in);
                 // This is saved only once the stream has shown that this log leads to the checkpoint.
-                progress.lineage = Some(lineage);
-                (start, progress)
+                (start, Progress { lineage: Some(lineage), ..progress })
             }
             Start::Copy(reason) => {
                 begin_copy(&mut replication, &target, &mut checkpoints, name, &reason).await?;
@@ -247,6 +242,16 @@ fn guard_writes(server: &Server, mapping: &Mapping, ended: &mpsc::Receiver<Infal
     }
     // Such a table may be what ended the last attempt.
     Postgres::connect(server).map_or(Ok(()), |mut postgres| postgres.unpublish_refusing_tables(mapping))
+}
+
+/// Checks that the slot was not made after the log had left the one that the checkpoint describes.
+fn check_lineage(lineage: &Lineage, checkpoint: Option<&Checkpoint>, slot: Option<&Slot>) -> Result<()> {
+    match (checkpoint, slot) {
+        (Some(Checkpoint::Following(Progress { lineage: Some(followed), writing, .. })), Some(slot)) => {
+            lineage.check(followed, writing.lsn, slot.confirmed)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Checks that the slot can still send every change after the checkpoint.

@@ -233,14 +233,8 @@ impl ColumnMap {
             time = None;
             (data, ttl) = locate_data_and_ttl(&names, columns)?;
             [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data, ttl])?;
-            let repeated = names
-                .iter()
-                .enumerate()
-                .find(|&(index, name)| !name.is_empty() && names[..index].contains(name));
-            if data.is_none()
-                && let Some((_, name)) = repeated
-            {
-                bail!("two columns are called '{name}', so they cannot both go into the data");
+            if data.is_none() {
+                check_names_differ(&names)?;
             }
         }
         let is_row = is_header && [id].iter().chain(&id2).all(|&index| number("", &first[index]).is_ok());
@@ -386,6 +380,13 @@ impl ColumnMap {
             fields.insert(name, RawValue::from_string(json).map_err(|error| error.to_string())?);
         }
         serde_json::to_vec(&fields).map_err(|error| error.to_string())
+    }
+}
+
+fn check_names_differ(names: &[String]) -> Result<()> {
+    match names.iter().enumerate().find(|&(index, name)| !name.is_empty() && names[..index].contains(name)) {
+        Some((_, name)) => bail!("two columns are called '{name}', so they cannot both go into the data"),
+        None => Ok(()),
     }
 }
 

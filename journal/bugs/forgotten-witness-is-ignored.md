@@ -11,7 +11,7 @@
 **Fix.** Any replica that is not current sends a follower the furthest position that it has heard of and not reached. It cannot know that it is forgotten.
 A follower [passes on](../../core/source/src/muted.rs) what a muted replica knows, and tries to reach each one before it answers a roll call. So the voters hear of the loss before they elect, or as soon as the witness is reached.
 
-**Attempts that failed.** None was built. To tell a muted leader nothing would make the script pass, but only by having no witness: the same write would be lost, and never found out.
+**Attempts that failed.** At first a follower kept the evidence of every replica, and gave it in roll calls. That hid the planted defect `cursor-not-shared-with-peers`, so it now keeps only that of a read-only or a muted one. To tell a muted leader nothing would make the script pass, but only by having no witness: the same write would be lost, and never found out.
 
 **Tests.** `old_disks_serve_nothing_while_any_follower_can_reach_a_forgotten_witness`, `old_disks_stop_as_soon_as_a_follower_reaches_a_forgotten_witness`, the planted defect `forgotten-witness-not-consulted`, and `forgotten_witness_is_ignored.py`.
 

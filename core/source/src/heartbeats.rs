@@ -117,10 +117,13 @@ impl Source {
         self.replicas.iter().map(|replica| replica.reported.history).fold(self.furthest().history, Ord::max)
     }
 
-    /// Keeps a position that a replica has only in its memory. The replica gets it back on each new connection.
+    /// Keeps a position for a replica that is read-only or muted, which gets it back on each new connection. Any other replica
+    /// can save its verdict, and is heard by the voters. The position follows its heartbeat.
     pub fn keep_evidence(&mut self, from: NodeId, position: ShardPosition, connections: &mut Connections) {
+        let may_be_read_only = |it: Heartbeat| matches!(it.status.health, Health::ReadOnly | Health::Lost);
         if let Some(replica) = self.replica_mut(from)
             && position.is_possible()
+            && (replica.is_muted || replica.heartbeat.is_none_or(may_be_read_only))
             && replica.unsaved_evidence.replace(position) != Some(position)
             && replica.is_muted
         {

@@ -78,36 +78,40 @@ impl<'a> Cluster<'a> {
 
 #[test]
 fn a_shard_that_is_recovered_while_the_catalog_is_down_judges_no_link_until_the_repair() {
-    let env = TestEnv::new();
-    let mut cluster = Cluster::start(&env, 14);
-    cluster.dev.fault(&format!("kill {}", cluster.of_catalog));
-    cluster.wipe(&cluster.other);
-    eventually("the loss is seen", || !cluster.succeeds("recover --all --empty --ignore-unreachable"));
-    eventually("the shards are recovered", || {
-        cluster.succeeds(&format!("{RECOVER} --ignore-unreachable --no-wait"))
-    });
-    cluster.dev.fault(&format!("start {}", cluster.of_catalog));
-    eventually("the cluster is healthy", || cluster.succeeds("status"));
-    cluster.assert_refuses_until_repair();
+    for format in [13, 14] {
+        let env = TestEnv::new();
+        let mut cluster = Cluster::start(&env, format);
+        cluster.dev.fault(&format!("kill {}", cluster.of_catalog));
+        cluster.wipe(&cluster.other);
+        eventually("the loss is seen", || !cluster.succeeds("recover --all --empty --ignore-unreachable"));
+        eventually("the shards are recovered", || {
+            cluster.succeeds(&format!("{RECOVER} --ignore-unreachable --no-wait"))
+        });
+        cluster.dev.fault(&format!("start {}", cluster.of_catalog));
+        eventually("the cluster is healthy", || cluster.succeeds("status"));
+        cluster.assert_refuses_until_repair();
 
-    cluster.lose_disk(&cluster.other);
-    cluster.assert_refuses_until_repair();
+        cluster.lose_disk(&cluster.other);
+        cluster.assert_refuses_until_repair();
+    }
 }
 
 #[test]
 fn a_repair_does_not_cover_a_lost_type_that_is_defined_after_it() {
-    let env = TestEnv::new();
-    let mut cluster = Cluster::start(&env, 14);
-    cluster.lose_disk(&cluster.of_catalog);
-    assert!(cluster.succeeds("check --repair"));
-    let client = &mut cluster.client;
-    eventually("a new type is defined", || {
-        client.try_call::<()>("LINK.DEFINE loves INVERSE loved_by").is_ok()
-    });
-    links().for_each(|link| _ = client.write(&format!("LINK.ADD {} NX", link.replace("likes", "loves"))));
+    for format in [13, 14] {
+        let env = TestEnv::new();
+        let mut cluster = Cluster::start(&env, format);
+        cluster.lose_disk(&cluster.of_catalog);
+        assert!(cluster.succeeds("check --repair"));
+        let client = &mut cluster.client;
+        eventually("a new type is defined", || {
+            client.try_call::<()>("LINK.DEFINE loves INVERSE loved_by").is_ok()
+        });
+        links().for_each(|link| _ = client.write(&format!("LINK.ADD {} NX", link.replace("likes", "loves"))));
 
-    client.call::<()>("LINK.DEFINE likes INVERSE liked_by NUMBER 1");
-    cluster.assert_refuses_until_repair();
+        client.call::<()>("LINK.DEFINE likes INVERSE liked_by NUMBER 1");
+        cluster.assert_refuses_until_repair();
+    }
 }
 
 #[test]

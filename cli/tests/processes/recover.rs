@@ -631,10 +631,10 @@ fn old_disks_that_nothing_exposes_get_a_new_history_when_the_operator_says_so() 
 #[test]
 fn a_shard_that_has_lost_its_side_of_some_links_does_not_judge_them_until_the_repair() {
     // One of the two leaders has the catalog too.
-    for victim in ["a-leader-1", "a-leader-2"] {
+    for (victim, format) in [("a-leader-1", 13), ("a-leader-2", 13), ("a-leader-1", 14), ("a-leader-2", 14)] {
         let env = TestEnv::new();
-        let dev =
-            DevCluster::start(&env, &["a"], 0, "--survive nothing --leaders 2 --shards 4 --followers 1");
+        let flags = format!("--survive nothing --leaders 2 --shards 4 --followers 1 --format {format}");
+        let dev = DevCluster::start(&env, &["a"], 0, &flags);
         let mut client = dev.client("a");
         client.call::<()>("LINK.DEFINE likes INVERSE liked_by");
         let links = Vec::from_iter((1..100).map(|user| format!("{user} likes {}", 1000 + user * 7 / 3)));

@@ -11,7 +11,6 @@ use liana_model::block::{Block, BlockWrite, MAX_MERGED_BYTES};
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, OutboxWrite, Write};
 use liana_model::isolation::{PATIENCE, Roles, Share, Step};
-use liana_model::ledger::MAX_ITEMS;
 use liana_model::list::Link;
 use liana_model::object::MAX_DATA;
 use liana_model::pipeline::Handling;
@@ -73,10 +72,12 @@ impl Footprint {
     fn of_opened(block: &Block, shards: usize) -> Footprint {
         let (nominal, sides) =
             (block.0.iter().map(|write| write.access().cost.bytes).sum(), 2 * block.0.len());
-        let of_piece = RECORD_BYTES + 3 * bytes_of_roles(shards, sides.min(MAX_ITEMS));
+        let pieces = shards + block.0.len().min(shards * shards);
+        let of_piece =
+            RECORD_BYTES + 3 * bytes_of_roles(shards, block.written_items().map_or(0, |it| it.len()));
         let moves_two_sides = |write: &&BlockWrite| matches!(write.access().target, Target::Link { kind, new_kind: Some(_), .. } if kind.inverse.is_some());
         let moved = MAX_MOVED_BYTES.min(2 * Link::MAX_DATA * block.0.iter().filter(moves_two_sides).count());
-        let memory = 3 * nominal + moved + sides * WRITE_BYTES + sides.min(shards * shards) * of_piece;
+        let memory = 3 * nominal + moved + sides * WRITE_BYTES + pieces * of_piece;
         Footprint { nominal, memory, output: 0 }
     }
 }

@@ -50,3 +50,17 @@ pub(super) fn follow_up_to(limit: u64, id1: Id, id2: Id) -> Operation {
 pub(super) fn increment(id: Id) -> Operation {
     Operation::Link { id1: id, kind: TALLY, id2: 0, edit: LinkEdit::Increment(1) }
 }
+
+/// Every upgrade begins in format 13, which lacks only two rules for recoveries.
+#[test]
+fn the_other_tests_pass_in_format_13_too() {
+    let skipped = ["in_format_13_too", "votes_again_after_its_recovery", "makes_none_of_its_share"];
+    let run = std::process::Command::new(std::env::current_exe().unwrap())
+        .arg("tests::isolation::")
+        .args(skipped.into_iter().flat_map(|name| ["--skip", name]))
+        .env(network::IN_FORMAT_13, "1")
+        .output()
+        .unwrap();
+    let output = String::from_utf8_lossy(&run.stdout);
+    assert!(run.status.success() && output.contains("::commit::"), "{output}");
+}

@@ -16,6 +16,8 @@ use liana_model::{Version, expiry};
 use super::ledgers::View;
 use super::*;
 
+/// If this variable is set, a network starts in format 13.
+pub const IN_FORMAT_13: &str = "LIANA_TEST_IN_FORMAT_13";
 pub const SHARDS: [ShardId; 3] = [0, 1, 2];
 
 pub struct Network {
@@ -71,7 +73,11 @@ impl Network {
             delivered,
             resumed,
             wall_us: 1 << 40,
-            format: Formats::KNOWN.newest,
+            format: if std::env::var_os(IN_FORMAT_13).is_some() {
+                Format::EXACT
+            } else {
+                Formats::KNOWN.newest
+            },
             views: Vec::new(),
         }
     }

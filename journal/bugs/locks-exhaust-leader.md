@@ -22,5 +22,5 @@ The same test had also seen a flood of 500 clients with 100 links each make no b
 **Test.** `a_flood_of_large_isolated_blocks_keeps_a_leader_within_its_margin`, in which the old program reaches 1,116 MiB.
 `isolated_blocks_that_grow_when_they_get_their_locks_keep_a_leader_within_its_margin` covers retypes and merges. An independent test of the first fix found that [merges were not counted](../../testing/defects/blocks/isolated_merges_exhaust_leader.py), and that [stuck locks refused healthy shards' blocks](../../testing/defects/blocks/stuck_locks_refuse_healthy_shards_blocks.py).
 
-**Cost.** The budget does not grow with `--memory`, since it is part of the margin. So a burst of the largest blocks that the old program made can now be shed in part: of eight on 255 shards in three regions, one or two got `OVERLOADED`. Their charge has since been cut to a third, and that run was not repeated.
+**Cost.** The budget does not grow with `--memory`, since it is part of the margin. So a burst of the largest blocks that the old program made can now be shed in part: of eight on 255 shards in three regions, one or two got `OVERLOADED`. Their charge has since been cut to a third, and all eight were then made in each of three rounds, in 2.2 to 2.9 s.
 A node holds about 15 of the largest blocks on 20 shards, about 300 that each retype a link with an inverse, about 40 whose merges wait for the disk, or several thousand small ones, and further ones wait at their followers. While a shard has locks, its primary works out each write's locks once more.

@@ -186,7 +186,7 @@ impl<'s> Visible<'s> {
         // Unless the reader is told its version, such an absence may have lasted only until some version before `as_of`.
         let is_vague = matches!(origin, Origin::Hedge { .. } | Origin::ClosedReplica { .. });
         if seen.is_absent && is_vague && self.absent_at.is_none() {
-            SeenVersion::absent(shard, as_of)
+            SeenVersion::absent(shard, seen.version)
         } else {
             seen
         }

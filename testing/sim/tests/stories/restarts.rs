@@ -39,8 +39,7 @@ fn a_restarted_replica_does_not_serve_its_old_copy_while_the_other_voters_are_pa
 }
 
 /// A commit index is not synced, so after a power cut the last write is in every log, but is applied nowhere.
-#[test]
-fn a_restarted_replica_that_wins_an_election_applies_its_log_before_it_answers() -> Checked {
+fn just_elected_after_a_power_cut() -> Checked<(Cluster, Id)> {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "overwritten"))?;
     save(&mut cluster, HOME.follower, put(id, "last"))?;
@@ -49,6 +48,12 @@ fn a_restarted_replica_that_wins_an_election_applies_its_log_before_it_answers()
     nodes.iter().try_for_each(|&node| cluster.world.start(node))?;
 
     assert!(cluster.run_until(5 * SECOND, |cluster| cluster.world.primary_of(SHARD).is_some())?);
+    Ok((cluster, id))
+}
+
+#[test]
+fn a_restarted_replica_that_wins_an_election_applies_its_log_before_it_answers() -> Checked {
+    let (mut cluster, id) = just_elected_after_a_power_cut()?;
     let others = cluster.world.others(&HOME.nodes());
     others.iter().for_each(|&node| cluster.world.pause(node));
     cluster.run_for(300 * MS)?;
@@ -58,6 +63,21 @@ fn a_restarted_replica_that_wins_an_election_applies_its_log_before_it_answers()
     cluster.run_for(300 * MS)?;
     others.iter().for_each(|&node| cluster.world.resume(node));
     assert_eq!(data_or_error(cluster.reply(read)?), "last");
+    Ok(())
+}
+
+/// Such a primary is not current, but a region that is cut off would fall back to it if it were only behind.
+#[test]
+fn a_restarted_replica_that_is_cut_off_as_it_wins_an_election_answers_nothing() -> Checked {
+    let (mut cluster, id) = just_elected_after_a_power_cut()?;
+    assert_eq!(cluster.world.primary_of(SHARD), Some(HOME.leader));
+    cluster.world.isolate(&HOME.nodes());
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "UNAVAILABLE");
+
+    cluster.world.reconnect_all();
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "last");
     Ok(())
 }
 

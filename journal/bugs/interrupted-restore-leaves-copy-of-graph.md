@@ -13,3 +13,5 @@
 **Tests.** `an_interrupted_restore_leaves_no_copy_of_the_graph_and_the_next_deletes_that_of_a_killed_one`, which fails with the old program, and `interrupted_restore_leaves_copy_of_graph.py`.
 
 **Cost.** A thread.
+
+**Found later.** That test failed once in CI. The command had also failed by itself, and ended while the signal's thread was still deleting the copy. The two now take turns. The test had caused that failure by closing its listener, which could also have ended the command before it was killed, so it now keeps the listener. No test forces the race.

@@ -357,7 +357,8 @@ fn an_interrupted_restore_leaves_no_copy_of_the_graph_and_the_next_deletes_that_
         let restore =
             env.spawn(&format!("restore place --sort-dir sort --connect {}", silent.local_addr().unwrap()));
         silent.set_nonblocking(true).unwrap();
-        (restore, wait_for("it connects", || silent.accept().ok()))
+        // Without the listener, its further connections would be reset, and it would end before the signal.
+        (restore, (wait_for("it connects", || silent.accept().ok()), silent))
     };
     for (signal, left) in [(Signal::INT, 0), (Signal::TERM, 0), (Signal::KILL, 1)] {
         let (mut restore, _connection) = start();

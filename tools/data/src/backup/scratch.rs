@@ -3,6 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::bulk::HANDLES_SIGNALS;
 
 const PREFIX: &str = "liana-backup-copy-";
+
+/// Held while a folder is deleted, so that neither a signal nor the command's own end stops the process half-way through.
+static DELETING: Mutex<()> = Mutex::new(());
 
 /// Is private, and is deleted when it is dropped or the process is interrupted. If that is killed, the next command deletes it.
 pub struct Scratch {
@@ -41,6 +45,13 @@ impl Scratch {
     }
 }
 
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        let _deleting = DELETING.lock();
+        _ = fs::remove_dir_all(self.path());
+    }
+}
+
 /// A folder is locked before it gets its first file.
 fn delete_abandoned(parent: &Path) {
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
@@ -65,6 +76,7 @@ fn delete_at_signal(folder: PathBuf) -> Result<()> {
     };
     let watch = async move {
         tokio::select! { _ = interrupt.recv() => {} _ = terminate.recv() => {} }
+        let _deleting = DELETING.lock();
         // The other threads would go on to make files under the old name.
         let aside = folder.with_extension("deleted");
         _ = fs::remove_dir_all(if fs::rename(&folder, &aside).is_ok() { aside } else { folder });

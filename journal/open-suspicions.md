@@ -7,7 +7,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - On busy cores, [some floods of writes](flooded-shards.md#the-wait-to-aim-for) stopped for a whole second, and thousands ended in `UNKNOWN`. [The long run of a deep store](sizing-the-store.md) stalled, since its compactions have the lowest priority.
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed, and a follower that woke from a pause of 150 s closed new connections for a second. Neither was traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.
-- A paused `liana backup` in `tools_under_faults` once died with no output, and a bootstrap in `hostile_follower` once failed. Neither recurred, in 16 and 4 runs.
+- A paused `liana backup` in `tools_under_faults` once died with no output. It did not recur in 16 runs.
 - On real hosts with much steal time, followers [shed hits as `saturated`](where-the-time-goes.md#what-stands-in-the-way) while they used a fifth of their cores.
 - An import once refused a headerless TSV export whose first row's data had a newline, and asked for `--quoted true`.
 - After a restore, an expired object's links often outlived it by about 10 s. By reading, a `PurgeDelete` names the version of the last inverse write from the link's shard, and after a load there has been none. So it is declined, and sent again after `PURGE_RESEND`. No promise bounds that time.

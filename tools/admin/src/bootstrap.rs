@@ -41,10 +41,10 @@ pub fn run(args: Args) -> Result<()> {
             _ = tokio::time::timeout(LOSS_SHOWS_WITHIN, await_loss(&nodes)).await;
             bail!(Declined::Reconfigured);
         }
-        check_no_later_config(&nodes).await?;
+        check_no_later_config(&nodes, &surveyed).await?;
         start_history(&nodes, &surveyed, choose_history(&surveyed)?).await?;
         await_shards(&nodes).await;
-        check_no_later_config(&nodes).await?;
+        check_no_later_config(&nodes, &surveyed).await?;
         println!("Bootstrapped the cluster {}. All {} shards take writes.", cluster.id, cluster.shards);
         Ok(())
     })
@@ -129,8 +129,16 @@ fn list_unreachable(unreachable: &[UnreachableNode]) -> String {
 
 /// Until its history starts, a leader cannot tell a new cluster from one that has lost its disks, so without keys it
 /// takes a cluster config from any follower. That config may be forged.
-async fn check_no_later_config(nodes: &Nodes) -> Result<()> {
-    for liana_health::Report { node: leader, epoch: its_epoch, .. } in nodes.leaders_reports().await {
+async fn check_no_later_config(nodes: &Nodes, surveyed: &[SurveyedNode]) -> Result<()> {
+    let leaders = surveyed.iter().filter(|node| node.member.role == Role::Leader).count();
+    let mut poller = Poller::with_first_message_after(FIRST_MESSAGE_AFTER);
+    // A leader that has just started answers a survey before it has a report.
+    let mut reports = nodes.leaders_reports().await;
+    while reports.len() < leaders {
+        poller.wait(|| "Waiting for every leader's report".into()).await;
+        reports = nodes.leaders_reports().await;
+    }
+    for liana_health::Report { node: leader, epoch: its_epoch, .. } in reports {
         ensure!(
             its_epoch == 0,
             "{leader} has a later cluster config than the cluster file. Either the cluster is not new, or a node's \

@@ -700,6 +700,42 @@ fn a_forgotten_leader_does_not_stop_a_cluster_that_was_recovered_without_it() {
     cluster.await_health();
 }
 
+#[test]
+fn a_recovered_cluster_goes_on_although_the_controller_of_its_leftovers_changes_their_config() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    let (first, leftovers) = (["a-leader-1", "a-follower-1", "a-follower-2"], ["a-leader-2", "a-leader-3"]);
+    first.into_iter().for_each(|name| cluster.copy_disk(name));
+    leftovers.into_iter().for_each(|name| cluster.add(name, ""));
+    cluster.attempt("reconfigure survive node").unwrap();
+    cluster.attempt("reconfigure repair-after 5s").unwrap();
+    cluster.await_health();
+    leftovers.into_iter().chain(first).for_each(|name| cluster.kill(name));
+
+    cluster.reboots = true;
+    first.into_iter().for_each(|name| cluster.restore_machine(name));
+    cluster.await_health();
+    cluster.attempt(RECOVER_RESTORED).unwrap();
+    cluster.await_health();
+    cluster.add("a-follower-3", "");
+
+    // With their proofs, the leftovers elect a controller without the first leader.
+    cluster.reboots = false;
+    leftovers.into_iter().for_each(|name| cluster.serve(name, &format!("{name}.toml")));
+    eventually("their controller has missed the first leader", || {
+        leftovers.iter().any(|&name| cluster.running[name].output().contains("the controller has decided"))
+    });
+    // A new connection offers the changed config.
+    leftovers.into_iter().for_each(|name| cluster.kill(name));
+    cluster.await_health();
+    leftovers.into_iter().for_each(|name| cluster.serve(name, &format!("{name}.toml")));
+    let is_named = |status: String| status.contains("another branch of the cluster, which has a-leader-2");
+    eventually("the status names them", || cluster.attempt("status").is_err_and(is_named));
+    leftovers.into_iter().for_each(|name| cluster.kill(name));
+    cluster.await_health();
+    cluster.client("a-follower-1").write_with_retries("OBJ.PUT 1 note new");
+}
+
 /// Restores the nodes from before a second leader joined, and changes their config more often than the growth has.
 fn overtake_grown_cluster(env: &TestEnv) -> Cluster<'_> {
     let cluster = restore_first_nodes(Cluster::start(env, 1, "nothing"));

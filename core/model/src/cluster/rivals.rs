@@ -15,19 +15,19 @@ pub struct Rivalry {
     pub witness: String,
     /// The shards that the rival has given to such leaders, unless it is the rival that has gone back in time.
     outgrown: Vec<ShardId>,
-    /// The rival has been changed at this time or later.
-    changed_at: Version,
+    /// See [`Topology::rival_outranks_until`].
+    outranks_until: Version,
     /// The history of the catalog in the node's own config, if a recovery has begun that.
     recovered_catalog: Option<HistoryId>,
 }
 
 impl Rivalry {
-    /// Whether the node must stop. By a recovery an operator gives up the rival, but only as it was then. `recovery_of` says
+    /// Whether the node must stop. By a recovery an operator gives up the rival, unless that outranks it. `recovery_of` says
     /// whether a shard that the node serves has been recovered, and with which history. The catalog speaks for any other shard.
     pub fn stops(&self, recovery_of: impl Fn(ShardId) -> Option<Option<HistoryId>>) -> bool {
         let mut recoveries =
             self.outgrown.iter().map(|&it| recovery_of(it).unwrap_or(self.recovered_catalog));
-        recoveries.any(|recovered| recovered.is_none_or(|it| it.began_us() <= self.changed_at))
+        recoveries.any(|recovered| recovered.is_none_or(|it| it.began_us() <= self.outranks_until))
     }
 }
 
@@ -50,10 +50,27 @@ impl Topology {
         if may_be_carried_over || is_the_original {
             outgrown.clear();
         }
-        let changes = other.shards().filter_map(|shard| other.placement(shard).voter_changes.last_version());
-        let changed_at = changes.chain(other.catalog_position().map(|it| it.version)).max().unwrap_or(0);
+        let outranks_until = self.rival_outranks_until(other);
         let recovered_catalog = Some(self.version().history).filter(|history| history.is_marked());
-        Some(Rivalry { witness: other.node(witness).name.clone(), outgrown, changed_at, recovered_catalog })
+        Some(Rivalry {
+            witness: other.node(witness).name.clone(),
+            outgrown,
+            outranks_until,
+            recovered_catalog,
+        })
+    }
+
+    /// A recovery up to this time has not given up the rival: the configs had not parted yet, or an operator has recovered the rival
+    /// since. The rival's other changes do not count, because its controller makes some by itself, even if nobody uses it.
+    fn rival_outranks_until(&self, rival: &Topology) -> Version {
+        let last_change = rival.catalog_position().map_or(Version::MAX, |it| it.version);
+        let parted_by = rival.first_change_unknown_to(self).min(last_change);
+        // They had parted before any recovery of the catalog that the rival lacks.
+        let too_late =
+            if self.supersedes(rival.version()) { self.version().history.began_us() } else { Version::MAX };
+        let parted_by = if parted_by < too_late { parted_by } else { 0 };
+        let is_recovered_since = rival.version().history.is_marked() && rival.supersedes(self.version());
+        parted_by.max(if is_recovered_since { rival.version().history.began_us() } else { 0 })
     }
 
     /// How many of the first nodes are the same in both configs.
@@ -82,6 +99,7 @@ mod tests {
 
     use super::*;
     use crate::cluster::{Arrival, ClusterSpec, Edit, LogPosition, NodeSpec, Survive, TERMS_PER_ERA};
+    use crate::history::ShardPosition;
 
     fn first() -> Topology {
         Topology::new(ClusterSpec { shards: 4, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) }).unwrap()
@@ -113,9 +131,28 @@ mod tests {
     }
 
     #[test]
-    fn a_recovery_gives_up_only_a_rival_that_has_not_changed_since() {
+    fn a_recovery_gives_up_only_a_rival_that_had_parted_by_then() {
         let (cluster, fork) = (grown("newer", Role::Leader, 100), grown("added", Role::Follower, 200));
         assert!(stops(&fork, &cluster, Some(50)) && !stops(&fork, &cluster, Some(150)));
         assert_eq!(fork.rivalry(&cluster).unwrap().witness, "newer");
+    }
+
+    fn committed(config: &Topology, history: HistoryId, version: Version) -> Topology {
+        config.committed_at(ShardPosition { history, version, ..ShardPosition::default() }).unwrap()
+    }
+
+    #[test]
+    fn a_rivals_later_recovery_outranks_a_recovery_and_its_controllers_changes_do_not() {
+        let (history, fork) = (HistoryId(10), grown("added", Role::Follower, 200));
+        let recovered = committed(&fork, history.recovered(150), 200);
+        // The rival's voters changed either before the recovery, or only after it.
+        for moved_at in [100, 900] {
+            let leftovers = committed(&grown("newer", Role::Leader, moved_at), history, 1000);
+            assert!(!stops(&recovered, &leftovers, Some(150)) && stops(&recovered, &leftovers, None));
+            assert!(stops(&recovered, &committed(&leftovers, history.recovered(2000), 3000), Some(150)));
+        }
+        let leftovers = committed(&grown("newer", Role::Leader, 100), history, 1000);
+        assert!(!stops(&committed(&fork, history, 200), &leftovers, Some(150)));
+        assert!(stops(&recovered, &leftovers, Some(50)));
     }
 }

@@ -51,10 +51,6 @@ impl VoterChanges {
         other.0.last().is_none_or(|last| self.0.contains(last))
     }
 
-    pub(super) fn last_version(&self) -> Option<Version> {
-        self.0.last().map(|last| last.version)
-    }
-
     /// The version of the first change that the other lacks.
     pub(super) fn first_version_beyond(&self, other: &VoterChanges) -> Option<Version> {
         self.0.iter().find(|change| !other.0.contains(change)).map(|change| change.version)

@@ -70,6 +70,34 @@ fn a_follower_that_remembers_a_history_stops_a_second_bootstrap() {
     });
 }
 
+#[test]
+fn a_bootstrap_that_a_saved_cache_stops_names_a_remedy_that_works() {
+    let env = TestEnv::new();
+    init(&env, "--insecure --shards 2");
+    fs::create_dir(env.path("saved")).unwrap();
+    let start = || [FOLLOWER, LEADER].map(|node| (node, serve(&env, node, "--saved-cache saved")));
+    let wipe = |nodes: [(&str, Process); 2]| {
+        for (node, mut process) in nodes {
+            process.stop(Signal::TERM);
+            fs::remove_dir_all(env.path(node)).unwrap();
+        }
+    };
+    let nodes = start();
+    env.run("bootstrap");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post first");
+    wipe(nodes);
+
+    let nodes = start();
+    let refusal = env.run_failing("bootstrap");
+    assert!(refusal.contains("saved cache") && refusal.contains("liana-caches-*"), "{refusal}");
+    wipe(nodes);
+
+    fs::read_dir(env.path("saved")).unwrap().for_each(|it| fs::remove_dir_all(it.unwrap().path()).unwrap());
+    let _nodes = start();
+    env.run("bootstrap");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post second");
+}
+
 /// Posts an order to bootstrap to the leader, and returns the whole response.
 fn order_bootstrap(env: &TestEnv, credentials: &Credentials, boot_nonce: u64) -> String {
     post_order(env, credentials, boot_nonce, r#"{"bootstrap":7}"#)

@@ -17,6 +17,9 @@ use crate::poller::Poller;
 const FIRST_MESSAGE_AFTER: Duration = Duration::from_secs(2);
 const LOSS_SHOWS_WITHIN: Duration = Duration::from_secs(10);
 const MAX_NODES_LISTED: usize = 5;
+const SAVED_CACHE_ADVICE: &str = ". A follower's saved cache keeps a history even if its data folder is empty. If you have \
+    deleted the cluster's data on purpose, stop every node, delete the followers' files in /dev/shm/liana-caches-* (or under \
+    their --saved-cache), and start every node with an empty folder";
 
 /// The arguments of `liana bootstrap`.
 #[derive(clap::Args)]
@@ -161,10 +164,11 @@ fn choose_history(nodes: &[SurveyedNode]) -> Result<HistoryId> {
             .positions()
             .all(|position| position.version == 0 && [HistoryId::NONE, history].contains(&position.history));
         let has_seen_election = inventory.copies.iter().any(|copy| copy.term > 0);
+        let advice = if member.role == Role::Follower { SAVED_CACHE_ADVICE } else { "" };
         ensure!(
             is_unused && !has_seen_election,
             "{} already has a history, so the cluster is not new. Nothing was changed. \
-             If shards refuse to serve, run `liana recover`",
+             If shards refuse to serve, run `liana recover`{advice}",
             member.name
         );
         ensure!(

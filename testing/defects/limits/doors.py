@@ -12,7 +12,7 @@ MAX = 2**63 - 1
 
 def start(*flags, rtt=40, memory="64MiB", leader_memory="64MiB"):
     "Returns each node's table of the cluster file, by name, with `port` and `http_port` for a follower."
-    json.dump([[0 if i == j else rtt for j in range(3)] for i in range(3)], open("rtt.json", "w"))
+    json.dump([[0 if i == j else rtt for j in range(3)] for i in range(3)], open(f"{TMP}/rtt.json", "w"))
     os.environ["LIANA_SAVED_CACHE"] = TMP
     small = ("--threads", 1, "--follower-memory", memory, "--leader-memory", leader_memory)
     args = [
@@ -24,7 +24,7 @@ def start(*flags, rtt=40, memory="64MiB", leader_memory="64MiB"):
         "--regions",
         "a,b,c",
         "--rtt",
-        "rtt.json",
+        f"{TMP}/rtt.json",
         *small,
         *flags,
     ]

@@ -10,7 +10,7 @@ PROXY = PORT + 1100
 
 def start(*flags, rtt=60):
     "Returns each follower's client port."
-    json.dump([[0 if i == j else rtt for j in range(3)] for i in range(3)], open("rtt.json", "w"))
+    json.dump([[0 if i == j else rtt for j in range(3)] for i in range(3)], open(f"{TMP}/rtt.json", "w"))
     os.environ["LIANA_SAVED_CACHE"] = TMP
     small = ("--threads", 1, "--follower-memory", "32MiB", "--leader-memory", "32MiB")
     cluster = ready(
@@ -24,7 +24,7 @@ def start(*flags, rtt=60):
                 "--regions",
                 "a,b,c",
                 "--rtt",
-                "rtt.json",
+                f"{TMP}/rtt.json",
                 *small,
                 *flags,
             ],

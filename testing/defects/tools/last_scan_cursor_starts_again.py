@@ -14,12 +14,12 @@ Cause: no cursor stands for "ended". `options.cursor ?? "0"` in clients/typescri
 
 import subprocess
 
-from harness import PORT, C, enc, os, serve, verdict
+from harness import PORT, TMP, C, enc, os, serve, verdict
 from proxies import CONTROL
 
 serve()
 C().many(enc("OBJ.PUT", i, "post", "x") for i in range(30))
-open("scan.mjs", "w").write(f"""
+open(f"{TMP}/scan.mjs", "w").write(f"""
 import {{ Client }} from "{os.environ["LIANA_SOURCE"]}/clients/typescript/dist/src/index.js";
 const graph = new Client("127.0.0.1:{PORT}");
 let [saved, visits] = [undefined, 0];
@@ -33,6 +33,6 @@ console.log(String(visits));
 graph.close();
 """)
 visits = int(
-    subprocess.run(["node", "scan.mjs"], capture_output=True, text=True, check=True, timeout=60).stdout
+    subprocess.run(["node", f"{TMP}/scan.mjs"], capture_output=True, text=True, check=True, timeout=60).stdout
 )
 verdict(visits != 30, f"the scan and its resumption made {visits} visits to 30 objects")

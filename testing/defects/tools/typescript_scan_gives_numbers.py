@@ -16,7 +16,7 @@ Cause: the parser gives short integers as numbers, and `scanObjects` and `scanLi
 import json
 import subprocess
 
-from harness import PORT, C, os, serve, verdict
+from harness import PORT, TMP, C, os, serve, verdict
 from proxies import CONTROL
 
 serve()
@@ -29,7 +29,7 @@ for i in range(low, low + 3):
 c("OBJ.ADD", "post", "made")
 client = f"{os.environ['LIANA_SOURCE']}/clients/typescript"
 assert os.path.exists(f"{client}/dist/src/index.js"), "set-up: compile the TypeScript client first"
-open("scan.mjs", "w").write(f"""
+open(f"{TMP}/scan.mjs", "w").write(f"""
 import {{ Client, query }} from "{client}/dist/src/index.js";
 const graph = new Client("127.0.0.1:{PORT}");
 const read = new Set();
@@ -46,7 +46,7 @@ console.log(JSON.stringify([wrong, matched]));
 graph.close();
 """)
 wrong, matched = json.loads(
-    subprocess.run(["node", "scan.mjs"], capture_output=True, text=True, check=True, timeout=60).stdout
+    subprocess.run(["node", f"{TMP}/scan.mjs"], capture_output=True, text=True, check=True, timeout=60).stdout
 )
 verdict(
     wrong or matched != 3,

@@ -18,14 +18,14 @@ struct Cluster<'a> {
     password: String,
     ports: BTreeMap<String, u16>,
     running: BTreeMap<String, Process>,
-    /// Whether each further start is like one after a reboot.
-    reboots: bool,
+    /// The `LIANA_PROOF` of each further start, if the test depends on it. With "none", a start is like one after a reboot.
+    proof: Option<&'static str>,
 }
 
 impl<'a> Cluster<'a> {
     fn start(env: &'a TestEnv, leaders: usize, survive: &str) -> Cluster<'a> {
         let mut cluster =
-            Cluster { env, password: String::new(), ports: [].into(), running: [].into(), reboots: false };
+            Cluster { env, password: String::new(), ports: [].into(), running: [].into(), proof: None };
         let mut init = format!("init --shards 2 --survive {survive}");
         for (role, count) in [("follower", 2), ("leader", leaders)] {
             for number in 1..=count {
@@ -48,8 +48,7 @@ impl<'a> Cluster<'a> {
         let flags = "--keys cluster.keys --threads 1 --memory 32MiB";
         let record = if self.env.path("records").exists() { " --record records" } else { "" };
         let command = format!("serve --cluster {file} --node {name} --data {name} {flags}{record}");
-        let process =
-            self.env.spawn_with(&command, self.reboots.then_some(("LIANA_PROOF", "none")).as_slice());
+        let process = self.env.spawn_with(&command, self.proof.map(|it| ("LIANA_PROOF", it)).as_slice());
         self.running.insert(name.into(), process);
     }
 
@@ -215,7 +214,7 @@ fn a_follower_that_knows_no_present_leader_does_not_hold_up_a_cold_start() {
     let mut cluster = Cluster::start(&env, 1, "nothing");
     cluster.add("a-leader-2", "--replace a-leader-1");
     assert!(cluster.running.get_mut("a-leader-1").unwrap().wait().success());
-    cluster.reboots = true;
+    cluster.proof = Some("none");
     cluster.kill("a-leader-2");
     cluster.replace_machine("a-follower-2");
     cluster.serve("a-leader-2", "a-leader-2.toml");
@@ -227,7 +226,7 @@ fn a_follower_that_knows_no_present_leader_does_not_hold_up_a_cold_start() {
 fn no_shard_is_recovered_while_the_followers_have_a_later_config_than_the_leaders() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env, 1, "nothing");
-    cluster.reboots = true;
+    cluster.proof = Some("none");
     cluster.copy_disk("a-leader-1");
     for minutes in 10..13 {
         cluster.attempt(&format!("reconfigure repair-after {minutes}m")).unwrap();
@@ -269,7 +268,7 @@ fn lose_config(env: &TestEnv, format: u32, change: impl FnOnce(&mut Cluster)) ->
     restored.into_iter().for_each(|name| cluster.copy_disk(name));
     change(&mut cluster);
     restored.into_iter().chain(["a-follower-2"]).for_each(|name| cluster.kill(name));
-    cluster.reboots = true;
+    cluster.proof = Some("none");
     restored.into_iter().for_each(|name| cluster.restore_machine(name));
     eventually("the leaders answer", || {
         cluster.attempt("recover --restored --all").is_err_and(|it| it.contains("add --accept-loss"))
@@ -455,7 +454,7 @@ fn a_silent_leader_whose_lost_config_has_added_a_node_stops_or_takes_the_recover
     cluster.add("a-follower-3", "");
     cluster.ports.clone().keys().for_each(|name| cluster.kill(name));
 
-    cluster.reboots = true;
+    cluster.proof = Some("none");
     others().for_each(|name| cluster.restore_machine(name));
     eventually("the shards are recovered", || {
         let recovery = cluster.attempt(&format!("{RECOVER_RESTORED} --ignore-unreachable --no-wait"));
@@ -706,13 +705,14 @@ fn a_recovered_cluster_goes_on_although_the_controller_of_its_leftovers_changes_
     let mut cluster = Cluster::start(&env, 1, "nothing");
     let (first, leftovers) = (["a-leader-1", "a-follower-1", "a-follower-2"], ["a-leader-2", "a-leader-3"]);
     first.into_iter().for_each(|name| cluster.copy_disk(name));
+    cluster.proof = Some("/dev/shm");
     leftovers.into_iter().for_each(|name| cluster.add(name, ""));
     cluster.attempt("reconfigure survive node").unwrap();
     cluster.attempt("reconfigure repair-after 5s").unwrap();
     cluster.await_health();
     leftovers.into_iter().chain(first).for_each(|name| cluster.kill(name));
 
-    cluster.reboots = true;
+    cluster.proof = Some("none");
     first.into_iter().for_each(|name| cluster.restore_machine(name));
     cluster.await_health();
     cluster.attempt(RECOVER_RESTORED).unwrap();
@@ -720,7 +720,7 @@ fn a_recovered_cluster_goes_on_although_the_controller_of_its_leftovers_changes_
     cluster.add("a-follower-3", "");
 
     // With their proofs, the leftovers elect a controller without the first leader.
-    cluster.reboots = false;
+    cluster.proof = Some("/dev/shm");
     leftovers.into_iter().for_each(|name| cluster.serve(name, &format!("{name}.toml")));
     eventually("their controller has missed the first leader", || {
         leftovers.iter().any(|&name| cluster.running[name].output().contains("the controller has decided"))
@@ -750,7 +750,7 @@ fn restore_first_nodes(mut cluster: Cluster) -> Cluster {
     cluster.add("a-leader-2", "");
     first.into_iter().chain(["a-leader-2"]).for_each(|name| cluster.kill(name));
 
-    cluster.reboots = true;
+    cluster.proof = Some("none");
     first.into_iter().for_each(|name| cluster.restore_machine(name));
     cluster.await_health();
     cluster

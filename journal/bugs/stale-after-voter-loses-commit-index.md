@@ -16,6 +16,7 @@ And [a commit index dates a replica](../../core/consensus/src/ready.rs) only if 
 |---|---|
 | A restarted voter reports its last entry. | It needs a new message, so it would not work during an upgrade. It would spare few holds, since an unapplied entry has no version yet, and a log often ends in one. |
 | Hold whenever a voter is recovering. | One dead leader and one restart would stop the third region's reads for good. |
+| Look only at the shard's voters (the first design, bf1c23cb). | They await every node, so [one dead leader stopped cached reads for good](cached-reads-refused-while-voters-await-dead-leader.md). |
 | Sync the commit index. | A second sync before each acknowledgment. |
 
 **Test.** `a_follower_refuses_while_voters_that_have_lost_their_commit_index_are_slow_to_elect`, which catches *restarted-voters-position-trusted*, `a_new_primary_that_has_committed_nothing_makes_no_replica_current`, which catches *inherited-commit-index-is-current*, and `promises/stale_after_voter_loses_commit_index.py`.

@@ -15,7 +15,7 @@ use liana_protocol::peer::{Connections, Health, Message};
 
 use crate::replica::{Heartbeat, Replica};
 use crate::source::Source;
-use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER, UNHEARD_IS_DOWN_AFTER};
 use crate::timers::Timer;
 
 /// What one cache partition knows of which regions and leaders are within reach.
@@ -174,9 +174,34 @@ impl Source {
             self.timers.raise(Timer::Contact, heard.end);
             self.timers.raise(Timer::RemoteReached, heard.end.saturating_sub(SILENT_AFTER));
         }
-        if self.awaits_election(contacts, now) {
+        if !self.review_awaited_nodes(contacts, topology, now) && self.awaits_election(contacts, now) {
             self.timers.set(Timer::SlowVoter, now.steady);
         }
+    }
+
+    /// Notes a voter's word that it awaits a node which it has not heard.
+    pub fn note_unheard_node(&mut self, now: Now) {
+        if !self.timers.is_within(Timer::NodeAwaited, FALL_BACK_AFTER, now) {
+            self.timers.set(Timer::FirstNodeAwaited, now.steady);
+        }
+        self.timers.set(Timer::NodeAwaited, now.steady);
+    }
+
+    /// Returns whether a node that restarted voters await seems to be down, so that no election is coming. They await every node, and
+    /// the follower dials only leaders, so for the others it needs the voters' word.
+    fn review_awaited_nodes(&mut self, contacts: &Contacts, topology: &Topology, now: Now) -> bool {
+        fail::fail_point!("reads-held-for-absent-node", |_| false);
+        // A follower that does not keep dialling a leader would not learn of its return.
+        if self.keeps_remote_connections
+            && !contacts.unreachable.is_empty()
+            && topology.possible_witnesses().any(|node| contacts.unreachable.contains(&node))
+        {
+            // Once it has been started, it needs time to open its store.
+            self.timers.set(Timer::FirstNodeAwaited, now.steady);
+            return true;
+        }
+        self.timers.is_within(Timer::NodeAwaited, FALL_BACK_AFTER, now)
+            && self.timers.since(Timer::FirstNodeAwaited, now) >= UNHEARD_IS_DOWN_AFTER
     }
 
     /// Whether every fault seems to have healed, and only an election is missing. A restarted voter may have lost its commit

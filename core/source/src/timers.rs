@@ -32,6 +32,10 @@ pub enum Timer {
     RemoteReached,
     /// A local replica said how far the replicas in other regions have come.
     PeersReported,
+    /// A voter said that it awaits a node which it has not heard.
+    NodeAwaited,
+    /// Since when voters have kept saying so, while no node was known to be down.
+    FirstNodeAwaited,
 
     // The time that the follower has had to catch up.
     /// The stream was current or [kept pace](crate::keeping_pace), or a network partition healed.

@@ -12,8 +12,6 @@
 //! The leaders that have joined since cannot be waited for. The voters only
 //! [listen for a moment](crate::election::campaign), in case the cluster has grown.
 
-use std::collections::BTreeSet;
-
 use liana_model::NodeId;
 use liana_model::cluster::Members;
 
@@ -51,13 +49,12 @@ impl Consensus {
         self.may_need_unanimity() && self.lacks_outsider()
     }
 
-    /// The nodes without which the group's restarted voters cannot go on, and which have not been heard.
-    pub fn awaited_nodes(&self) -> BTreeSet<NodeId> {
-        if !self.may_need_unanimity() || self.standing.diverged {
-            return BTreeSet::new();
-        }
+    /// The nodes without which the group's restarted voters cannot go on, and which have not been heard. Some come twice.
+    pub fn awaited_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let may_wait = self.may_need_unanimity() && !self.standing.diverged;
         let voters = self.members().all_voters().filter(|&voter| self.node.is_unheard(voter));
-        voters.chain(self.node.unheard_leaders()).chain(self.unheard_followers()).collect()
+        let unheard = voters.chain(self.node.unheard_leaders()).chain(self.unheard_followers());
+        may_wait.then_some(unheard).into_iter().flatten()
     }
 
     /// Whether the voters that have not restarted may be too few to go on.

@@ -71,7 +71,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         HedgeAnswer(_) | Scanned { .. } | FeedRows { .. } | Introduction(_) | Mark(_) => {
             Err(Forbidden::LeadersOnly)
         }
-        FeedAllowance(_) => Err(Forbidden::LeadersOnly),
+        FeedAllowance(_) | AwaitsUnheardNode { .. } => Err(Forbidden::LeadersOnly),
         CursorInquiry(_) | CursorAnswer(_) | Retired41 | Retired42 => Err(Forbidden::LeadersOnly),
         FollowerAnswer(answer) if answer.asked.follower == from => Ok(()),
         FollowerQuestion(_) | FollowerAnswer(_) | Survey(_) | SurveyAnswer(_) => Err(Forbidden::LeadersOnly),

@@ -5,7 +5,7 @@
 //!
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
-//! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts` |
+//! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts`, `AwaitsUnheardNode` |
 //! | Which followers work | `Attendance`, `Vitals` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription`, `OpenLedger` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
@@ -411,6 +411,11 @@ pub enum Message {
         /// The stream's shard.
         shard: ShardId,
     },
+    /// Follows a `Heartbeat`. The shard's restarted voters cannot go on without some node that this one has not heard.
+    AwaitsUnheardNode {
+        /// The voter's shard.
+        shard: ShardId,
+    },
 }
 
 impl From<SurveyAnswer> for Message {
@@ -469,6 +474,7 @@ impl Message {
                 Relayed::Outcome { outcome, .. } => outcome.format().max(Format::EXACT),
                 Relayed::DeliveryWatch(_) => Format::EXACT,
             },
+            Message::AwaitsUnheardNode { .. } => Format::BOUNDED,
             _ => Format::EXACT,
         }
     }

@@ -1,8 +1,8 @@
 //! A follower serves a stale copy only in a network partition, and not because leaders or links are slow.
 
 use liana_follower::StreamPolicy;
-use liana_model::Id;
 use liana_model::cluster::Survive;
+use liana_model::{Id, NodeId};
 use liana_sim::world::{Latencies, Proofs, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -11,9 +11,13 @@ use crate::stale_followers::{far_region_behind, heal_without_a_majority};
 
 /// Reads at the far follower every 100 ms for this long, each time on a new connection.
 fn keep_reading(cluster: &mut Cluster, id: Id, time: Micros) -> Checked<Vec<String>> {
+    keep_reading_at(cluster, FAR.follower, id, time)
+}
+
+fn keep_reading_at(cluster: &mut Cluster, follower: NodeId, id: Id, time: Micros) -> Checked<Vec<String>> {
     let mut reads = Vec::new();
     for _ in 0..time / (100 * MS) {
-        let client = cluster.connect(FAR.follower);
+        let client = cluster.connect(follower);
         let read = cluster.send_read(client, get(id));
         reads.push(cluster.keep_reply(read));
         cluster.run_for(100 * MS)?;
@@ -114,6 +118,55 @@ fn a_follower_refuses_while_voters_that_have_lost_their_commit_index_are_slow_to
         cluster.world.isolate(&FAR.nodes());
         assert_eq!(keep_reading(&mut cluster, id, 5 * SECOND)?, ["old"]);
     }
+    Ok(())
+}
+
+/// Three regions of three leaders and a follower, so that the shard's voters are nodes 0 to 2. The far region has an item in its
+/// cache. Then a node fails in this way, and the voters reboot.
+fn voters_await(stream_policy: StreamPolicy, fault: impl Fn(&mut Cluster)) -> Checked<(Cluster, Id)> {
+    let setup = Setup { stream_policy, proofs: Proofs::None, ..Setup::standard(3, Survive::Node) };
+    let (mut cluster, id) = start_cluster(setup)?;
+    save(&mut cluster, READER, put(id, "latest"))?;
+    cluster.run_for(SECOND)?;
+    assert_eq!(keep_reading_at(&mut cluster, READER, id, SECOND)?, ["latest"]);
+    fault(&mut cluster);
+    cluster.run_for(3 * SECOND)?;
+    (0..3).for_each(|voter| cluster.world.cut_power(voter));
+    (0..3).try_for_each(|voter| cluster.world.start(voter))?;
+    Ok((cluster, id))
+}
+
+const OTHER_LEADER: NodeId = 6;
+const OTHER_FOLLOWER: NodeId = 7;
+const READER: NodeId = 11;
+
+#[test]
+fn reads_are_answered_while_restarted_voters_await_a_node_that_is_down() -> Checked {
+    let faults: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.world.kill(OTHER_LEADER),
+        |cluster| cluster.world.pause(OTHER_LEADER),
+        |cluster| cluster.world.kill(OTHER_FOLLOWER),
+    ];
+    for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 600_000 }] {
+        for (number, fault) in faults.into_iter().enumerate() {
+            let (mut cluster, id) = voters_await(stream_policy, fault)?;
+            cluster.run_for(27 * SECOND)?;
+            let answers = keep_reading_at(&mut cluster, READER, id, 30 * SECOND)?;
+            assert_eq!(answers, ["latest"], "fault {number} with {stream_policy:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dead_leader_that_voters_await_holds_reads_only_once_it_has_been_started() -> Checked {
+    let (mut cluster, id) = voters_await(StreamPolicy::AllShards, |it| it.world.kill(OTHER_LEADER))?;
+    assert_eq!(keep_reading_at(&mut cluster, READER, id, 30 * SECOND)?, ["latest"]);
+    // To the others, it is slow to open its store.
+    cluster.world.start(OTHER_LEADER)?;
+    cluster.world.pause(OTHER_LEADER);
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(keep_reading_at(&mut cluster, READER, id, 5 * SECOND)?, ["OVERLOADED"]);
     Ok(())
 }
 

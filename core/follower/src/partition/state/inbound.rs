@@ -48,6 +48,9 @@ impl PartitionState {
                 self.context.contacts.note_report((from, round_trip), stamp, listened_for, &silences, now);
                 self.context.contacts.note_heard(view.topology.region_of(from), now.steady);
             }
+            Message::AwaitsUnheardNode { shard } => {
+                self.context.sources[usize::from(shard)].note_unheard_node(now)
+            }
             Message::LastReported { shard, reported } => {
                 self.context.sources[usize::from(shard)].on_peers_position(reported, now)
             }

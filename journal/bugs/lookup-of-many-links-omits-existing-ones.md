@@ -17,6 +17,6 @@
 
 **The other callers.** `items_within`, prefetches, a load's check and a scan's page all go by the number of values returned, so they only lost time: some misses were shed and asked for again. The only other closure takes each of the getter's results once, and such a get is never deferred.
 
-**Test.** `a_cold_store_answers_every_kind_of_read_as_the_engine_in_memory_does`, and `reads/lookup_of_many_links_omits_existing_ones.py`.
+**Test.** `a_cold_store_answers_every_kind_of_read_as_the_engine_in_memory_does`, which fails once the old closure is put back, and `reads/lookup_of_many_links_omits_existing_ones.py`.
 
 **Cost.** One addition for each result in each round of a batch.

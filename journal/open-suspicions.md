@@ -2,8 +2,20 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../docs/known-issues.md) or a fix.
 
+## Losses and wrong answers
+
+- A follower that has missed a write can [serve its older copy for over 5 s](bugs/cached-reads-refused-while-voters-await-dead-leader.md), if the shard's voters have lost their commit index and another leader takes over 20 s to start.
+- A leader that has itself missed a change of the config can [confirm a new follower's old one](bugs/new-follower-trusts-cluster-file.md).
+- `liana check --repair` deletes a link that the shard which was not recovered lacks. If that shard has had a loss that nothing shows, it deletes the last copy.
+- `liana changes` without `--checkpoint`, restarted into a lasting pipe, can join its first line to one that was cut short.
+- Two wrong clocks in turn once made a restore give a state that was 30 s too old.
+- Once, when all of `full/` had vanished, a continuous backup began again with no gap reported.
+
 ## Refusals and delays
 
+- Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
+- While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
+- [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps, and one block of caps can still stall a worker for about a second. A backup holds all of a cut's late writes in memory.
 - On busy cores, [some floods of writes](flooded-shards.md#the-wait-to-aim-for) stopped for a whole second, and thousands ended in `UNKNOWN`. [The long run of a deep store](sizing-the-store.md) stalled, since its compactions have the lowest priority.
 - In the check's run of an hour, 16 writes failed 5 to 6 s after a cut of 330 s had healed, and a follower that woke from a pause of 150 s closed new connections for a second. Neither was traced.
 - While 15 nodes were rolled and their regions' copies changed, about 1% of renders and 0.4% of writes failed. It was not traced.

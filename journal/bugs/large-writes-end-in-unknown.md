@@ -7,7 +7,7 @@
 **Cause.** Every limit on bytes was for one shard, and let a first write of any size pass, both in a follower and in a primary.
 
 **Fix.** A follower has at most 12 MiB in flight over all shards, and 3 MiB for three seconds after a slow write. Beyond that a write goes only if it keeps its shard within an equal share, so small writes pass the large ones, also those of their own shard.
-The shards that wait take turns. Once a primary's worker holds twice its budget of proposals, it too counts the new write against the shard's share. Replicas [keep what does not fit on the disk](../log-memory.md).
+A leader that is not slow has [room of its own](slow-leader-takes-write-budget.md). The shards that wait take turns. Once a primary's worker holds twice its budget of proposals, it too counts the new write against the shard's share. Replicas [keep what does not fit on the disk](../log-memory.md).
 
 **An attempt that failed.** With only a fixed limit the memory held, at 407 MiB, but 20 writes still ended in `UNKNOWN`: they had waited in the follower until too little time was left. A write that is held back is now refused a second sooner, as behind [a slow shard](../flooded-shards.md), and the limit falls after a slow write. We did not try those two apart.
 

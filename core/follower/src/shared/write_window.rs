@@ -9,7 +9,7 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use liana_model::Millis;
+use liana_model::{Millis, NodeId};
 
 /// No write takes this long on an idle cluster, however far apart its two shards are.
 const SLOW_WRITE: Millis = 1800;
@@ -23,6 +23,10 @@ const NODE_BYTES: usize = 12 << 20;
 /// The lower limit for all shards that applies for [`AFTER_SLOW_WRITE`] after a slow write.
 const NODE_BYTES_AFTER_SLOW_WRITE: usize = 3 << 20;
 const AFTER_SLOW_WRITE: Millis = 3000;
+/// A leader that answers in time may have this many bytes in flight and one write more, whatever the others have.
+const LEADER_BYTES: usize = 1 << 20;
+/// Leaders whose numbers differ by this many count as one.
+const LEADER_SLOTS: usize = 256;
 /// The lower limit that applies for [`AFTER_SLOW_MISS`] after a slow miss.
 const QUEUE_BYTES_AFTER_SLOW_MISS: usize = 256 << 10;
 const AFTER_SLOW_MISS: Millis = 1000;
@@ -41,6 +45,33 @@ pub struct WriteWindow {
     narrowed_at: AtomicU64,
     byte_limit_lowered_until: AtomicU64,
     node_limit_lowered_until: AtomicU64,
+    leaders: [LeaderWindow; LEADER_SLOTS],
+}
+
+/// The writes in flight to the primaries on one leader.
+#[derive(Default)]
+pub struct LeaderWindow {
+    bytes: AtomicUsize,
+    slow_until: AtomicU64,
+}
+
+impl LeaderWindow {
+    pub fn note_sent(&self, bytes: usize) {
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn note_ended(&self, bytes: usize, took: Millis, now: Millis) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+        if took > SLOW_WRITE {
+            self.slow_until.store(now + AFTER_SLOW_WRITE, Relaxed);
+        }
+    }
+
+    /// Whether the leader may be sent a write even if the writes to other leaders have used up [`WriteWindow::node_bytes`].
+    pub fn has_room(&self, now: Millis) -> bool {
+        fail::fail_point!("one-leader-takes-all-bytes", |_| false);
+        self.bytes.load(Relaxed) < LEADER_BYTES && now >= self.slow_until.load(Relaxed)
+    }
 }
 
 impl Default for WriteWindow {
@@ -52,11 +83,16 @@ impl Default for WriteWindow {
             narrowed_at: AtomicU64::new(0),
             byte_limit_lowered_until: AtomicU64::new(0),
             node_limit_lowered_until: AtomicU64::new(0),
+            leaders: std::array::from_fn(|_| LeaderWindow::default()),
         }
     }
 }
 
 impl WriteWindow {
+    pub fn leader(&self, node: NodeId) -> &LeaderWindow {
+        &self.leaders[usize::from(node) % LEADER_SLOTS]
+    }
+
     /// Notes that a write has ended. A whole window of slow writes halves the window. A whole window of quick
     /// writes adds a quarter, but only while enough writes are `waiting` to fill it.
     pub fn note(&self, took: Millis, waiting: usize, now: Millis) {
@@ -102,7 +138,7 @@ impl WriteWindow {
     }
 
     /// How many bytes all shards together may have in flight. Beyond that, each must stay within an equal share, so a stalled or
-    /// flooded shard holds up only the others' large writes.
+    /// flooded shard holds up only the large writes to its own leader, and to those without [room](LeaderWindow::has_room).
     pub fn node_bytes(&self, now: Millis) -> usize {
         fail::fail_point!("no-limit-on-bytes-in-flight", |_| usize::MAX);
         if now < self.node_limit_lowered_until.load(Relaxed) {
@@ -124,6 +160,17 @@ impl WriteWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_leader_has_room_of_its_own_unless_that_is_full_or_it_has_been_slow() {
+        let window = WriteWindow::default();
+        let has_room = |now| [0, 1].map(|node| window.leader(node).has_room(now));
+        window.leader(0).note_sent(LEADER_BYTES);
+        assert_eq!(has_room(0), [false, true]);
+        window.leader(0).note_ended(LEADER_BYTES, 2000, 2000);
+        assert_eq!(has_room(2000), [false, true]);
+        assert_eq!(has_room(2000 + AFTER_SLOW_WRITE), [true, true]);
+    }
 
     #[test]
     fn a_slow_miss_leaves_room_for_fewer_large_writes_for_a_while() {

@@ -466,3 +466,35 @@ fn large_writes_to_many_shards_take_turns_and_a_small_one_passes_them() -> Check
     }
     Ok(())
 }
+
+#[test]
+fn large_writes_that_wait_for_one_leader_do_not_hold_up_a_large_write_to_another() -> Checked {
+    let mut setup = three_regions();
+    setup.spec.shards = 48;
+    let (mut cluster, _) = start_cluster(setup)?;
+    let shards_of =
+        |leader| Vec::from_iter((0..48).filter(|&it| cluster.world.primary_of(it) == Some(leader)));
+    let (stalled, healthy) = (shards_of(FAR.leader), shards_of(HOME.leader));
+    assert!(stalled.len() > 13, "their writes must use up the follower's budget");
+    let send = |cluster: &mut Cluster, shard, nth| {
+        let (id, client) = (cluster.ids_on(shard).nth(nth).unwrap(), cluster.connect(HOME.follower));
+        let write = cluster.model.registry.register(put(id, "x".repeat(1_000_000)), false);
+        cluster.send_write(client, write.expect("the write is new"), None)
+    };
+    cluster.world.pause(FAR.leader);
+    stalled.into_iter().for_each(|shard| _ = send(&mut cluster, shard, 0));
+    cluster.run_for(10 * MS)?;
+    // The third write fits only if the others have given their room back.
+    for nth in 0..3 {
+        cluster.world.take_captured();
+        let command_id = send(&mut cluster, healthy[0], nth);
+        let command_id = cluster.keep_reply(command_id);
+        cluster.run_for(10 * MS)?;
+        let is_sent = cluster.world.take_captured().iter().any(|(from, _, message)| {
+            *from == HOME.follower && matches!(message, Message::Propose(it) if it.shard == healthy[0])
+        });
+        assert!(is_sent);
+        assert_eq!(cluster.reply(command_id)?.code(), None);
+    }
+    Ok(())
+}

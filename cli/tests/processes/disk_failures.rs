@@ -364,12 +364,45 @@ fn overwritten_data_does_not_accumulate_on_disk() {
     eventually("1,500 MiB of writes take less than 600", || megabytes() < 600);
 }
 
+/// Mounts a small disk for the data of [`TestEnv::serve`].
+fn small_disk(env: &TestEnv, options: &str) -> Volume {
+    let volume = Volume(env.path("data"));
+    fs::create_dir_all(&volume.0).unwrap();
+    volume.mount(options);
+    volume
+}
+
+#[test]
+fn a_bulk_load_of_small_objects_that_fit_the_disk_is_made() {
+    let env = TestEnv::new();
+    let _volume = small_disk(&env, "size=110m");
+    let _server = env.serve("--threads 2");
+    let rows = (0..2_000_000).map(|n| format!("{},u{n}\n", n + 1000));
+    fs::write(env.path("rows.csv"), String::from("id,data\n") + &String::from_iter(rows)).unwrap();
+    env.run(&format!("import --bulk --objects user rows.csv --connect {}", env.address()));
+    assert_eq!(Client::connect(&env.address()).data("1007 FRESH").unwrap(), "u7");
+}
+
+/// Together the documents compress to almost nothing, but a block of a table holds only one or two.
+#[test]
+fn a_bulk_load_of_similar_documents_that_would_fill_the_disk_is_abandoned() {
+    let env = TestEnv::new();
+    let _volume = small_disk(&env, "size=200m");
+    let _server = env.serve("--threads 2");
+    let word = |n: u64| format!("{:x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20);
+    let fields = String::from_iter((1..=64).map(|n| format!(r#","{}":"{}""#, word(n), word(n + 100))));
+    let rows = (1000..201_000).map(|id| format!("{{\"id\":{id}{fields}}}\n"));
+    fs::write(env.path("rows.jsonl"), String::from_iter(rows)).unwrap();
+    let refusal =
+        env.run_failing(&format!("import --bulk --objects settings rows.jsonl --connect {}", env.address()));
+    assert!(refusal.contains("the load's tables need"), "{refusal}");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 post new");
+}
+
 #[test]
 fn a_bulk_load_whose_tables_would_fill_the_disk_is_abandoned_and_a_smaller_one_is_made() {
     let env = TestEnv::new();
-    let volume = Volume(env.path("data"));
-    fs::create_dir_all(&volume.0).unwrap();
-    volume.mount("size=128m");
+    let _volume = small_disk(&env, "size=128m");
     let _server = env.serve("");
     let mut db = crate::harness::Client::connect(&env.address());
     db.write("OBJ.PUT 1 post old");

@@ -5,19 +5,13 @@ Trigger: the staged rows fit and their tables, which are several times larger, d
 disk has room. It mounts a tmpfs, so it needs root and a mount namespace of its own.
 """
 
-import atexit
-import os
 import shutil
-import subprocess
 
-from harness import PORT, TMP, serve, spawn, verdict
+from harness import PORT, spawn, verdict
 from nodes import ask, connect, saved, tally
+from small_disk import serve_on_small_disk
 
-os.mkdir("disk")
-size = 2000 if os.environ.get("CONTROL") else 300
-subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}m", "tmpfs", "disk"], check=True)
-atexit.register(subprocess.run, ["umount", "-l", f"{TMP}/disk"])
-assert serve(f"{TMP}/disk/data", "--threads", 2).ok
+serve_on_small_disk(300)
 for id in range(100):
     saved(PORT, "OBJ.PUT", id, "t", "old")
 with open("rows.csv", "w") as file:

@@ -5,8 +5,9 @@
 
 use bytes::Bytes;
 use liana_engine::{CopyPrefix, RawKey, Result};
+use liana_model::catalog::LinkType;
 use liana_model::expiry::{self, Expiry};
-use liana_model::format::Format;
+use liana_model::format::{Format, Formats};
 use liana_model::list::{Link, LinkPosition, Links, List};
 use liana_model::load::chunk::Record;
 use liana_model::object::Object;
@@ -79,6 +80,26 @@ pub(super) fn write_rows(
     (cursor.last_record, cursor.last_list) = (Some(last), last_list);
     cursor.latest_deadline = cursor.latest_deadline.max(latest_deadline);
     Ok(())
+}
+
+/// Returns the rows of each table that valid, sorted records would make, so that a tool can estimate their size.
+pub fn sample_tables(records: &mut [Record]) -> Result<Vec<Vec<(RawKey, Bytes)>>> {
+    let kinds = records.iter().map(|record| record.kind).max().unwrap_or(0);
+    let types = (1..=kinds).map(|id| LinkType { id, inverse: Some(id) }).collect();
+    // A real version is about the time in microseconds, and takes as many bytes as this one.
+    let mut load = LoadState { types, version: 0x7_1234_5678_9abc, ..LoadState::default() };
+    let mut tables = vec![Vec::new(); RowGroup::ALL.len()];
+    write_rows(
+        CopyPrefix { shard: 0, copy: 0 },
+        Formats::KNOWN.newest,
+        &mut load,
+        records,
+        |group, key, row| {
+            tables[group as usize].push((key, row));
+            Ok(())
+        },
+    )?;
+    Ok(tables)
 }
 
 impl<P: FnMut(RowGroup, RawKey, Bytes) -> Result<()>> RowWriter<'_, P> {

@@ -114,7 +114,7 @@ fn merge_shard(runs: &[Run], shard: Shard, sender: &mpsc::Sender<Result<Chunk>>)
     let (mut chunk, mut records) = (ChunkWriter::default(), 0);
     let send = |chunk: &mut ChunkWriter, records| match chunk.take() {
         Some(bytes) => {
-            let table_bytes = room::table_bytes(&bytes, records);
+            let table_bytes = room::table_bytes(&bytes)?;
             sender
                 .blocking_send(Ok(Chunk { shard, bytes, records, table_bytes }))
                 .ok()

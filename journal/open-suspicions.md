@@ -49,6 +49,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Scripts that fail on contended cores
 
+Once in CI, one of the 48 writes of `a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused` failed. Its error was not kept, and now would be. On equally busy cores, this build and 1d5d46e6 each saved all 48 in six runs of six, in the same time.
+
 ### `blocking_clients_slow_down.py`
 
 The script times 1, 2, 4, 8 and 16 blocking clients for 2 s each, and fails if a doubling leaves under 0.9 of the rate. It failed in each of three runs of all the reproductions:

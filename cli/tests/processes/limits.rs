@@ -295,7 +295,8 @@ fn a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused() {
     }
     let mut client = connect(&env.address());
     client.write_all(&[pipeline.get_packed_pipeline(), b"QUIT\r\n".into()].concat()).unwrap();
-    assert_eq!(read_until_closed(client).matches("*3\r\n:1\r\n").count(), 48);
+    let replies = read_until_closed(client);
+    assert_eq!(replies.matches("*3\r\n:1\r\n").count(), 48, "{replies}");
 }
 
 #[test]

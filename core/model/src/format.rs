@@ -165,6 +165,18 @@ mod tests {
     }
 
     #[test]
+    fn a_vacant_seat_is_not_awaited_once_a_migrated_config_names_its_new_format() {
+        let mut spec =
+            ClusterSpec { format: Format::STRICT, ..ClusterSpec::uniform(1, 1, 2, Survive::Nothing) };
+        let seat = spec.nodes.iter().rposition(|node| node.role == crate::cluster::Role::Follower).unwrap();
+        spec.nodes[seat].seat = true;
+        let config = Topology::new(spec).unwrap();
+        let awaited = |config: &Topology| Vec::from_iter(config.possible_witnesses());
+        assert!(!awaited(&config).contains(&(seat as crate::NodeId)));
+        assert_eq!(awaited(&config.finalized(config.format()).unwrap()), awaited(&config));
+    }
+
+    #[test]
     fn two_nodes_agree_on_the_newest_format_that_both_may_speak() {
         assert_eq!(range("8-9").agree(range("8-8")), Some(Format(8)));
         assert_eq!(range("8-9").agree(range("9-10")), Some(Format(9)));

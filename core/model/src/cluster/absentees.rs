@@ -58,8 +58,15 @@ impl Absentees {
 
     pub(super) fn note_new_node(&mut self, node: NodeId, spec: &ClusterSpec) {
         if spec.nodes[usize::from(node)].seat && spec.format >= Format::EXACT {
-            self.muted.insert(node);
-            self.forgotten.insert(node);
+            self.forget_unseen([node]);
+        }
+    }
+
+    /// Forgets seats that count as having seen nothing, and so need no floors.
+    pub(super) fn forget_unseen(&mut self, seats: impl IntoIterator<Item = NodeId>) {
+        for seat in seats {
+            self.muted.insert(seat);
+            self.forgotten.insert(seat);
         }
     }
 

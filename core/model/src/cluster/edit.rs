@@ -190,6 +190,11 @@ impl Topology {
             changes.cells.clone_from(&self.cells);
         }
         owners::carry_over(self, &mut changes);
+        // The successor names the migrated format, in which voters await every seat that is not forgotten.
+        if self.spec().format.is_retired() {
+            let is_vacant = |node: &NodeId| self.is_vacant(*node) && !changes.removed.contains(node);
+            changes.absentees.forget_unseen((0..self.nodes().len() as NodeId).filter(is_vacant));
+        }
         changes
     }
 

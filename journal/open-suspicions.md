@@ -15,6 +15,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
+- A bootstrap that came 0.1 s after a follower's start once overlooked the history in its saved cache.
 - Leaders that a recovery gave up can [stop the recovered side](bugs/leftovers-stop-recovered-cluster.md) if the catalog was not recovered, and once made its shards lost.
 - While rebooted voters wait for a paused leader or a dead follower, [cached reads are refused](bugs/cached-reads-refused-while-voters-await-dead-leader.md) for up to 20 s.
 - [The bound on a leader's memory for blocks](bounded-blocks.md) has gaps, and one block of caps can still stall a worker for about a second. A backup holds all of a cut's late writes in memory.

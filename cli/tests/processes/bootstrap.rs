@@ -85,9 +85,15 @@ fn a_bootstrap_that_a_saved_cache_stops_names_a_remedy_that_works() {
     let nodes = start();
     env.run("bootstrap");
     Client::connect(&env.address()).write("OBJ.PUT 1 post first");
+    Client::connect(&env.address()).await_data(1, "first");
     wipe(nodes);
 
     let nodes = start();
+    // A follower shows its saved positions only a moment after its start.
+    eventually("the status shows the loss", || {
+        let mut status = env.spawn(&format!("status --connect {}", env.address()));
+        !status.wait().success() && status.output().contains("liana recover")
+    });
     let refusal = env.run_failing("bootstrap");
     assert!(refusal.contains("saved cache") && refusal.contains("liana-caches-*"), "{refusal}");
     wipe(nodes);

@@ -128,8 +128,13 @@ impl Topology {
     /// Returns the next config, which finalises an upgrade to the format. The caller must have checked that every node
     /// knows that format.
     pub fn finalized(&self, format: Format) -> Result<Topology, InvalidCluster> {
-        let changes = Some(self.next_changes(self.changes().clone()));
-        let next = Topology::new(ClusterSpec { format, changes, ..self.spec().clone() })?;
+        let mut changes = self.next_changes(self.changes().clone());
+        // In the migrated format, voters await every seat that is not forgotten.
+        if self.spec().format.is_retired() {
+            let is_vacant = |node: &NodeId| self.is_vacant(*node) && !changes.removed.contains(node);
+            changes.absentees.forget_unseen((0..self.nodes().len() as NodeId).filter(is_vacant));
+        }
+        let next = Topology::new(ClusterSpec { format, changes: Some(changes), ..self.spec().clone() })?;
         self.check_successor(&next)?;
         Ok(next)
     }
@@ -190,11 +195,6 @@ impl Topology {
             changes.cells.clone_from(&self.cells);
         }
         owners::carry_over(self, &mut changes);
-        // The successor names the migrated format, in which voters await every seat that is not forgotten.
-        if self.spec().format.is_retired() {
-            let is_vacant = |node: &NodeId| self.is_vacant(*node) && !changes.removed.contains(node);
-            changes.absentees.forget_unseen((0..self.nodes().len() as NodeId).filter(is_vacant));
-        }
         changes
     }
 

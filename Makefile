@@ -19,7 +19,7 @@ LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects heavy-known-issues fuzz disk-trials model-check
-.PHONY: profile dist test-dist bench bench-fleet bench-disk bench-deep bench-stalls bench-noisy bench-taobench
+.PHONY: profile dist test-dist bench bench-fleet bench-together bench-disk bench-deep bench-stalls bench-noisy bench-taobench
 .PHONY: step-compile step-profile step-checked-simulator step-tools step-lists step-clippy step-dependencies step-rust step-doctests
 .PHONY: step-without-proofs step-seeds step-assertions step-protocols step-clients step-history step-disks step-known-issues
 
@@ -182,6 +182,10 @@ bench: build ## Render feeds in five regions, with the store in memory
 bench-fleet: build ## Render feeds from a thousand independent clients, directly and through proxies
 	@scripts/install.sh fleet
 	@benchmarks/fleet.sh
+
+bench-together: build ## Render feeds from a fleet, on two copies of a deep store, with every region's writes
+	@scripts/install.sh fleet
+	@benchmarks/together.sh
 
 bench-disk: build ## Render feeds in one region, from a graph four times the memory
 	@benchmarks/disk.sh

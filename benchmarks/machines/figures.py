@@ -22,6 +22,7 @@ from records import Latencies, Machine, quantile
 Row = dict[str, Any]
 QUANTILES = {"p50": 0.5, "p90": 0.9, "p99": 0.99, "max": 1}
 PROGRAMS = ("node", "proxy", "clients")
+THREADS = ("network", "worker", "read", "sync")
 # A follower counts as warm once it misses this share of its reads, which is about twice what it ends at.
 WARM = 0.15
 HITS, MISSES = "reads_total{result=hit}", "reads_total{result=miss}"
@@ -120,6 +121,11 @@ def costs(machines: list[Machine], period: Period, renders: float) -> Row:
         for use in ("user", "kernel")
     }
     row |= {f"{role}_packets": round(rates["packets"] / renders, 2) for role, rates in tiers.items()}
+    row |= {f"{kind}_us": round(1e6 * total(leaders, f"node_thread_{kind}") / renders, 1) for kind in THREADS}
+    counts = {"switches": "node_switches", "fills": "fills_total", "disk_reads": "disk_reads"}
+    row |= {f"leader_{name}": round(total(leaders, it) / renders, 2) for name, it in counts.items()}
+    row["leader_bytes_written"] = round(leaders["disk_written"] / renders)
+    row["write_stalls"] = round(total(leaders, "store_write_stalls_total") * period.seconds)
     late = {name: rate for name, rate in followers.items() if name.startswith("late_reads") and rate}
     return row | {
         "application_bytes": round(hosts["bytes"] / renders),

@@ -12,15 +12,16 @@ import re
 import sys
 import time
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 METRICS = re.compile(
     r"^liana_((?:(?:late_|store_|store_blocking_)?reads|writes|fills|shed|errors|hedged_misses"
-    r"|store_write_stalls)_total|(?:read|write|command|store_operation)_duration_seconds_(?:sum|count)"
+    r"|store_write_stalls|slow_leader_failovers)_total|(?:read|write|command|store_operation)_duration_seconds_(?:sum|count)"
     r"|event_loop_delay_seconds_(?:sum|count)|scheduling_delay_seconds|peer_connections"
-    r"|controller_(?:slow_nodes|moving_shards))(\S*) (\S+)$",
+    r"|store_bytes|lag_seconds|controller_(?:slow_nodes|moving_shards))(\S*) (\S+)$",
     re.MULTILINE,
 )
 
@@ -45,6 +46,8 @@ def machine() -> dict[str, float]:
         "stolen": stolen / TICKS_PER_SECOND,
         "packets": busiest_interface("packets"),
         "bytes": busiest_interface("bytes"),
+        "disk_reads": sum(int(it[0]) for it in disks),
+        "disk_read_wait": sum(int(it[3]) for it in disks) / 1000,
         "disk_read": sum(int(it[2]) for it in disks) * 512,
         "disk_written": sum(int(it[6]) for it in disks) * 512,
         "disk_busy": sum(int(it[9]) for it in disks) / 1000,
@@ -53,14 +56,19 @@ def machine() -> dict[str, float]:
 
 
 def process(pid: int) -> dict[str, float]:
-    """Its seconds in its own code, in the kernel, and ready to run without a core."""
+    """Its seconds in its own code, in the kernel, and without a core, and those of each kind of thread."""
     user, kernel = read(f"/proc/{pid}/stat").rsplit(") ", 1)[1].split()[11:13]
-    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
-    return {
-        "user": int(user) / TICKS_PER_SECOND,
-        "kernel": int(kernel) / TICKS_PER_SECOND,
-        "queued": sum(int(read(it).split()[1]) for it in threads) / 1e9,
-    }
+    counts = defaultdict(float, user=int(user) / TICKS_PER_SECOND, kernel=int(kernel) / TICKS_PER_SECOND)
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            kind = read(thread / "comm").strip().rstrip("-0123456789")
+            ran, queued, switches = map(int, read(thread / "schedstat").split())
+            counts["queued"] += queued / 1e9
+            # Compactions and io_uring have threads that end, so they count as what remains of the total.
+            if kind != "rocksdb:low" and not kind.startswith("iou"):
+                counts[f"thread_{kind}"] += ran / 1e9
+                counts[f"switches_{kind}"] += switches
+    return counts
 
 
 class Programs:

@@ -146,6 +146,45 @@ fn a_retype_that_finds_nothing_leaves_its_target_to_the_next_write() {
     });
 }
 
+/// The purge has deleted one link before the block, and the block's `NX` has found the other, which the purge deletes afterwards.
+#[test]
+fn a_block_in_doubt_may_find_one_link_of_a_purge_and_miss_another() {
+    let [found, missed] = [1, 2].map(|id2| Link(0, Kind::Likes, id2));
+    let add_if_absent = |link| Write::Add {
+        link,
+        time: 0,
+        data: format!("late {link:?}"),
+        if_absent: true,
+        limit: None,
+        keep: None,
+    };
+    let transactions = vec![
+        block(1, 2, &[add(found, None), add(missed, None)], acked(&[(1, 1), (1, 2)])),
+        block(3, 4, &[Write::Purge { id: 0 }], acked(&[(0, 0)])),
+        block(5, 9, &[add_if_absent(found), add_if_absent(missed), put(3, "a")], Outcome::Unknown),
+        block(6, 7, &[put(3, "b")], acked(&[(0, 2)])),
+    ];
+    let mut late = sides(missed, 4, true);
+    late.iter_mut().for_each(|it| it.value = Some(value(&format!("late {missed:?}"))));
+    let changes = [
+        sides(found, 1, true),
+        sides(missed, 2, true),
+        sides(missed, 3, false),
+        late,
+        sides(found, 5, false),
+        vec![object(3, 1, Some("a")), object(3, 2, Some("b"))],
+    ];
+    let history = history(transactions, changes.concat());
+    // `NX` has replaced a link, or has left out one that was absent.
+    assert_no_order_after(history.clone(), |it| _ = it.changes.drain(4..6));
+    assert_no_order_after(history, |it| {
+        it.transactions
+            .insert(2, block(4, 5, &[Write::CheckLink { link: found, exists: false }], acked(&[(0, 0)])));
+        it.transactions[1].attempts[0].ended = 3;
+        it.transactions[3].attempts[0].sent = 6;
+    });
+}
+
 #[test]
 fn a_keep_deletes_a_link_that_awaits_its_clear_before_a_new_one_except_in_format_13() {
     let [old, new] = [2, 1].map(|id2| Link(0, Kind::Tag, id2));

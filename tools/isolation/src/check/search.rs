@@ -148,10 +148,8 @@ impl<'a> Search<'a> {
             expiries.iter().filter(|expiry| is_due(expiry) && Keys::of(&expiry[..]).meets(&related));
         steps.extend(expiries.filter_map(|expiry| self.make(state, expiry, Told::Nothing).ok()));
         for unit in stuck {
-            steps.extend(self.take_after_deletes(state, unit, Keys::default()));
-            steps.extend(
-                self.units[unit].retyped_in_doubt().and_then(|it| self.take_after_deletes(state, unit, it)),
-            );
+            let choices = self.choices_of_kept_links(state, unit);
+            steps.extend(choices.into_iter().filter_map(|kept| self.take_after_deletes(state, unit, kept)));
         }
         // Versions are near the times of their commits.
         steps.sort_by_key(|step| step.changes.first().map_or(u64::MAX, |change| change.version));
@@ -165,6 +163,21 @@ impl<'a> Search<'a> {
             steps.push(Step { state: self.without(state, links), transaction: None, changes: Vec::new() });
         }
         steps
+    }
+
+    /// Every set of the links in doubt that a purge could delete now. The unit may have found any of them, and missed the others.
+    fn choices_of_kept_links(&self, state: &State, unit: usize) -> Vec<Keys> {
+        let mut choices = vec![Keys::default()];
+        for link in self.units[unit].links_in_doubt() {
+            let mut sides = Keys::default();
+            sides.add_links([link]);
+            if !self.fading(state, sides).is_empty() {
+                let without = choices.clone();
+                choices.iter_mut().for_each(|kept| kept.add(&sides));
+                choices.splice(..0, without);
+            }
+        }
+        choices
     }
 
     /// Takes the unit after the fewest deletes of purges that let it fit. One too many would show only much later.

@@ -76,12 +76,12 @@ impl Unit<'_> {
         named.any(|named| matches!((named, key), (Key::Link(ours), Key::Link(link)) if ours.0 == link.0))
     }
 
-    /// The links that it would move, if no reply shows whether it or a purge has deleted them.
-    pub fn retyped_in_doubt(&self) -> Option<Keys> {
-        let mut keys = Keys::default();
-        let retypes = self.writes.iter().filter(|write| matches!(write, Write::Retype { .. }));
-        retypes.for_each(|write| keys.add_named_by(write));
-        (self.told == Told::Nothing && keys != Keys::default()).then_some(keys)
+    /// The links by which its writes go, if no reply shows whether they have found those or a purge had deleted them.
+    pub fn links_in_doubt(&self) -> impl Iterator<Item = Link> {
+        self.writes.iter().filter(|_| self.told == Told::Nothing).filter_map(|write| match *write {
+            Write::Retype { link, .. } | Write::Add { link, if_absent: true, .. } => Some(link),
+            _ => None,
+        })
     }
 
     /// The link of a purge's delete, if the unit may need it to be still there.

@@ -1,6 +1,6 @@
 # A lost config undid the changes that were made after a recovery
 
-**Status: fixed for the controller's settings and for drains. Other changes, and a fork's, are still dropped.**
+**Status: fixed for the controller's settings and for drains, and [in format 14](#every-other-change) for the other changes. A fork's are still dropped.**
 
 **Found by** an audit of the journal, which [admitted it](../config-lineage.md#what-is-left). It was shown in the simulator.
 
@@ -14,11 +14,27 @@
 
 **Cost.** Two leaders that carry the same config over at different moments may have different settings under one version, until the catalog's next change.
 
-## What is left
+## Every other change
 
-A home, an address, a weight, a pin, `copies` or `survive` may differ because either side has changed it, and no config records their common ancestor. To take the recovered one's would move shards back, or dial a node at an address that it has left.
-If the recovered cluster has replaced a shard's voters for such a change, the leader stops instead. Otherwise the change is undone, as the expected failure `a_config_that_is_carried_over_keeps_a_home_that_the_recovered_cluster_has_changed` shows.
-A fix needs a new field, for the epoch in which each value was last set. It was not built.
+A home, an address, a weight, a pin, `copies` or `survive` may differ because either side has changed it, and no config recorded their common ancestor. To take the recovered one's would move shards back, or dial a node at an address that it has left.
+
+**Fix.** The ancestor is not needed. In a history that a recovery has begun, each edit [records the settings that it changes](../../core/model/src/cluster/amendments.rs), with its config's version. A config that is carried over takes each setting whose record is later than its own.
+If the result is not valid, as with three copies on leaders that the lost config has removed, or a pin in another group, the leader stops, as it does for a removal.
+
+Reading showed a second way to lose a change, which the first fix had too. The leader may carry its config over from a recovered config that is not the latest, and the result then outranks the latest by its epoch.
+So the controller now has the catalog commit a carried-over config at once, and the catalog adds the changes that its last config has and that one lacks.
+
+| Option, neither built | Why not |
+|---|---|
+| Stop the leader if the recovered cluster has made any change. | Its config may be the only one that knows where a shard has moved. |
+| Let each leader merge the two configs whenever it meets both. | Gossip sends only the later config, and two leaders could give different results one version. |
+
+**Tests.** `a_config_that_is_carried_over_keeps_a_home_that_the_recovered_cluster_has_changed` was the expected failure. `a_config_that_was_carried_over_before_a_change_does_not_undo_it` fails if the controller does not run, and the unit tests try each kind of edit.
+
+**Cost.** A new field of the config, in format 14, with about 80 bytes for each setting that has been changed since a recovery of the catalog. Other clusters' configs do not change.
+
+**What is left.** In the second case the change is undone for about a second, until that commit, and for good if the two configs cannot be joined. A node that the recovered cluster has added in that moment is not joined either.
+A command that changes nothing in the recovered config records nothing, so the lost config's value then stands.
 
 ## A fork's changes
 

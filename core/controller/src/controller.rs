@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use liana_health::{ControllerReport, Decision};
 use liana_model::cluster::{Edit, Topology};
+use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::{AbsenceTimers, Survey, SurveyAnswer};
@@ -192,6 +193,10 @@ impl Controller {
         }
         if must_supersede {
             return config.above_lost_configs().map(Change::step);
+        }
+        // The catalog may have acknowledged a change that this config lacks, and adds that as it commits the next.
+        if config.format() >= Format::BOUNDED && config.is_carried_over() {
+            return config.finalized(config.format()).ok().map(Change::step);
         }
         self.absences
             .next(config, now)

@@ -13,31 +13,41 @@ use super::entry::CommandResult;
 impl Applier<'_> {
     /// On the catalog's shard, commits the next cluster config. It must have been made from the last, so that of two
     /// operators who change the same config, only one succeeds.
-    pub fn reconfigure(&mut self, config: Bytes) -> Outcome {
+    pub fn reconfigure(&mut self, config: Bytes) -> Result<Outcome> {
         let next = match Topology::decode(&config) {
-            Err(error) => return Outcome::Invalid(error.to_string()),
+            Err(error) => return Ok(Outcome::Invalid(error.to_string())),
             Ok(next) if next.fingerprint() != self.topology.fingerprint() => {
-                return Outcome::Invalid("the cluster config is another cluster's".into());
+                return Ok(Outcome::Invalid("the cluster config is another cluster's".into()));
             }
             Ok(next) => next,
         };
         let (epoch, history) = (self.applied.config_epoch, self.applied.history);
         if next.epoch() > epoch && ![HistoryId::NONE, history].contains(&next.version().history) {
-            return Outcome::Invalid(LOST_CONFIG.into());
+            return Ok(Outcome::Invalid(LOST_CONFIG.into()));
         }
         let may_have_lost = self.applied.outbox_start > 0 && self.applied.format >= Format::STRICT;
         let is_next = next.epoch() == epoch + 1
             || (next.epoch() > epoch && next.is_carried_over())
             || (may_have_lost && next.has_skipped_from(epoch));
         if !is_next {
-            return Outcome::Conflict(epoch);
+            return Ok(Outcome::Conflict(epoch));
         }
+        let next = self.with_missed_amendments(next)?;
         let committed = (self.applied.format >= Format::EXACT)
             .then(|| next.committed_at(self.applied.position()))
             .flatten();
         self.applied.config_epoch = next.epoch();
         self.rows.put(self.prefix.cluster_config(), committed.map_or(config, |it| it.encode().into()));
-        Outcome::Done(self.receipt(next.epoch(), 0))
+        Ok(Outcome::Done(self.receipt(next.epoch(), 0)))
+    }
+
+    /// A leader may have carried its config over from an earlier one than the catalog has committed.
+    fn with_missed_amendments(&self, next: Topology) -> Result<Topology> {
+        if self.applied.format < Format::BOUNDED || !next.is_carried_over() {
+            return Ok(next);
+        }
+        let last = self.rows.get(self.prefix.cluster_config())?.and_then(|row| Topology::decode(&row).ok());
+        Ok(last.and_then(|last| next.with_amendments_of(&last)).unwrap_or(next))
     }
 
     /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.

@@ -210,7 +210,7 @@ impl Applier<'_> {
                 self.define(&name, inverse.as_deref(), Some(number))?.into()
             }
             Operation::Load(load) => self.load_command(load)?,
-            Operation::Reconfigure { config } => self.reconfigure(config).into(),
+            Operation::Reconfigure { config } => self.reconfigure(config)?.into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command)?,
             Operation::Link { id1, kind, id2, edit } => match self.link_refusal((id1, kind, id2), &edit)? {
                 Some(refusal) => refusal.into(),

@@ -103,6 +103,7 @@ impl Topology {
         let mut draft = Draft::of(self);
         edits.iter().try_for_each(|edit| draft.apply(edit, self))?;
         draft.check_shared_processes()?;
+        draft.record_amendments(self);
         let is_resumed = edits.iter().any(|edit| matches!(edit, Edit::Resume(_)));
         let calls_for_balance = edits.iter().any(|edit| edit.calls_for_balance(self));
         if !calls_for_balance || !(is_resumed || draft.differs_from(self)) {
@@ -215,7 +216,7 @@ impl Topology {
 /// A config that is being edited, and has not been validated yet. `changes` will replace the spec's own.
 #[derive(Clone)]
 pub(super) struct Draft {
-    spec: ClusterSpec,
+    pub spec: ClusterSpec,
     pub changes: ConfigChanges,
 }
 
@@ -231,11 +232,16 @@ impl Draft {
         self.changes.drained.extend(&other.changes().drained - &self.changes.retired);
     }
 
-    fn differs_from(&self, config: &Topology) -> bool {
+    /// Validates the draft, which keeps its epoch.
+    pub fn into_config(self) -> Result<Topology, InvalidCluster> {
+        Topology::new(ClusterSpec { changes: Some(self.changes), ..self.spec })
+    }
+
+    pub fn differs_from(&self, config: &Topology) -> bool {
         self.spec != *config.spec() || self.changes != *config.changes()
     }
 
-    fn apply(&mut self, edit: &Edit, before: &Topology) -> Result<(), InvalidCluster> {
+    pub fn apply(&mut self, edit: &Edit, before: &Topology) -> Result<(), InvalidCluster> {
         match *edit {
             Edit::Add(ref node) => self.add(node, before)?,
             Edit::Remove(node) => self.remove(node),

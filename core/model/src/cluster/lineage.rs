@@ -117,7 +117,7 @@ impl Topology {
     }
 
     /// Returns `None` if that would undo something that cannot be undone. The recovery has given up this config's settings, and
-    /// the recovered cluster's may have been acknowledged since, so those stand.
+    /// the recovered cluster's may have been acknowledged since, so those stand. So do all of its [amendments](super::amendments).
     fn carried_over(&self, recovered: &Topology) -> Option<Topology> {
         fail::fail_point!("overlooked-config-not-carried-over", |_| None);
         let keeps_move = |shard| {
@@ -131,6 +131,7 @@ impl Topology {
         let mut draft = keeps_all.then(|| Draft::of(self))?;
         draft.changes.committed_at = Some(start);
         draft.take_settings(recovered);
+        draft.take_amendments(self, recovered)?;
         self.successor(draft).ok()?
     }
 }

@@ -19,6 +19,7 @@
 mod absentees;
 mod addresses;
 mod aftermath;
+mod amendments;
 mod balance;
 pub mod cells;
 mod changes;
@@ -48,6 +49,7 @@ mod votes;
 pub use self::absentees::{AbsenteeStep, Absentees};
 pub use addresses::{host_and_port, is_loopback};
 pub use aftermath::Aftermath;
+pub use amendments::Amendment;
 pub use balance::{Measure, Shares};
 pub use changes::{ConfigChanges, LogPosition, Placement};
 pub use edit::Edit;

@@ -148,6 +148,11 @@ impl Upkeep {
         self.absence(node).is_some()
     }
 
+    /// The shard's replicas that an operator has placed.
+    pub fn pins_of(&self, shard: ShardId) -> impl Iterator<Item = (ShardId, NodeId)> {
+        self.pinned.range((shard, 0)..=(shard, NodeId::MAX)).copied()
+    }
+
     /// Whether the leader is known to be unable to take another replica.
     pub fn is_unfit(&self, node: NodeId) -> bool {
         self.is_away(node) || self.full.contains(&node)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liana_leader::operator;
-use liana_model::cluster::{Edit, Policy, Role, Topology};
+use liana_model::cluster::{Edit, Policy, Role, Succession, Topology};
 use liana_model::recovery::CopyState;
 use liana_model::{NodeId, ShardId};
 use liana_sim::{Checked, Cluster, SECOND, add_node};
@@ -177,10 +177,37 @@ fn a_config_that_is_carried_over_keeps_the_recovered_clusters_settings_and_drain
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_config_that_is_carried_over_keeps_a_home_that_the_recovered_cluster_has_changed() -> Checked {
     let config = carry_over_after(&[Edit::Home(SHARD, 1)])?;
     assert_eq!(config.home(SHARD), 1, "the defect: the change is undone");
+    Ok(())
+}
+
+/// The silent leader hears only of the recovery, and the others hear of its config only after their change.
+#[test]
+fn a_config_that_was_carried_over_before_a_change_does_not_undo_it() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.runs_controller = true;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.clients.allow_failures();
+    let machines = copy_machines(&cluster, &[HOME.leader, NEAR.leader]);
+    change_config(&mut cluster, 0..15)?;
+    let lost = config_at(&cluster, FAR.leader);
+    restore(&mut cluster, machines, &[FAR.leader])?;
+    recover_restored(&mut cluster)?;
+    let Succession::CarryOver(carried) = lost.succession(&config_at(&cluster, HOME.leader), FAR.leader)
+    else {
+        panic!("the lost config is not carried over");
+    };
+    let policy = Policy { balancing_paused: true, ..Policy::default() };
+    change(&mut cluster, &[Edit::Policy(policy)])?;
+    cluster.world.restore_cluster_file(FAR.leader, carried.into());
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(15 * SECOND)?;
+    assert_all_have_one_config(&cluster);
+    let config = config_at(&cluster, HOME.follower);
+    assert!(config.epoch() > lost.epoch());
+    assert_eq!(config.spec().controller, policy);
     Ok(())
 }
 

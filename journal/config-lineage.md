@@ -60,5 +60,5 @@ Nodes of format 12's release rely on the skip and on the list of recoveries, so 
 
 ## What is left
 
-- A config that is carried over undoes the recovered cluster's other changes, such as a setting or a drain. Format 12 did the same whenever the lost epoch was higher. [Those two are now kept](bugs/lost-config-undoes-settings.md).
-- A block that was decided before a recovery delivers its part afterwards, and an `NX` in it goes by what the recovered shard has. Its client was told `UNKNOWN`. A decided block cannot be refused, and the result is that of a history in which the accepted loss took both sides of the link.
+- A config that is carried over undoes the recovered cluster's other changes, such as a setting or a drain. Format 12 did the same whenever the lost epoch was higher. [They are now kept](bugs/lost-config-undoes-settings.md).
+- A block that was decided before a recovery delivers its part afterwards, and an `NX` in it goes by what the recovered shard has. Its client was told `UNKNOWN`. A decided block cannot be refused, and the result is that of a history in which the accepted loss took both sides of the link. [Each side now judges for itself](bugs/late-part-misjudges-one-sided-link.md).

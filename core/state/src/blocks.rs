@@ -201,7 +201,7 @@ impl Applier<'_> {
             Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
             Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),
             Some(BlockWrite::Link { id1, kind, id2, edit }) => {
-                self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
+                self.edit_link_of_block((id1, kind, id2), edit, inverse_shard, once)?
             }
         };
         self.end_block_write();

@@ -75,6 +75,7 @@ mod salvage;
 mod tests;
 mod type_numbers;
 mod unfinished_purges;
+mod unjudged;
 mod upcoming_ids;
 
 use std::collections::BTreeMap;

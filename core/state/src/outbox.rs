@@ -133,7 +133,9 @@ impl Applier<'_> {
 
     fn origin_of(&self, payload: &OutboxPayload) -> Option<Origin> {
         match payload {
-            OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. }
+            OutboxPayload::Inverse(inverse)
+            | OutboxPayload::Move { inverse, .. }
+            | OutboxPayload::Unjudged(inverse)
                 if !inverse.assignments.is_empty() =>
             {
                 self.origin_for_inverses()
@@ -212,6 +214,7 @@ impl Applier<'_> {
                     needs_data = true;
                     break;
                 }
+                self.judge_by_own_side(&mut write.payload)?;
                 cursor.note_applied(write.first_number);
                 self.set_origin(write.cause());
                 self.mark_inverses_of(write.inverse_of(), &mut marked_block);
@@ -237,11 +240,17 @@ impl Applier<'_> {
         Made { versions, parts, late, has_marked }: &mut Made,
     ) -> Result<()> {
         let is_late = self.is_late(lineage.map(|lineage| lineage.cut).unwrap_or_default(), cursor.received);
-        if let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } = &payload {
+        if let OutboxPayload::Inverse(inverse)
+        | OutboxPayload::Move { inverse, .. }
+        | OutboxPayload::Unjudged(inverse) = &payload
+        {
             self.before_inverse(from, inverse, has_marked)?;
             if is_late {
                 late.extend(self.late_inverse(&inverse.assignments));
             }
+        }
+        if let OutboxPayload::Move { inverse, .. } = &payload {
+            self.record_if_bare(inverse, lineage, cursor);
         }
         match payload {
             OutboxPayload::PurgeDelete(delete) if self.parks_purge_delete(delete) => {}
@@ -256,8 +265,7 @@ impl Applier<'_> {
                 cursor.source_version = cursor.source_version.max(inverse.source_version);
                 versions.push((cursor.received, self.apply_repair(inverse)?));
             }
-            OutboxPayload::Move { inverse, .. } => {
-                self.record_if_bare(&inverse, lineage, cursor);
+            OutboxPayload::Move { inverse, .. } | OutboxPayload::Unjudged(inverse) => {
                 cursor.source_version = cursor.source_version.max(inverse.source_version);
                 versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
                 self.rows.make_room()?;

@@ -96,6 +96,9 @@ pub enum OutboxPayload {
     Repair(InverseWrite),
     /// A message of an [isolated block's](crate::isolation) commit. It is new in format 13.
     Step(Box<Step>),
+    /// The other side of an `NX` or a retype, which the destination must judge by its own list, since a recovery may have changed
+    /// the source's. One assignment sets an absent link. Two move a link, and carry no value. It is new in format 14.
+    Unjudged(InverseWrite),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -160,7 +163,10 @@ impl VersionRequest {
 impl OutboxPayload {
     /// Whether the destination's changes count as decided by the source, or at least as decided no earlier.
     pub fn has_origin(&self) -> bool {
-        !matches!(self, Self::Inverse(_) | Self::Relayed(_) | Self::Move { .. } | Self::Repair(_))
+        !matches!(
+            self,
+            Self::Inverse(_) | Self::Relayed(_) | Self::Move { .. } | Self::Repair(_) | Self::Unjudged(_)
+        )
     }
 }
 
@@ -183,6 +189,9 @@ impl OutboxWrite {
                 Cost::of_bytes(inverse.size())
             }
             OutboxPayload::Move { inverse, .. } => Cost { retypes: 1, ..Cost::of_bytes(inverse.size()) },
+            OutboxPayload::Unjudged(inverse) => {
+                Cost { retypes: inverse.assignments.len() / 2, ..Cost::of_bytes(inverse.size()) }
+            }
             OutboxPayload::Relayed(write) => write.operation.access().cost(),
             OutboxPayload::PurgeDelete(_) => Cost::of_write(0),
             OutboxPayload::Step(step) => step.cost(),

@@ -38,6 +38,7 @@ impl UnconfirmedInverses {
                 };
                 if let OutboxPayload::Inverse(inverse)
                 | OutboxPayload::Repair(inverse)
+                | OutboxPayload::Unjudged(inverse)
                 | OutboxPayload::Move { inverse, .. } = payload
                 {
                     let own_lists =

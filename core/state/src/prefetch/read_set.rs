@@ -149,6 +149,7 @@ impl ReadSet<'_> {
         match &write.payload {
             OutboxPayload::Inverse(inverse)
             | OutboxPayload::Repair(inverse)
+            | OutboxPayload::Unjudged(inverse)
             | OutboxPayload::Move { inverse, .. } => self.add_inverse_write(inverse),
             OutboxPayload::Relayed(write) => _ = self.add_passed_on(write),
             OutboxPayload::Step(step) => self.add_step(step),

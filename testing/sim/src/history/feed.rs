@@ -66,6 +66,7 @@ fn max_strict_marks(command: &Command) -> u64 {
         OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } => {
             inverse.assignments.iter().any(|it| it.value.is_some()).into()
         }
+        OutboxPayload::Unjudged(_) => 1,
         _ => 0,
     };
     match command {

@@ -179,6 +179,11 @@ impl Model {
                 }
                 follow_early_expiry(&mut pending, &logged.payload)?;
                 self.follow_superseded_move(&mut pending, &logged.payload);
+                if let (Pending::Inverse(_, _, edits, _), OutboxPayload::Unjudged(inverse)) =
+                    (&mut pending, &logged.payload)
+                {
+                    *edits = self.judge_on_far_side(inverse)?;
+                }
                 self.apply_pending((from, to), pending)?;
             } else {
                 self.apply_logged_row((from, to), logged.payload)?;
@@ -197,6 +202,12 @@ impl Model {
                 self.purge_overdue(to, added.map(|it| it.list.id));
                 let version = self.next_version(to);
                 self.apply_logged(inverse, version)?;
+            }
+            OutboxPayload::Unjudged(inverse) => {
+                let edits = self.judge_on_far_side(&inverse)?;
+                let added = edits.iter().filter(|edit| edit.applies && edit.link.is_some());
+                self.purge_overdue(to, added.map(|edit| edit.list.id));
+                self.apply_pending((from, to), Pending::PurgeInverse(edits, inverse.source_version))?;
             }
             OutboxPayload::Repair(_) => unreachable!("only the tools repair links"),
             OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
@@ -231,6 +242,23 @@ impl Model {
             Pending::Relayed(write) => self.apply_relayed(shard, write, false)?,
         }
         Ok(())
+    }
+
+    /// The edits of an `NX` or a retype that a recovered shard has left to the far one.
+    fn judge_on_far_side(&self, inverse: &InverseWrite) -> Checked<Vec<ListEdit>> {
+        let edit =
+            |it: &LinkAssignment, link, applies| ListEdit { list: it.list, id2: it.id2, link, applies };
+        let named = &inverse.assignments[0];
+        let found = self.find_link(&edit(named, None, false));
+        Ok(match &named.value {
+            Some((time, data)) => {
+                vec![edit(named, Some(self.registry.link(*time, named.id2, data)?), found.is_none())]
+            }
+            None => vec![
+                edit(named, None, found.is_some()),
+                edit(&inverse.assignments[1], found, found.is_some()),
+            ],
+        })
     }
 
     /// Executes an inverse write as the log gives it, because the model never saw it issued.

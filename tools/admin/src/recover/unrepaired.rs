@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
 use liana_model::cluster::{Repair, Topology};
+use liana_model::format::Formats;
 use liana_model::history::HistoryId;
 use liana_model::{Id, ShardId};
 use redis::{Value, cmd};
@@ -27,6 +28,9 @@ impl LinkRepair {
     pub async fn begin(client: &Client) -> Result<LinkRepair> {
         let config = Session::new(client).fetch_latest().await?;
         let histories = marked_histories(client, &config).await?;
+        if histories.iter().any(|&(shard, history)| config.awaits_repair(shard, history)) {
+            await_late_parts(client, &config).await?;
+        }
         LinkRepair::of(config, histories, client).await
     }
 
@@ -103,4 +107,23 @@ async fn marked_histories(client: &Client, config: &Topology) -> Result<BTreeSet
     let all: Vec<_> =
         stream::iter(shards).map(ask).buffer_unordered(CONCURRENT_QUESTIONS).try_collect().await?;
     Ok(all.into_iter().filter(|(_, history)| history.is_marked()).collect())
+}
+
+/// A block that has waited for a recovered shard may retype one side of a link, which a repair that had begun could overlook. The
+/// first round delivers the blocks' parts, and the second their inverses.
+async fn await_late_parts(client: &Client, config: &Topology) -> Result<()> {
+    let drain = async |shard| {
+        let settle = cmd("SHARD.SETTLE").arg(shard).arg("FORMAT").arg(Formats::KNOWN.newest.0).take();
+        match client.call::<Value>(&settle).await {
+            // The shard keeps no change feed.
+            Err(liana_client::Error::Invalid(_)) => client.call(cmd("SHARD.PAUSE").arg(shard).arg(1)).await,
+            reply => reply,
+        }
+    };
+    for _ in 0..2 {
+        let replies =
+            stream::iter(0..config.catalog_shard()).map(drain).buffer_unordered(CONCURRENT_QUESTIONS);
+        replies.try_collect::<Vec<_>>().await.context("the shards' outboxes could not be drained")?;
+    }
+    Ok(())
 }

@@ -51,10 +51,15 @@ pub(super) fn increment(id: Id) -> Operation {
     Operation::Link { id1: id, kind: TALLY, id2: 0, edit: LinkEdit::Increment(1) }
 }
 
-/// Every upgrade begins in format 13, which lacks only two rules for recoveries.
+/// Every upgrade begins in format 13, which lacks only three rules for recoveries.
 #[test]
 fn the_other_tests_pass_in_format_13_too() {
-    let skipped = ["in_format_13_too", "votes_again_after_its_recovery", "makes_none_of_its_share"];
+    let skipped = [
+        "in_format_13_too",
+        "votes_again_after_its_recovery",
+        "makes_none_of_its_share",
+        "arrives_after_a_recovery",
+    ];
     let run = std::process::Command::new(std::env::current_exe().unwrap())
         .arg("tests::isolation::")
         .args(skipped.into_iter().flat_map(|name| ["--skip", name]))

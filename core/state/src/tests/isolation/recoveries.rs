@@ -53,7 +53,6 @@ fn a_recovered_shard_that_has_lost_its_writes_of_a_block_makes_none_of_its_share
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_part_that_arrives_after_a_recovery_does_not_replace_the_link_that_its_nx_names() {
     let mut net = Network::new();
     let [a, _, c] = net.ids();
@@ -68,4 +67,77 @@ fn a_part_that_arrives_after_a_recovery_does_not_replace_the_link_that_its_nx_na
     net.recover_from(1, Network::new());
     net.settle();
     assert_eq!(net.links(a, FOLLOWS.id), [(b, 1)], "the defect: NX has replaced the link");
+}
+
+/// The link `(a, b)` has the time `kept` on the recovered shard 1, which orders it, and `latest` in the list that the block names.
+/// Returns the times in that list and in the retype's, and then those of the other side.
+fn after_late_part(kept: Option<u64>, latest: Option<u64>, edits: &[LinkEdit]) -> [Option<u64>; 4] {
+    let [a, _, c] = Network::new().ids();
+    let b = Network::new().partners(a, 1, 1).next().unwrap();
+    let with_link = |time: Option<u64>| {
+        let mut net = Network::new();
+        net.make(link(
+            a,
+            b,
+            time.map_or(LinkEdit::Delete, |time| LinkEdit::Add { time: Some(time), data: large(time) }),
+        ));
+        net
+    };
+    let mut net = with_link(latest);
+    let if_new = Operation::Object { id: c, if_version: Some(0), edit: ObjectEdit::Delete };
+    net.send(Operation::Block(block_of(
+        [if_new].into_iter().chain(edits.iter().map(|it| link(a, b, it.clone()))),
+    )));
+    net.recover_from(1, with_link(kept));
+    net.settle();
+    let lists = [(a, FOLLOWS.id), (a, MUTES.id), (b, FOLLOWED_BY), (b, MUTES.inverse.unwrap())];
+    lists.map(|(id, kind)| net.links(id, kind).first().map(|link| link.1))
+}
+
+const MUTES: LinkType = LinkType { id: 8, inverse: Some(9) };
+
+/// Another retype would send only the digest of so much data.
+fn large(time: u64) -> Bytes {
+    vec![time as u8; 1000].into()
+}
+
+#[test]
+fn each_side_of_a_link_judges_a_part_that_arrives_after_a_recovery() {
+    let nx = LinkEdit::AddWith { time: Some(9), data: large(9), if_absent: true, keep: None };
+    let retype = LinkEdit::Retype(MUTES);
+    for kept in [None, Some(1), Some(2)] {
+        for latest in [None, Some(2)] {
+            let (kept_or_new, latest_or_new) = (kept.or(Some(9)), latest.or(Some(9)));
+            let after = |edits: &[&LinkEdit]| {
+                after_late_part(kept, latest, &Vec::from_iter(edits.iter().copied().cloned()))
+            };
+            assert_eq!(after(&[&nx]), [latest_or_new, None, kept_or_new, None]);
+            assert_eq!(after(&[&retype]), [None, latest, None, kept]);
+            assert_eq!(after(&[&nx, &retype]), [None, latest_or_new, None, kept_or_new]);
+            assert_eq!(after(&[&retype, &nx]), [Some(9), latest, Some(9), kept]);
+        }
+    }
+}
+
+#[test]
+fn an_isolated_block_that_has_waited_for_a_recovery_does_not_replace_the_link_that_its_nx_names() {
+    for (opener, other) in [(0, 2), (2, 0)] {
+        let mut net = Network::new();
+        let ids = net.ids();
+        let (a, own) = (ids[other], ids[opener]);
+        let b = net.partners(a, 1, 1).next().unwrap();
+        let add = |time, if_absent| {
+            link(a, b, LinkEdit::AddWith { time: Some(time), data: Bytes::new(), if_absent, keep: None })
+        };
+        net.make(add(1, false));
+        net.send_in_line(opener as ShardId, isolated([put(own, "own"), add(2, true)]));
+        for _ in 0..10 {
+            [0, 2].into_iter().for_each(|shard| net.pass(shard, PATIENCE));
+            net.settle_among(&[0, 2]);
+        }
+        assert!(!net.undelivered(opener as ShardId, 1).is_empty());
+        net.recover_from(1, Network::new());
+        net.settle();
+        assert_eq!(net.links(a, FOLLOWS.id), [(b, 1)]);
+    }
 }

@@ -54,7 +54,12 @@ fn of_row(row: OutboxWrite) -> Vec<Value> {
         OutboxPayload::Inverse(inverse) | OutboxPayload::Repair(inverse) => {
             inverse.assignments.into_iter().map(of_assignment).collect()
         }
-        OutboxPayload::Move { inverse, .. } => {
+        OutboxPayload::Unjudged(inverse) if inverse.assignments.len() == 1 => inverse
+            .assignments
+            .into_iter()
+            .map(|it| with(of_assignment(it), "if_absent", Some(true)))
+            .collect(),
+        OutboxPayload::Move { inverse, .. } | OutboxPayload::Unjudged(inverse) => {
             let retype = |pair: &[LinkAssignment]| {
                 let retype = link("LINK.RETYPE", pair[0].list.id, pair[0].list.kind, pair[0].id2);
                 with(with(retype, "new_type_number", Some(pair[1].list.kind)), "is_inverse", Some(true))

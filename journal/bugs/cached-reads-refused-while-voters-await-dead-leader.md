@@ -21,5 +21,5 @@ For a dead follower, a leader that hangs, or any node of a large cluster, it nee
 
 **Cost.** One small message with each heartbeat of a voter that waits. Where the voters' word is needed, reads are still refused for up to 20 s.
 
-**What is left.** A leader that is no voter of the shard, and takes over 20 s to open its store, is taken to be down. Where the voters' word is needed, so is a dead one that has been started, until it connects. A follower that missed a write whose commit index the voters have lost then serves its older copy, as in the last release.
+**What is left.** A leader that took over 20 s to open its store [was taken to be down](slow-opening-leader-leaves-stale-reads.md).
 Voters of the last release send no word, so beside them only a dead leader of a small cluster ends the hold.

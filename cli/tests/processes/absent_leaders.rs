@@ -90,6 +90,37 @@ fn unrelated_dead_nodes_stop_only_voters_without_proofs_and_only_until_they_are_
     }
 }
 
+/// Until the election, no follower can tell whether it lacks a write whose commit index the voters have lost.
+#[test]
+fn reads_are_held_for_a_leader_that_is_slow_to_open_its_store_and_not_for_one_that_hangs() {
+    let env = TestEnv::new();
+    let flags = format!("{SMALL} --survive node --leaders 3 --shards 3");
+    let dev = DevCluster::start_with(&env, &["a", "b"], 10, &flags, WITHOUT_PROOFS);
+    let topology = topology(&dev);
+    let id = (1..).find(|&id| topology.home(topology.shard_of(id)) == 0).unwrap();
+    let group = topology.group(topology.shard_of(id));
+    let name = |&node: &_| &*topology.node(node).name;
+    let outsider = name(topology.staying_leaders().iter().find(|&&node| !group.has(node)).unwrap());
+    dev.client("a").write(&format!("OBJ.PUT {id} note kept"));
+    dev.client("b").await_data(id, "kept");
+
+    dev.fault(&format!("kill {outsider}"));
+    // The leader waits for a writer of this pipe.
+    let evidence = dev.data_folder(outsider).join("evidence");
+    std::fs::remove_file(&evidence).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&evidence).status().unwrap().success());
+    dev.fault(&format!("start {outsider}"));
+    restart(&dev, &Vec::from_iter(group.voters.iter().map(name)));
+    let is_answered = || dev.client("b").try_call::<redis::Value>(&format!("OBJ.GET {id}")).is_ok();
+    std::thread::sleep(std::time::Duration::from_secs(27));
+    assert!(!is_answered());
+
+    dev.fault(&format!("pause {outsider}"));
+    crate::harness::wait_with_timeout(std::time::Duration::from_secs(120), "reads resume", || {
+        is_answered().then_some(())
+    });
+}
+
 #[test]
 fn the_status_warns_of_each_node_that_a_reboot_would_wait_for_and_one_command_excuses_them_all() {
     let env = TestEnv::new();

@@ -118,6 +118,9 @@ pub struct Report {
     /// Whether a leader may be giving up rows that it cannot read, which the rest of the report does not show yet.
     #[serde(default)]
     pub may_lack_rows: bool,
+    /// Whether the leader has closed its store since this report, and is opening it again.
+    #[serde(default)]
+    pub is_reopening: bool,
     /// Present if the node has keys.
     pub keys: Option<KeysReport>,
 }

@@ -37,8 +37,8 @@ pub const HOLD_READS_AFTER: Millis = 3000;
 /// before its deadline.
 pub const FALL_BACK_AFTER: Millis = 2400;
 
-/// A node that restarted voters have not heard for this long is taken to be down, and not to be opening its store. Reads are then
-/// answered again, within the 30 seconds of promise 4.
+/// A node that restarted voters have not heard for this long is taken to be down, and reads are answered again. The voters have
+/// asked by then whether it is opening its store, and name no node that is.
 pub const UNHEARD_IS_DOWN_AFTER: Millis = 20_000;
 
 /// A replica that reaches its primary is current two round trips later. If it is still behind after this much longer,

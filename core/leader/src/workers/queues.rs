@@ -29,6 +29,8 @@ pub enum Input {
     Sighting(NodeId, Sighting),
     /// A leader that has connected has no later cluster config than the worker has been given.
     NotAhead(NodeId),
+    /// Whether the nodes that restarted voters await have all been started, and are still opening their stores.
+    AwaitedAreOpening(bool),
     /// A controller has asked how the node is, and the worker must output its part of the answer.
     Survey {
         /// Whether the answer is to have each replica's load.

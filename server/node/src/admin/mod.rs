@@ -13,6 +13,7 @@ mod channel;
 mod config_push;
 mod forks;
 mod notices;
+mod opening_nodes;
 mod routes;
 
 pub use auto_bootstrap::bootstrap_if_new;
@@ -20,4 +21,5 @@ pub use channel::{AdminChannel, Request};
 pub use config_push::{config_route, push_configs};
 pub use forks::{judge_rival, stop_on_fork};
 pub use notices::log_needed_actions;
+pub use opening_nodes::watch_awaited_nodes;
 pub use routes::routes;

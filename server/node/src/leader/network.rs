@@ -3,6 +3,7 @@
 //! This thread also makes the ticks for all workers. Their heartbeats therefore leave together, and share packets and
 //! syncs.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use liana_leader::{Dispatcher, Fenced};
@@ -88,6 +89,8 @@ impl<'a> Network<'a> {
             }
             self.mesh.tick(self.dispatcher.mux.connections(), now);
             self.dispatcher.vitals = vitals::of_node(self.node.mailboxes.len());
+            self.dispatcher
+                .note_awaited_are_opening(self.node.context.metrics.awaited_are_opening.load(Relaxed));
             self.dispatcher.tick();
             self.report();
         }

@@ -1,7 +1,7 @@
 //! The latest report of each tier. The tier's event loop publishes it, and the main thread reads it to answer HTTP
 //! requests, so neither waits for the other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -121,8 +121,13 @@ impl LatestReports {
     /// Whether every tier that should report has done so within this time. Opening a store may take any time, and a restart
     /// would only begin that again.
     pub fn are_younger_than(&self, age: Millis) -> bool {
-        let is_reopening = self.is_reopening.load(Relaxed);
-        self.latest().all(|(role, report)| report.age_ms < age || (role == Role::Leader && is_reopening))
+        self.latest().all(|(_, report)| report.age_ms < age || report.is_reopening)
+    }
+
+    /// The names of the nodes that the leader's restarted voters await.
+    pub fn awaited_nodes(&self) -> BTreeSet<String> {
+        let reports = lock(&self.reports);
+        reports.get(Role::Leader.as_str()).map(|(_, it)| it.elections.awaited.clone()).unwrap_or_default()
     }
 
     /// Publishes a leader's cluster config.
@@ -150,7 +155,8 @@ impl LatestReports {
         [Role::Leader, Role::Follower].into_iter().filter_map(|role| {
             let (at, report) = lock(&self.reports).get(role.as_str())?.clone();
             let config_record = lock(&self.record).filter(|_| role == Role::Leader);
-            Some((role, Report { age_ms: clock::now().since(at), config_record, ..report }))
+            let is_reopening = role == Role::Leader && self.is_reopening.load(Relaxed);
+            Some((role, Report { age_ms: clock::now().since(at), config_record, is_reopening, ..report }))
         })
     }
 

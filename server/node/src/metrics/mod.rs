@@ -69,6 +69,8 @@ pub struct Metrics {
     pub reports: LatestReports,
     /// Some of the leaders that this process's leader has long failed to connect to.
     pub missing_peers: Mutex<Vec<String>>,
+    /// Whether the nodes that a leader's restarted voters await are opening their stores.
+    pub awaited_are_opening: std::sync::atomic::AtomicBool,
     /// The gauges of each tier that the process runs.
     tiers: Vec<(Role, TierMetrics)>,
 }
@@ -111,6 +113,7 @@ impl Metrics {
         let cpu = Counter::new("process_cpu_seconds_total", "User and system CPU time in seconds");
         Metrics {
             missing_peers: Mutex::default(),
+            awaited_are_opening: false.into(),
             cpu: register(&registry, cpu),
             resident: gauge("process_resident_memory_bytes", "Resident memory in bytes"),
             scheduling_delay: scheduling_delay_gauge(&registry),

@@ -172,6 +172,7 @@ async fn supervise(
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
     tokio::spawn(admin::log_needed_actions(context.metrics.clone(), folder.clone(), client_address));
     tokio::spawn(admin::push_configs(context.clone()));
+    tokio::spawn(admin::watch_awaited_nodes(context.clone()));
     tokio::spawn(announce_when_ready(context.clone(), standalone));
 
     let result = tokio::select! {

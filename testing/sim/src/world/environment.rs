@@ -109,6 +109,8 @@ pub struct Environment {
     pub tracing: bool,
     pub duplicates_proposals: bool,
     pub waives_outsiders: bool,
+    /// The paused nodes that answer over HTTP that they are opening their stores.
+    pub opening: std::collections::BTreeSet<NodeId>,
     pub has_nearby_proxies: bool,
     /// The reference model follows the logs, so no plain block may take locks.
     pub is_modelled: bool,
@@ -148,6 +150,7 @@ impl Environment {
             tracing: false,
             duplicates_proposals: false,
             waives_outsiders: false,
+            opening: Default::default(),
             has_nearby_proxies: false,
             is_modelled: true,
             captured: None,

@@ -119,7 +119,14 @@ impl World {
     pub fn resume(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "resumes");
         machine.paused = false;
+        environment.opening.remove(&node);
         machine.wake(environment);
+    }
+
+    /// Keeps a node that has just been started in the opening of its store, until it is resumed.
+    pub fn delay_opening(&mut self, node: NodeId) {
+        self.pause(node);
+        self.environment.opening.insert(node);
     }
 
     /// Makes the node's event loop or disk slower or faster.

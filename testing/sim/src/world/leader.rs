@@ -161,6 +161,13 @@ impl LeaderProcess {
         self.dispatcher.note_time(uncorrected);
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
+            let are_opening = !environment.opening.is_empty()
+                && self
+                    .workers
+                    .iter()
+                    .flat_map(|it| it.leader.store().awaited_nodes())
+                    .all(|it| environment.opening.contains(&it));
+            self.dispatcher.note_awaited_are_opening(are_opening);
             self.dispatcher.tick();
         }
         if let Some(config) = transport.later_config.take() {

@@ -170,6 +170,38 @@ fn a_dead_leader_that_voters_await_holds_reads_only_once_it_has_been_started() -
     Ok(())
 }
 
+/// The reader's region has missed a write, just after which the voters and one more leader lost power.
+#[test]
+fn a_follower_refuses_for_as_long_as_an_awaited_leader_opens_its_store() -> Checked {
+    for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 600_000 }] {
+        let setup = Setup { stream_policy, proofs: Proofs::None, ..Setup::standard(3, Survive::Node) };
+        let (mut cluster, id) = start_cluster(setup)?;
+        let writer = 3;
+        save(&mut cluster, writer, put(id, "old"))?;
+        cluster.run_for(SECOND)?;
+        assert_eq!(keep_reading_at(&mut cluster, READER, id, SECOND)?, ["old"]);
+        let others = cluster.world.others(&[0, 1, 2, writer]);
+        cluster.world.isolate(&others);
+        cluster.run_for(5 * SECOND)?;
+        save(&mut cluster, writer, put(id, "new"))?;
+        let rebooted = [0, 1, 2, writer, OTHER_LEADER];
+        rebooted.into_iter().for_each(|node| cluster.world.cut_power(node));
+        cluster.world.reconnect_all();
+        rebooted.into_iter().try_for_each(|node| cluster.world.start(node))?;
+        cluster.world.delay_opening(OTHER_LEADER);
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(
+            keep_reading_at(&mut cluster, READER, id, 40 * SECOND)?,
+            ["OVERLOADED"],
+            "{stream_policy:?}"
+        );
+        cluster.world.resume(OTHER_LEADER);
+        cluster.run_for(10 * SECOND)?;
+        assert_eq!(keep_reading_at(&mut cluster, READER, id, SECOND)?, ["new"]);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_new_primary_that_has_committed_nothing_makes_no_replica_current() -> Checked {
     for sync in [1500 * MS, 2 * SECOND, 3 * SECOND] {

@@ -4,10 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Losses and wrong answers
 
-- **Once in CI, the check of isolated blocks found no serial order**, in `a_region_that_is_cut_off_after_another_fault_or_restarts_meanwhile_keeps_every_promise`. To repeat the alarm, unpack [the history](unexplained-contest.jsonl.gz), and give it to `liana verify check`.
-  Two purges of id 1 overlap (transactions 200 and 210), and the search never places their deletes before block 206, whose outcome was unknown and which was made. By hand, the changes of that id seem to allow an order, so the checker may be at fault. That has not been shown.
-- A follower that has missed a write can [serve its older copy for over 5 s](bugs/cached-reads-refused-while-voters-await-dead-leader.md), if the shard's voters have lost their commit index and another leader takes over 20 s to start.
-- A leader that has itself missed a change of the config can [confirm a new follower's old one](bugs/new-follower-trusts-cluster-file.md).
 - `liana check --repair` deletes a link that the shard which was not recovered lacks. If that shard has had a loss that nothing shows, it deletes the last copy.
 - `liana changes` without `--checkpoint`, restarted into a lasting pipe, can join its first line to one that was cut short.
 - Two wrong clocks in turn once made a restore give a state that was 30 s too old.

@@ -16,4 +16,6 @@ To hold every command would have been simpler. But `liana status` and the probes
 
 **Cost.** The first such commands after a start wait for a round trip to a leader, and for up to one tick more.
 
-**What is left.** Any leader confirms, as promise 7 needs. If that leader has itself missed the change, the follower is where one that was cut off during the change is: an add without `ONCE` that waits for the heal keeps the shard that it was given. Only a check by the shard would end that.
+## What is left
+
+Any leader confirms, as promise 7 needs. If that leader has itself missed the change, the follower is where one that was cut off during the change is: an add without `ONCE` that waits for the heal keeps the shard that it was given. Only a check by the shard would end that.

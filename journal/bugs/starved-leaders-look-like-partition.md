@@ -19,9 +19,15 @@ The script holds with pauses of 2.6, 4 and 8 s. `slowly_opening_leaders_leave_st
 
 **Cost.** While a remote voter hangs and the shard has no current replica, reads get `OVERLOADED` from the third second on, even if the follower lacks nothing. It cannot tell. Behind a TCP proxy, so they do for a voter that alone is cut off.
 
-**What cannot be told.** If every process of a region stops for over 2.4 s, followers included, the other regions receive what they would in a partition behind a proxy, and promise 7 demands an answer.
+## What cannot be told
+
+If every process of a region stops for over 2.4 s, followers included, the other regions receive what they would in a partition behind a proxy, and promise 7 demands an answer.
 So no fix is possible. Take two runs in which c has missed a write. In one the partition lasts, and a proxy on c's side accepts each dial. In the other it heals while every process of a and b is stopped, and their kernels accept each dial. c's nodes receive the same bytes in both, and so give one reply, which promise 7 says is the old value.
 A stopped process is a fault that has not healed, so promise 4 sets no bound for it. Only processes that all run, but get no CPU for over 2.4 s at a time, break that promise. `a_follower_refuses_while_every_process_of_the_other_regions_hangs` is the expected failure.
+
+Without a proxy, the kernels' answers tell of the heal. A rule that went by them was built for the upgrade below, and had to be narrowed. One could narrow it further, to dials that are accepted from afar after they had gone unanswered, and both stories would then pass.
+That was not built, because the same pair of runs exists for it. In the first, the region's link returns through a tunnel that drops large packets, so TCP's handshakes pass and those of TLS do not. The region is still cut off, and the rule would refuse its reads for as long as that lasted.
+Any rule thus breaks promise 4 in one run or promise 7 in the other. [The fault model](../../docs/reference/fault-model.md#what-liana-cannot-prevent) lists the case, and keeps promise 7.
 
 ## During an upgrade
 

@@ -179,11 +179,7 @@ impl Model {
                 }
                 follow_early_expiry(&mut pending, &logged.payload)?;
                 self.follow_superseded_move(&mut pending, &logged.payload);
-                if let (Pending::Inverse(_, _, edits, _), OutboxPayload::Unjudged(inverse)) =
-                    (&mut pending, &logged.payload)
-                {
-                    *edits = self.judge_on_far_side(inverse)?;
-                }
+                self.follow_unjudged(&mut pending, &logged.payload)?;
                 self.apply_pending((from, to), pending)?;
             } else {
                 self.apply_logged_row((from, to), logged.payload)?;
@@ -240,6 +236,13 @@ impl Model {
             Pending::Retry => _ = self.next_version(shard),
             Pending::BlockPart { writes, is_retry } => self.apply_part(shard, &writes, is_retry),
             Pending::Relayed(write) => self.apply_relayed(shard, write, false)?,
+        }
+        Ok(())
+    }
+
+    fn follow_unjudged(&self, pending: &mut Pending, logged: &OutboxPayload) -> Checked {
+        if let (Pending::Inverse(_, _, edits, _), OutboxPayload::Unjudged(inverse)) = (pending, logged) {
+            *edits = self.judge_on_far_side(inverse)?;
         }
         Ok(())
     }

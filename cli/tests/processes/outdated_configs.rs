@@ -305,6 +305,31 @@ fn the_config_can_be_changed_after_a_leader_that_was_silent_in_the_recovery_has_
     }
 }
 
+#[test]
+fn a_lost_config_that_a_silent_leader_spreads_keeps_the_changes_that_followed_the_recovery() {
+    let env = TestEnv::new();
+    let mut cluster = lose_config(&env, 14, |cluster| {
+        cluster.attempt("reconfigure weight 70 a-leader-2").unwrap();
+        change_config(cluster, 10..30);
+        cluster.save_config_as("lost.toml");
+    });
+    cluster.kill("a-leader-3");
+    cluster.attempt(&format!("{RECOVER_RESTORED} --ignore-unreachable --no-wait")).unwrap();
+    eventually("the weight changes", || {
+        cluster.attempt("reconfigure weight 130 a-leader-1 --no-wait").is_ok()
+    });
+    cluster.serve("a-leader-3", "lost.toml");
+    let file = wait_for("the lost config spreads", || {
+        cluster.attempt("reconfigure file").ok().filter(|file| file.contains("weight = 70"))
+    });
+    assert!(file.contains("weight = 130"), "{file}");
+
+    cluster.save_config_as("present.toml");
+    cluster.serve("a-follower-2", "present.toml");
+    eventually("the change ends", || cluster.attempt("reconfigure resume").is_ok());
+    cluster.await_health();
+}
+
 /// The machines go back to format 13, and the lost config, which is also in `lost.toml`, is in format 14.
 fn lose_finalising(env: &TestEnv) -> Cluster<'_> {
     lose_config(env, 13, |cluster| {

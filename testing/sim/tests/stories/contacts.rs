@@ -170,7 +170,7 @@ fn a_dead_leader_that_voters_await_holds_reads_only_once_it_has_been_started() -
     Ok(())
 }
 
-/// The reader's region has missed a write, just after which the voters and one more leader lost power.
+/// The reader's region has missed a write, just after which the other regions lost power.
 #[test]
 fn a_follower_refuses_for_as_long_as_an_awaited_leader_opens_its_store() -> Checked {
     for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 600_000 }] {
@@ -180,12 +180,12 @@ fn a_follower_refuses_for_as_long_as_an_awaited_leader_opens_its_store() -> Chec
         save(&mut cluster, writer, put(id, "old"))?;
         cluster.run_for(SECOND)?;
         assert_eq!(keep_reading_at(&mut cluster, READER, id, SECOND)?, ["old"]);
-        let others = cluster.world.others(&[0, 1, 2, writer]);
-        cluster.world.isolate(&others);
+        let far_region = [8, 9, 10, READER];
+        cluster.world.isolate(&far_region);
         cluster.run_for(5 * SECOND)?;
         save(&mut cluster, writer, put(id, "new"))?;
-        let rebooted = [0, 1, 2, writer, OTHER_LEADER];
-        rebooted.into_iter().for_each(|node| cluster.world.cut_power(node));
+        let rebooted = cluster.world.others(&far_region);
+        rebooted.iter().for_each(|&node| cluster.world.cut_power(node));
         cluster.world.reconnect_all();
         rebooted.into_iter().try_for_each(|node| cluster.world.start(node))?;
         cluster.world.delay_opening(OTHER_LEADER);

@@ -13,6 +13,7 @@ mod gets;
 mod memtable;
 mod open_tables;
 mod queue_depth;
+mod refusals;
 mod ring;
 mod segments;
 mod table;

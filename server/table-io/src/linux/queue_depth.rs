@@ -1,7 +1,7 @@
 //! Keeps the reads in flight within the disk's queue.
 //!
-//! io_uring gives each read that finds the queue full to a kernel thread, so a burst of misses would start hundreds of
-//! threads. A batch therefore waits here for room. But a slow disk, such as one across a network, needs more reads in flight
+//! A read that finds the queue full is [refused](super::refusals) and offered again, which costs CPU, and a sync would wait
+//! behind it. A batch therefore waits here for room. But a slow disk, such as one across a network, needs more reads in flight
 //! than a fast one. So a read stops counting once it is [`SLOW_READ`] old, and a read that hangs holds up nothing.
 
 use std::collections::VecDeque;

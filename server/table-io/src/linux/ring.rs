@@ -5,12 +5,13 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use io_uring::{IoUring, opcode, types};
 use rustix::io::Errno;
 
 use super::queue_depth::QUEUE_DEPTH;
+use super::refusals::{Submitter, read_all};
 use super::table::{AlignedBuffer, Table, copy_from};
 
 /// The maximum number of reads in one batch. Any further read blocks.
@@ -23,6 +24,9 @@ const REGISTERED_BYTES: usize = 384 << 10;
 const MAX_REGISTERED_RINGS: usize = 8;
 const MIN_READS_TO_REGISTER: usize = 16;
 static REGISTERED_RINGS: AtomicUsize = AtomicUsize::new(0);
+/// Whether any direct read has started without waiting. Some devices, such as encrypted ones, refuse them all, and so
+/// need the kernel's threads.
+static CAN_START_AT_ONCE: AtomicBool = AtomicBool::new(false);
 /// A larger read takes so long that batching it saves nothing.
 pub const MAX_READ_BYTES: usize = 64 << 10;
 
@@ -47,6 +51,7 @@ struct QueuedRead {
     sectors: Range<u64>,
     /// Where the sectors go in the ring's memory.
     buffer_offset: usize,
+    may_be_refused: bool,
     bytes_read: usize,
 }
 
@@ -75,7 +80,8 @@ impl Ring {
         let has_room =
             self.reads.len() < MAX_READS && size <= MAX_READ_BYTES && buffer_offset + size <= BUFFER_BYTES;
         if has_room {
-            self.reads.push(QueuedRead { table: table.clone(), sectors, buffer_offset, bytes_read: 0 });
+            let table = table.clone();
+ self.reads.push(QueuedRead { table, sectors, buffer_offset, may_be_refused: false, bytes_read: 0 });
         }
         has_room
     }
@@ -85,7 +91,9 @@ impl Ring {
         if self.registered.is_none() && self.reads.len() >= MIN_READS_TO_REGISTER {
             self.registered = Some(if self.register() { REGISTERED_BYTES } else { 0 });
         }
-        QUEUE_DEPTH.run(self.reads.len() - self.finished, || self.submit_and_wait());
+        let queued = self.finished..self.reads.len();
+        QUEUE_DEPTH.run(queued.len(), || read_all(self, queued));
+        self.finished = self.reads.len();
     }
 
     fn register(&mut self) -> bool {
@@ -96,24 +104,30 @@ impl Ring {
         REGISTERED_RINGS.fetch_add(1, Relaxed) < MAX_REGISTERED_RINGS && register().is_ok()
     }
 
-    fn submit_and_wait(&mut self) {
+    /// Submits these reads, waits for all of them, and returns those that were refused. Unless the reads `may_wait`, the
+    /// kernel refuses a direct one that it would otherwise give to a thread of its own.
+    fn submit_and_wait(&mut self, numbers: &[usize], may_wait: bool) -> Vec<usize> {
         let memory = self.memory.bytes().as_mut_ptr();
-        for (number, read) in self.reads.iter().enumerate().skip(self.finished) {
+        for &number in numbers {
+            let read = &mut self.reads[number];
+            read.may_be_refused = !may_wait && read.table.is_direct();
+            let flags = if read.may_be_refused { libc::RWF_NOWAIT } else { 0 };
             let file = types::Fd(read.table.file.as_raw_fd());
             let length = length_of(&read.sectors) as u32;
             let (buffer, offset) = (memory.wrapping_add(read.buffer_offset), read.sectors.start);
             let entry = if read.buffer_offset + length as usize <= self.registered.unwrap_or(0) {
-                opcode::ReadFixed::new(file, buffer, length, 0).offset(offset).build()
+                opcode::ReadFixed::new(file, buffer, length, 0).offset(offset).rw_flags(flags).build()
             } else {
-                opcode::Read::new(file, buffer, length).offset(offset).build()
+                opcode::Read::new(file, buffer, length).offset(offset).rw_flags(flags).build()
             };
             // SAFETY: `queue` gave this read a part of the memory to itself, and `self.reads` keeps its file open.
             // This function does not return until the kernel has finished with both.
             unsafe { self.uring.submission().push(&entry.user_data(number as u64)) }
                 .expect("the ring has an entry for every read");
         }
-        while self.finished < self.reads.len() {
-            if let Err(error) = self.uring.submit_and_wait(self.reads.len() - self.finished) {
+        let (mut in_flight, mut refused) = (numbers.len(), Vec::new());
+        while in_flight > 0 {
+            if let Err(error) = self.uring.submit_and_wait(in_flight) {
                 let is_transient =
                     matches!(Errno::from_io_error(&error), Some(Errno::INTR | Errno::AGAIN | Errno::BUSY));
                 if !is_transient {
@@ -125,10 +139,18 @@ impl Ring {
                 }
             }
             for completion in self.uring.completion() {
-                self.reads[completion.user_data() as usize].bytes_read = completion.result().max(0) as usize;
-                self.finished += 1;
+                let (number, result) = (completion.user_data() as usize, completion.result());
+                let read = &mut self.reads[number];
+                read.bytes_read = result.max(0) as usize;
+                if read.may_be_refused && matches!(-result, libc::EAGAIN | libc::EOPNOTSUPP) {
+                    refused.push(number);
+                } else if read.may_be_refused && result > 0 && !CAN_START_AT_ONCE.load(Relaxed) {
+                    CAN_START_AT_ONCE.store(true, Relaxed);
+                }
+                in_flight -= 1;
             }
         }
+        refused
     }
 
     /// Fills `buffer` from a completed read. Returns `None` if the batch has not read those bytes, and `Some(false)`
@@ -154,6 +176,19 @@ impl Ring {
     pub fn clear(&mut self) {
         self.reads.clear();
         self.finished = 0;
+    }
+}
+
+impl Submitter for Ring {
+    fn offer(&mut self, numbers: &[usize]) -> Vec<usize> {
+        let refused = self.submit_and_wait(numbers, false);
+        if CAN_START_AT_ONCE.load(Relaxed) { refused } else { self.submit_and_wait(&refused, true) }
+    }
+
+    fn read_blocking(&mut self, number: usize) {
+        let read = &mut self.reads[number];
+        let buffer = &mut self.memory.bytes()[read.buffer_offset..][..length_of(&read.sectors)];
+        read.bytes_read = read.table.read(read.sectors.start, buffer).unwrap_or(0);
     }
 }
 

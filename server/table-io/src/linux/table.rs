@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, statx};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 /// An alignment that is enough for the buffers and offsets of direct I/O on every common disk.
@@ -50,7 +50,9 @@ pub struct Table {
 
 impl Table {
     pub fn open(path: &Path) -> io::Result<Table> {
-        let file = File::open(path)?;
+        // Each read would otherwise check the time of the last one. Only the file's owner may switch that off.
+        let file = File::options().read(true).custom_flags(libc::O_NOATIME).open(path);
+        let file = file.or_else(|_| File::open(path))?;
         // RocksDB reads ahead for itself where that helps.
         _ = fadvise(&file, 0, None, Advice::Random);
         let reported = statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
@@ -66,7 +68,11 @@ impl Table {
         let wanted = BYPASS_PAGE_CACHE.load(Relaxed) && self.sector <= PAGE as u64;
         if self.wanted_direct.load(Relaxed) != wanted {
             let _switching = self.switching.lock().expect("no holder panics");
-            if fcntl_setfl(&self.file, if wanted { OFlags::DIRECT } else { OFlags::empty() }).is_ok() {
+            let switch = |mut flags: OFlags| {
+                flags.set(OFlags::DIRECT, wanted);
+                fcntl_setfl(&self.file, flags)
+            };
+            if fcntl_getfl(&self.file).and_then(switch).is_ok() {
                 self.is_direct.store(wanted, Relaxed);
             }
             self.wanted_direct.store(wanted, Relaxed);

@@ -2,76 +2,101 @@
 
 use std::ops::Range;
 
-use super::sort_key::SortKey;
+use super::sort_key::{ByLastKey, HasLastKey, SortKey};
 
 /// RocksDB multiplies the hash by this between one probe and the next.
 const GOLDEN_RATIO: u32 = 0x9e37_79b9;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Line([u8; 64]);
+pub struct Line([u64; 8]);
+
+pub struct Filter {
+    pub partitions: ByLastKey<Partition>,
+    lines: Box<[Line]>,
+}
+
+pub struct Partition {
+    last_key: SortKey,
+    lines: Range<u32>,
+    probes: u8,
+}
+
+impl HasLastKey for Partition {
+    fn last_key(&self) -> &SortKey {
+        &self.last_key
+    }
+}
 
 #[derive(Default)]
-pub struct Filter {
+pub struct FilterBuilder {
     partitions: Vec<Partition>,
     lines: Vec<Line>,
 }
 
-struct Partition {
-    last_key: SortKey,
-    lines: Range<usize>,
-    probes: u8,
-}
-
-/// The part of a filter that decides about one key.
-#[derive(Clone, Copy)]
-pub struct Probe<'a> {
-    pub line: &'a [u8; 64],
-    hash: u32,
-    probes: u8,
-}
-
-impl Filter {
+impl FilterBuilder {
     /// Adds the filter of the keys up to `last_key`. Returns `None` for any other kind of filter than the usual one.
     pub fn push(&mut self, last_key: SortKey, contents: &[u8]) -> Option<()> {
         let (lines @ [_, ..], &[0xff, 0, probes @ 1..=30, 0, 0]) = contents.as_chunks() else { return None };
-        let start = self.lines.len();
-        self.lines.extend(lines.iter().copied().map(Line));
-        self.partitions.push(Partition { last_key, lines: start..self.lines.len(), probes });
+        let start = self.lines.len().try_into().ok()?;
+        let line = |bytes: &[u8; 64]| Line(std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at])));
+        self.lines.extend(lines.iter().map(line));
+        self.partitions.push(Partition { last_key, lines: start..self.lines.len().try_into().ok()?, probes });
         Some(())
-    }
-
-    pub fn shrink_to_fit(&mut self) {
-        self.partitions.shrink_to_fit();
-        self.lines.shrink_to_fit();
     }
 
     pub fn is_empty(&self) -> bool {
         self.partitions.is_empty()
     }
 
-    /// Finds a key's line without reading it. Returns `None` if the key is beyond the table's last row.
-    pub fn probe(&self, key: &SortKey, hash: u64) -> Option<Probe<'_>> {
-        let partition = self.partitions.get(self.partitions.partition_point(|it| it.last_key < *key))?;
-        let line = (u64::from(hash as u32) * partition.lines.len() as u64) >> 32;
-        let line = &self.lines[partition.lines.start + line as usize].0;
-        Some(Probe { line, hash: (hash >> 32) as u32, probes: partition.probes })
-    }
-
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.partitions[..]) + size_of_val(&self.lines[..])
+    pub fn finish(self) -> Filter {
+        Filter { partitions: ByLastKey::new(self.partitions), lines: self.lines.into() }
     }
 }
 
-impl Probe<'_> {
-    pub fn may_match(mut self) -> bool {
-        // Leaving the loop early would cost a mispredicted branch, which takes longer than the other probes.
-        let mut all = 1;
-        for _ in 0..self.probes {
-            let bit = self.hash >> 23;
-            all &= self.line[bit as usize / 8] >> (bit % 8);
-            self.hash = self.hash.wrapping_mul(GOLDEN_RATIO);
+/// The part of a filter that decides about one key.
+#[derive(Clone, Copy)]
+pub struct Probe<'a> {
+    pub line: &'a Line,
+    probes: u8,
+}
+
+impl Filter {
+    /// Finds the line of a key of this partition, without reading it.
+    #[inline]
+    pub fn probe(&self, partition: &Partition, hash: u64) -> Probe<'_> {
+        let line = (u64::from(hash as u32) * partition.lines.len() as u64) >> 32;
+        Probe { line: &self.lines[partition.lines.start as usize + line as usize], probes: partition.probes }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.partitions.bytes() + size_of_val(&*self.lines)
+    }
+}
+
+/// The bits that a key has in its line. They are the same in all filters with as many probes, so they are kept from one
+/// table to the next.
+pub struct KeyBits {
+    hash: u32,
+    probes: u8,
+    bits: Line,
+}
+
+impl KeyBits {
+    pub fn new(hash: u64) -> KeyBits {
+        KeyBits { hash: (hash >> 32) as u32, probes: 0, bits: Line::default() }
+    }
+
+    #[inline]
+    pub fn may_be_in(&mut self, probe: Probe) -> bool {
+        if self.probes != probe.probes {
+            (self.probes, self.bits) = (probe.probes, Line::default());
+            let mut hash = self.hash;
+            for _ in 0..probe.probes {
+                self.bits.0[hash as usize >> 29] |= 1 << (hash >> 23 & 63);
+                hash = hash.wrapping_mul(GOLDEN_RATIO);
+            }
         }
-        all == 1
+        (0..8).fold(0, |missing, at| missing | self.bits.0[at] & !probe.line.0[at]) == 0
     }
 }

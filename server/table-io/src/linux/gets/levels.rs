@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use super::sort_key::SortKey;
+use super::prefetch::prefetch;
+use super::sort_key::{ByLastKey, HasLastKey, SortKey};
 use super::summary::Summary;
 use super::super_version::{Listing, SuperVersion};
 use crate::linux::open_tables;
@@ -16,7 +17,7 @@ pub struct Levels {
     /// The number of the version that this describes.
     pub version: Option<u64>,
     /// Runs of tables in key order, the newest run first. Each table at level 0 is a run, and so is each other level.
-    runs: Vec<Vec<LiveTable>>,
+    runs: Vec<ByLastKey<LiveTable>>,
 }
 
 pub struct LiveTable {
@@ -52,11 +53,11 @@ impl Levels {
                 _ => runs.push(vec![table]),
             }
         }
-        Levels { version: Some(version.number), runs }
+        Levels { version: Some(version.number), runs: runs.into_iter().map(ByLastKey::new).collect() }
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &LiveTable> {
-        self.runs.iter().flatten()
+        self.runs.iter().flat_map(ByLastKey::items)
     }
 
     /// The most tables that may span one key.
@@ -64,22 +65,40 @@ impl Levels {
         self.runs.len()
     }
 
-    /// Returns the first table of each run whose keys span `key`, the newest first.
-    pub fn spanning(&self, key: SortKey) -> impl Iterator<Item = &LiveTable> {
-        self.runs.iter().filter_map(move |run| {
-            let table = run.get(run.partition_point(|table| table.listing.largest < key))?;
-            (table.listing.smallest <= key).then_some(table)
-        })
+    /// Returns the first table of each run that ends at `key` or later, the newest first. It may begin later too.
+    pub fn reaching(&self, key: SortKey) -> impl Iterator<Item = &LiveTable> {
+        self.runs.iter().filter_map(move |run| run.from(&key).first())
+    }
+}
+
+impl HasLastKey for LiveTable {
+    fn last_key(&self) -> &SortKey {
+        &self.listing.largest
     }
 }
 
 impl LiveTable {
+    #[inline]
+    pub fn prefetch_summary(&self) {
+        prefetch(&self.shared.summary);
+    }
+
+    /// A summary takes milliseconds to load, so this loads it only if `may_load`, which it then clears.
+    #[inline]
+    pub fn summary_or_load(&self, may_load: &mut bool) -> Option<&Summary> {
+        if self.summary().is_none() && *may_load {
+            *may_load = !self.load_summary();
+        }
+        self.summary()
+    }
+
+    #[inline]
     pub fn summary(&self) -> Option<&Summary> {
         self.shared.summary.get()?.as_ref()
     }
 
     /// Loads the summary, unless some thread has begun to. Returns whether this call read the table.
-    pub fn load_summary(&self) -> bool {
+    fn load_summary(&self) -> bool {
         let Some(file) = self.file() else { return false };
         let is_first = !self.shared.is_claimed.swap(true, Relaxed);
         if is_first {

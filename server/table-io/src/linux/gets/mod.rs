@@ -9,8 +9,10 @@
 
 mod block;
 mod block_index;
+mod candidates;
 mod filter;
 mod levels;
+mod prefetch;
 mod search;
 mod sort_key;
 mod summary;

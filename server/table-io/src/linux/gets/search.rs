@@ -3,17 +3,12 @@
 //! A get spends most of its time waiting, either for the disk or for memory. So each step is taken for all keys before the
 //! next step is taken for any, and their waits overlap.
 
-use std::hint::black_box;
-use std::ops::Range;
-
 use super::block::{Block, Extent, Row, Unpacker};
 use super::block_index::{BlockIndex, Cursor};
-use super::filter::Probe;
-use super::levels::{Levels, LiveTable};
+use super::candidates::{Candidate, Get, find_candidates};
+use super::levels::Levels;
+use super::prefetch::prefetch;
 use super::sort_key::SortKey;
-use super::summary::Summary;
-use super::super_version::filter_hash;
-use super::tombstones::Cover;
 use crate::VisitValue;
 use crate::linux::batch::{BlockRead, read_cached, read_each};
 use crate::linux::ring::MAX_READ_BYTES;
@@ -27,26 +22,6 @@ const MAX_JOINED_BYTES: u64 = 16 << 10;
 pub enum Disk {
     Read,
     Avoid,
-}
-
-/// A table whose keys span the wanted key.
-struct Candidate<'a> {
-    table: &'a LiveTable,
-    summary: &'a Summary,
-    probe: Option<Probe<'a>>,
-    cover: Option<Cover>,
-}
-
-/// A key that has no answer yet.
-#[derive(Clone)]
-struct Get<'a> {
-    /// Its place in the batch.
-    at: usize,
-    key: &'a [u8],
-    /// The candidates that are still to be searched.
-    candidates: Range<usize>,
-    /// False if the candidates stop short of a table that only RocksDB can search.
-    has_all_candidates: bool,
 }
 
 /// A get that is on its way to a block of one table.
@@ -88,48 +63,22 @@ pub struct Search<'a> {
     snapshot: u64,
     disk: Disk,
     gets: Vec<Get<'a>>,
-    candidates: Vec<Candidate<'a>>,
-    /// A summary takes milliseconds to load, so a batch loads at most one.
-    may_load: bool,
 }
 
 impl<'a> Search<'a> {
     pub fn new(levels: &'a Levels, snapshot: u64, disk: Disk, keys: usize) -> Search<'a> {
-        let (gets, candidates) = (Vec::with_capacity(keys), Vec::with_capacity(keys * levels.depth()));
-        Search { levels, snapshot, disk, gets, candidates, may_load: disk == Disk::Read }
+        Search { levels, snapshot, disk, gets: Vec::with_capacity(keys) }
     }
 
     pub fn add(&mut self, at: usize, key: &'a [u8]) {
-        if key.len() > SortKey::EXACT_BYTES {
-            return;
+        if key.len() <= SortKey::EXACT_BYTES {
+            self.gets.push(Get { at, key, candidates: 0..0, has_all_candidates: true });
         }
-        let (sort_key, hash, start) = (SortKey::new(key), filter_hash(key), self.candidates.len());
-        let snapshot = self.snapshot;
-        let has_all_candidates = self.levels.spanning(sort_key).all(|table| {
-            // The rows and tombstones of a table's last key may continue in the next table.
-            if sort_key == table.listing.largest {
-                return false;
-            }
-            if table.listing.smallest_sequence > snapshot {
-                return true;
-            }
-            if table.summary().is_none() && self.may_load {
-                self.may_load = !table.load_summary();
-            }
-            let Some(summary) = table.summary() else { return false };
-            let (probe, cover) = (summary.filter.probe(&sort_key, hash), summary.tombstones.cover(&sort_key));
-            if cover.is_some_and(|cover| cover.newest > snapshot) {
-                return false;
-            }
-            self.candidates.push(Candidate { table, summary, probe, cover });
-            true
-        });
-        self.gets.push(Get { at, key, candidates: start..self.candidates.len(), has_all_candidates });
     }
 
     pub fn run(self, answers: &mut Answers) {
-        let Search { snapshot, disk, mut gets, candidates, .. } = self;
-        prefetch(candidates.iter().filter_map(|candidate| Some(candidate.probe?.line[0])));
+        let Search { levels, snapshot, disk, mut gets } = self;
+        let candidates = find_candidates(levels, snapshot, disk == Disk::Read, &mut gets);
         let (mut unpacker, mut scratch) = (Unpacker::new(MAX_READ_BYTES), Vec::new());
         // A further round is needed only where a filter was wrong, or a row is newer than the snapshot.
         while !gets.is_empty() && answers.wants_more() {
@@ -201,8 +150,9 @@ impl<'a> Get<'a> {
         answers: &mut Answers,
     ) -> Option<Descent<'a, 'b>> {
         while let Some(candidate) = self.candidates.next().map(|at| &all[at]) {
-            if candidate.probe.is_some_and(Probe::may_match) {
+            if candidate.may_have_row {
                 let index = candidate.summary.blocks.as_ref().expect("a table with a filter has blocks");
+                prefetch(index.node(index.root()));
                 return Some(Descent { get: self, candidate, index, cursor: index.root() });
             }
             if let Verdict::Answer(value) = candidate.decide(Row::Missing) {
@@ -239,15 +189,11 @@ impl Candidate<'_> {
 /// Moves every cursor down to its data block.
 fn find_blocks(descents: &mut [Descent]) {
     for _ in 0..descents.iter().map(|it| it.cursor.height).max().unwrap_or(0) {
-        let nodes = descents.iter().filter(|it| it.cursor.height > 0).map(|it| it.index.node(it.cursor));
-        prefetch(nodes.map(|node| node[0] | node[node.len() / 2] | node[node.len() - 1]));
-        for descent in descents.iter_mut().filter(|it| it.cursor.height > 0) {
-            descent.cursor = descent.index.descend(descent.cursor, descent.get.key);
+        for Descent { get, index, cursor, .. } in descents.iter_mut().filter(|it| it.cursor.height > 0) {
+            *cursor = index.descend(*cursor, get.key);
+            if cursor.height > 0 {
+                prefetch(index.node(*cursor));
+            }
         }
     }
-}
-
-/// Loads bytes on which no branch depends, so that the processor fetches their cache lines at the same time.
-fn prefetch(bytes: impl Iterator<Item = u8>) {
-    black_box(bytes.fold(0, |all, byte| all | byte));
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use super::block::{Block, Extent, Unpacker, split_internal_key, take_varint};
 use super::block_index::{BlockIndex, BlockIndexBuilder};
-use super::filter::Filter;
+use super::filter::{Filter, FilterBuilder};
 use super::sort_key::SortKey;
 use super::super_version::Listing;
 use super::tombstones::Tombstones;
@@ -52,7 +52,7 @@ impl Summary {
         let data_bytes = number("rocksdb.data.size")?;
         let tail = if data_bytes < end.offset { Tail::read(file, data_bytes)? } else { end };
 
-        let (mut filter, mut blocks) = (Filter::default(), BlockIndexBuilder::default());
+        let (mut filter, mut blocks) = (FilterBuilder::default(), BlockIndexBuilder::default());
         if data_bytes > 0 {
             match part("partitionedfilter.rocksdb.BuiltinBloomFilter") {
                 Some(top) => {
@@ -79,7 +79,6 @@ impl Summary {
                 return None;
             }
         }
-        filter.shrink_to_fit();
 
         let mut ranges = Vec::new();
         if let Some(extent) = part("rocksdb.range_del") {
@@ -92,7 +91,7 @@ impl Summary {
         }
         Some(Summary {
             salt: tail.salt,
-            filter,
+            filter: filter.finish(),
             blocks: blocks.finish(),
             tombstones: Tombstones::new(ranges),
         })

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::sort_key::SortKey;
+use super::sort_key::{ByLastKey, HasLastKey, SortKey};
 
 /// Bounds on the sequence numbers of the range tombstones that cover a key.
 #[derive(Clone, Copy)]
@@ -12,7 +12,14 @@ pub struct Cover {
 }
 
 /// Ranges that do not overlap, in order.
-pub struct Tombstones(Box<[(Range<SortKey>, Cover)]>);
+pub struct Tombstones(ByLastKey<(Range<SortKey>, Cover)>);
+
+/// A range is listed under its end, which it does not cover.
+impl HasLastKey for (Range<SortKey>, Cover) {
+    fn last_key(&self) -> &SortKey {
+        &self.0.end
+    }
+}
 
 impl Tombstones {
     /// Takes ranges with their sequence numbers, and joins those that overlap.
@@ -28,15 +35,25 @@ impl Tombstones {
                 _ => joined.push((range, Cover { oldest: sequence, newest: sequence })),
             }
         }
-        Tombstones(joined.into())
+        Tombstones(ByLastKey::new(joined))
     }
 
+    #[inline]
     pub fn cover(&self, key: &SortKey) -> Option<Cover> {
-        let (range, cover) = self.0.get(self.0.partition_point(|(range, _)| range.end <= *key))?;
+        let (range, cover) = self.first_ending_after(key)?;
         (range.start <= *key).then_some(*cover)
     }
 
+    pub fn overlap(&self, keys: &Range<SortKey>) -> bool {
+        self.first_ending_after(&keys.start).is_some_and(|(range, _)| range.start < keys.end)
+    }
+
+    #[inline]
+    fn first_ending_after(&self, key: &SortKey) -> Option<&(Range<SortKey>, Cover)> {
+        self.0.from(key).iter().find(|(range, _)| range.end != *key)
+    }
+
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.0)
+        self.0.bytes()
     }
 }

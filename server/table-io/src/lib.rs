@@ -1,6 +1,6 @@
 //! Reads RocksDB's table files with direct I/O, in batches through io_uring.
 //!
-//! Most gets are answered by a [`Getter`], which finds and reads their blocks by itself. The rest of this page is about
+//! Most gets and short scans are answered by a [`Getter`], which finds and reads their blocks by itself. The rest of this page is about
 //! those that it leaves to RocksDB, which are all of them if the tables' summaries do not fit in memory.
 //!
 //! When the graph is far larger than memory, nearly every get reads one block from the disk. A thread that waits for
@@ -49,6 +49,20 @@ pub use waits::{WaitObserver, observe_waits, waiting};
 
 /// Is given a key's place in its batch, and its value if it has one. It returns whether more keys are wanted.
 pub type VisitValue<'a> = &'a mut dyn FnMut(usize, Option<&[u8]>) -> bool;
+
+/// Is given a row's key and value. It returns whether more rows are wanted.
+pub type VisitRow<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+/// How far a [`Getter`]'s scan has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scanned {
+    /// It has visited the whole range.
+    Ended,
+    /// The visitor wanted no more rows.
+    Stopped,
+    /// The caller must ask RocksDB for the rows after those that were visited.
+    Undecided,
+}
 
 /// What a [`Getter`] has learnt about a key.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

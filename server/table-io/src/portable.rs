@@ -1,11 +1,12 @@
 //! The same interface for systems other than Linux, where RocksDB does its own reads.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::Path;
 
 use rocksdb::{ColumnFamily, DB, Env, Error, Options, Snapshot};
 
-use crate::{Budget, Lookup, VisitValue};
+use crate::{Budget, Lookup, Scanned, VisitRow, VisitValue};
 
 /// Leaves every get to RocksDB.
 #[derive(Default)]
@@ -22,6 +23,11 @@ impl Getter {
 
     /// Visits no key.
     pub fn get_from_memory(&self, _: &DB, _: &ColumnFamily, _: &[impl AsRef<[u8]>], _: VisitValue) {}
+
+    /// Visits no row.
+    pub fn scan(&self, _: &DB, _: &ColumnFamily, _: &Snapshot, _: Range<&[u8]>, _: u64, _: VisitRow) -> Scanned {
+        Scanned::Undecided
+    }
 
     /// Decides no key.
     pub fn get_many(

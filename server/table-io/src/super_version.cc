@@ -8,6 +8,7 @@
 #include "db/memtable.h"
 #include "db/merge_context.h"
 #include "db/version_set.h"
+#include "memory/arena.h"
 #include "util/hash.h"
 
 using namespace rocksdb;
@@ -31,7 +32,17 @@ struct LianaTable {
 
 enum class LianaMemtables : uint8_t { kDoNotHaveKey, kHaveValue, kHaveDeletion, kFailed };
 
+struct LianaRows {
+  Arena arena;
+  ScopedArenaPtr<InternalIterator> iterator;
+};
+
 namespace {
+
+const ReadOptions& DefaultOptions() {
+  static const ReadOptions& options = *new ReadOptions;
+  return options;
+}
 
 ColumnFamilyHandleImpl* Handle(rocksdb_column_family_handle_t* family) {
   return static_cast<ColumnFamilyHandleImpl*>(family->rep);
@@ -44,13 +55,13 @@ LianaBytes Lend(Slice bytes) { return {bytes.data(), bytes.size()}; }
 extern "C" {
 
 SuperVersion* liana_version_acquire(rocksdb_column_family_handle_t* family, uint64_t* number) {
-  SuperVersion* version = Handle(family)->db()->GetAndRefSuperVersion(Handle(family)->cfd());
+  SuperVersion* version = Handle(family)->cfd()->GetReferencedSuperVersion(Handle(family)->db());
   *number = version->current->GetVersionNumber();
   return version;
 }
 
 void liana_version_release(rocksdb_column_family_handle_t* family, SuperVersion* version) {
-  Handle(family)->db()->ReturnAndCleanupSuperVersion(Handle(family)->cfd(), version);
+  Handle(family)->db()->CleanupSuperVersion(version);
 }
 
 void liana_version_tables(SuperVersion* version, void* context, void (*visit)(void*, const LianaTable*)) {
@@ -73,7 +84,7 @@ void liana_version_prefetch(SuperVersion* version, LianaBytes key) {
 
 LianaMemtables liana_version_search_memtables(SuperVersion* version, LianaBytes key, uint64_t sequence, void* context,
                                               void (*take)(void*, LianaBytes)) {
-  static const ReadOptions& options = *new ReadOptions;
+  const ReadOptions& options = DefaultOptions();
   LookupKey lookup(Slice(key.data, key.length), sequence);
   std::string value;
   Status status;
@@ -90,6 +101,33 @@ LianaMemtables liana_version_search_memtables(SuperVersion* version, LianaBytes 
   take(context, Lend(value));
   return LianaMemtables::kHaveValue;
 }
+
+size_t liana_version_memtables(SuperVersion* version) { return 1 + version->imm->memlist_.size(); }
+
+// The memtables are numbered from the newest. Returns null if a range tombstone of this one overlaps the range.
+LianaRows* liana_rows_open(SuperVersion* version, size_t number, LianaBytes start, LianaBytes end, uint64_t sequence) {
+  ReadOnlyMemTable* memtable = number == 0 ? version->mem : *std::next(version->imm->memlist_.begin(), number - 1);
+  Slice first(start.data, start.length);
+  if (std::unique_ptr<FragmentedRangeTombstoneIterator> tombstones{
+          memtable->NewRangeTombstoneIterator(DefaultOptions(), sequence, number > 0)}) {
+    tombstones->Seek(first);
+    if (tombstones->Valid() && tombstones->start_key().compare(Slice(end.data, end.length)) < 0) return nullptr;
+  }
+  auto* rows = new LianaRows;
+  rows->iterator.reset(memtable->NewIterator(DefaultOptions(), nullptr, &rows->arena, nullptr, false));
+  rows->iterator->Seek(LookupKey(first, sequence).internal_key());
+  return rows;
+}
+
+bool liana_rows_take(LianaRows* rows, LianaBytes* key, LianaBytes* value) {
+  if (!rows->iterator->Valid()) return false;
+  *key = Lend(rows->iterator->key());
+  *value = Lend(rows->iterator->value());
+  rows->iterator->Next();
+  return true;
+}
+
+void liana_rows_close(LianaRows* rows) { delete rows; }
 
 uint64_t liana_filter_hash(LianaBytes key) { return GetSliceHash64(Slice(key.data, key.length)); }
 }

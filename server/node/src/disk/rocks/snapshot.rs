@@ -92,6 +92,13 @@ impl Read for RocksSnapshot {
         is_reversed: bool,
         visit: Visit,
     ) -> Result<bool> {
-        self.walk(space, range, Walk { is_reversed, is_brief: true }, visit)
+        let walk = Walk { is_reversed, is_brief: true };
+        if is_reversed || space != Space::Graph {
+            return self.walk(space, range, walk, visit);
+        }
+        match self.inner.borrow_owner().scan_with_getter(self.inner.borrow_dependent(), range.clone(), visit) {
+            Some(start) => self.walk(space, &start[..]..range.end, walk, visit),
+            None => Ok(true),
+        }
     }
 }

@@ -18,8 +18,8 @@ const UNCOMPRESSED: u8 = 0;
 const LZ4: u8 = 4;
 /// RocksDB multiplies the byte that names the compression by this, to mix it into the checksum.
 const CHECKSUM_PRIME: u32 = 0x6b90_83d9;
-const DELETION: u8 = 0;
-const VALUE: u8 = 1;
+pub const DELETION: u8 = 0;
+pub const VALUE: u8 = 1;
 
 /// A run of bytes. That of a block includes its trailer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +45,7 @@ impl Extent {
     }
 }
 
+#[inline]
 pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let (mut number, mut shift) = (0, 0);
     loop {
@@ -57,6 +58,7 @@ pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     }
 }
 
+#[inline]
 fn take_length(bytes: &mut &[u8]) -> Option<usize> {
     take_varint(bytes)?.try_into().ok()
 }
@@ -105,6 +107,7 @@ fn decompress<'a>(from: &[u8], to: &'a mut [u8]) -> Option<&'a [u8]> {
 }
 
 /// Splits the key of a row into the caller's key, the sequence number and the kind of row.
+#[inline]
 pub fn split_internal_key(key: &[u8]) -> Option<(&[u8], u64, u8)> {
     let (key, suffix) = key.split_last_chunk()?;
     Some((key, u64::from_le_bytes(*suffix) >> 8, suffix[0]))
@@ -119,7 +122,7 @@ pub enum Row<'a> {
 
 /// The contents of a block.
 pub struct Block<'a> {
-    entries: &'a [u8],
+    pub entries: &'a [u8],
     restarts: &'a [[u8; 4]],
 }
 
@@ -193,12 +196,14 @@ impl<'a> Block<'a> {
 }
 
 /// Turns `key` into the next entry's key, and returns that entry's value.
-fn take_entry<'a>(rest: &mut &'a [u8], key: &mut Vec<u8>) -> Option<&'a [u8]> {
+#[inline]
+pub fn take_entry<'a>(rest: &mut &'a [u8], key: &mut Vec<u8>) -> Option<&'a [u8]> {
     let (shared, unshared, value) = (take_length(rest)?, take_length(rest)?, take_length(rest)?);
     replace_suffix(key, shared, rest.split_off(..unshared)?)?;
     rest.split_off(..value)
 }
 
+#[inline]
 fn replace_suffix(key: &mut Vec<u8>, shared: usize, suffix: &[u8]) -> Option<()> {
     (shared <= key.len()).then(|| {
         key.truncate(shared);

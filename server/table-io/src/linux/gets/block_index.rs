@@ -11,9 +11,12 @@
 //! An entry's key is at least every key of its child. Children lie one after another: those of a leaf in the table, and
 //! those of any other node in the tree's own bytes.
 
+use std::ops::Range;
+
 use super::block::{Extent, take_varint};
 
 const FANOUT: usize = 16;
+const WELL_FORMED: &str = "the builder wrote the node";
 
 pub struct BlockIndex {
     nodes: Box<[u8]>,
@@ -39,7 +42,6 @@ impl BlockIndex {
 
     /// Goes to the first child whose key is at least `key`, or else to the last child.
     pub fn descend(&self, cursor: Cursor, key: &[u8]) -> Cursor {
-        const WELL_FORMED: &str = "the builder wrote the node";
         let mut rest = self.node(cursor);
         let mut child = Extent { offset: take_varint(&mut rest).expect(WELL_FORMED), length: 0 };
         // What `key` shares with the previous entry, which is less than it. An entry that shares more with that
@@ -63,8 +65,50 @@ impl BlockIndex {
         Cursor { extent: child, height: cursor.height - 1 }
     }
 
+    /// Returns the data blocks that may have keys of the range, which must not be empty. There is at least one.
+    pub fn blocks(&self, keys: &Range<&[u8]>) -> Blocks<'_> {
+        let [(leaf, first), (_, last)] = [keys.start, keys.end].map(|key| {
+            let mut leaf = self.root;
+            while leaf.height > 1 {
+                leaf = self.descend(leaf, key);
+            }
+            (leaf.extent, self.descend(leaf, key).extent)
+        });
+        let mut blocks = Blocks { rest: &self.nodes[leaf.offset as usize..], taken: 0, offset: 0, end: last.end() };
+        blocks.offset = take_varint(&mut { blocks.rest }).expect(WELL_FORMED);
+        while blocks.offset < first.offset {
+            blocks.next();
+        }
+        blocks
+    }
+
     pub fn bytes(&self) -> usize {
         self.nodes.len()
+    }
+}
+
+/// Neighbouring data blocks. The leaves lie one after another, and all but the last are full.
+pub struct Blocks<'a> {
+    rest: &'a [u8],
+    taken: usize,
+    offset: u64,
+    end: u64,
+}
+
+impl Iterator for Blocks<'_> {
+    type Item = Extent;
+
+    fn next(&mut self) -> Option<Extent> {
+        if self.offset >= self.end {
+            return None;
+        }
+        if self.taken.is_multiple_of(FANOUT) {
+            take_varint(&mut self.rest).expect(WELL_FORMED);
+        }
+        self.rest = &self.rest[2 + usize::from(self.rest[1])..];
+        let block = Extent { offset: self.offset, length: take_varint(&mut self.rest).expect(WELL_FORMED) };
+        (self.offset, self.taken) = (block.end(), self.taken + 1);
+        Some(block)
     }
 }
 

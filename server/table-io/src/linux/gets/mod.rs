@@ -13,25 +13,29 @@ mod candidates;
 mod filter;
 mod levels;
 mod prefetch;
+mod scan;
 mod search;
 mod sort_key;
 mod summary;
 mod super_version;
+mod table_rows;
 #[cfg(test)]
 mod tests;
 mod tombstones;
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use rocksdb::{ColumnFamily, DB, Snapshot};
 
 use self::levels::{Levels, LiveTable};
+use self::scan::Scan;
 use self::search::{Answers, Disk, Search};
 use self::summary::Summary;
 use self::super_version::SuperVersion;
 use super::table::bypasses_page_cache;
-use crate::{Lookup, VisitValue};
+use crate::{Lookup, Scanned, VisitRow, VisitValue};
 
 /// With more keys than this, what one step of a search has fetched would leave the processor's cache before the next step.
 const KEYS_PER_SEARCH: usize = 256;
@@ -76,7 +80,7 @@ impl Getter {
     }
 
     /// Visits those keys that the memtables and the page cache decide in the present, in any order. It gives up on the
-    /// tables at the first block that is not in memory. `visit` must not call RocksDB.
+    /// tables at the first block that is not in memory.
     pub fn get_from_memory(
         &self,
         db: &DB,
@@ -87,6 +91,23 @@ impl Getter {
         if !bypasses_page_cache() {
             self.search(db, family, None, keys, Disk::Avoid, visit);
         }
+    }
+
+    /// Visits a snapshot's rows in order, for as long as it can decide them. It suits short scans, and gives up after more
+    /// than `max_skipped` deleted or hidden rows in a row.
+    pub fn scan(
+        &self,
+        db: &DB,
+        family: &ColumnFamily,
+        snapshot: &Snapshot,
+        range: Range<&[u8]>,
+        max_skipped: u64,
+        visit: VisitRow,
+    ) -> Scanned {
+        let version = SuperVersion::acquire(family);
+        let Some(levels) = self.levels_of(&version, db) else { return Scanned::Undecided };
+        let scan = Scan::begin(&version, &levels, snapshot.sequence_number(), range);
+        scan.and_then(|scan| scan.run(max_skipped, visit)).unwrap_or(Scanned::Undecided)
     }
 
     fn search(

@@ -2,6 +2,8 @@
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;
+use std::marker::PhantomData;
+use std::ops::Range;
 
 use librocksdb_sys::rocksdb_column_family_handle_t as RawFamily;
 use rocksdb::{AsColumnFamilyRef, ColumnFamily};
@@ -51,6 +53,16 @@ unsafe extern "C" {
         context: *mut c_void,
         take: unsafe extern "C" fn(*mut c_void, RawBytes),
     ) -> Memtables;
+    fn liana_version_memtables(version: *mut c_void) -> usize;
+    fn liana_rows_open(
+        version: *mut c_void,
+        memtable: usize,
+        start: RawBytes,
+        end: RawBytes,
+        sequence: u64,
+    ) -> *mut c_void;
+    fn liana_rows_take(rows: *mut c_void, key: &mut RawBytes, value: &mut RawBytes) -> bool;
+    fn liana_rows_close(rows: *mut c_void);
     fn liana_filter_hash(key: RawBytes) -> u64;
 }
 
@@ -76,8 +88,6 @@ pub struct Listing {
 }
 
 /// A column family's memtables and tables at one moment. None of them is freed or deleted while this exists.
-///
-/// It is borrowed from a slot of the thread, so the thread must not call RocksDB's own reads meanwhile.
 pub struct SuperVersion<'a> {
     family: &'a ColumnFamily,
     raw: *mut c_void,
@@ -137,11 +147,54 @@ impl SuperVersion<'_> {
         }
         true
     }
+
+    /// Returns each memtable's rows from the range's start on, the newest memtable first. Returns `None` if one of them has a
+    /// range tombstone that overlaps the range.
+    pub fn memtable_rows(&self, range: &Range<&[u8]>, sequence: u64) -> Option<Vec<MemtableRows<'_>>> {
+        let open = |memtable| {
+            let (start, end) = (RawBytes::new(range.start), RawBytes::new(range.end));
+            // SAFETY: the version has that memtable, and the result borrows `self`, which holds the version.
+            let raw = unsafe { liana_rows_open(self.raw, memtable, start, end, sequence) };
+            let mut rows = (!raw.is_null()).then(|| MemtableRows { raw, row: None, version: PhantomData })?;
+            rows.advance();
+            Some(rows)
+        };
+        // SAFETY: the version is held until `self` is dropped.
+        (0..unsafe { liana_version_memtables(self.raw) }).map(open).collect()
+    }
+}
+
+/// An iterator over a memtable, which has deletions and every version of a key.
+pub struct MemtableRows<'a> {
+    raw: *mut c_void,
+    row: Option<(RawBytes, RawBytes)>,
+    version: PhantomData<&'a ()>,
+}
+
+impl MemtableRows<'_> {
+    /// Returns the internal key and the value of the present row, or `None` at the end.
+    pub fn row(&self) -> Option<(&[u8], &[u8])> {
+        // SAFETY: a memtable's rows never move, and the version keeps the memtable.
+        self.row.as_ref().map(|(key, value)| unsafe { (key.as_slice(), value.as_slice()) })
+    }
+
+    pub fn advance(&mut self) {
+        let (mut key, mut value) = (RawBytes::new(&[]), RawBytes::new(&[]));
+        // SAFETY: the iterator is open until `self` is dropped.
+        self.row = unsafe { liana_rows_take(self.raw, &mut key, &mut value) }.then_some((key, value));
+    }
+}
+
+impl Drop for MemtableRows<'_> {
+    fn drop(&mut self) {
+        // SAFETY: the iterator is open, and its version is still held.
+        unsafe { liana_rows_close(self.raw) };
+    }
 }
 
 impl Drop for SuperVersion<'_> {
     fn drop(&mut self) {
-        // SAFETY: this thread acquired the version from this family, since the type is not `Send`.
+        // SAFETY: the version was acquired from this family.
         unsafe { liana_version_release(self.family.inner(), self.raw) };
     }
 }

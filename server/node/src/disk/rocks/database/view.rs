@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_store::engine::{RawKey, Result, Space, StoreDamage, Visit, VisitValue};
-use liana_table_io::{Budget, Lookup};
+use liana_table_io::{Budget, Lookup, Scanned};
 use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
 
 use super::damage_rows;
@@ -141,7 +141,21 @@ impl StoreView {
         self.walk(options, space, range, Walk::default(), visit).map(|walked| walked.map(drop))
     }
 
-    /// The same, in any way. From a range's end, it fails if any part is unreadable. Returns false if it has given up.
+    /// Scans the graph briefly, as far as the getter can. Returns the key from which RocksDB must go on, if any.
+    pub fn scan_with_getter(&self, snapshot: &Snapshot, range: Range<&[u8]>, visit: Visit) -> Option<RawKey> {
+        if self.unreadable.first_from(Space::Graph, range.start).is_some_and(|first| first < range.end) {
+            return Some(range.start.into());
+        }
+        let Instance { db, getter, .. } = &*self.instance;
+        let (family, mut last_key) = (self.instance.family(Space::Graph), None);
+        let scanned = getter.scan(db, family, snapshot, range.clone(), MAX_SKIPPED_KEYS, &mut |key, value| {
+            last_key = Some(RawKey::from_slice(key));
+            visit(key, value)
+        });
+        (scanned == Scanned::Undecided).then(|| last_key.map_or_else(|| range.start.into(), |key| just_after(&key)))
+    }
+
+    /// The same as [`StoreView::scan`], in any way. From a range's end, it fails if any part is unreadable. Returns false if it has given up.
     pub fn walk(
         &self,
         options: impl Fn() -> ReadOptions,

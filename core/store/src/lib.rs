@@ -59,7 +59,7 @@ pub use liana_engine as engine;
 pub use liana_model::cluster::Members;
 pub use liana_state::large_entries::LargeEntryQueue;
 pub use liana_state::prefetch::{PrefetchRead, PrefetchResults};
-pub use liana_state::read::{FeedView, Patience, Reader, ShardView, StoredItem};
+pub use liana_state::read::{FeedView, LinkLookup, Patience, Reader, ShardView, StoredItem};
 pub use liana_state::{
     CommandResult, EntryPayload, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
 };

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use liana_model::Millis;
 use liana_store::engine::{CopyPrefix, Result};
-use liana_store::{Patience, Reader};
+use liana_store::{LinkLookup, Patience, Reader};
 
 use super::batch_size::BatchSize;
 use super::job::{Job, States};
@@ -58,14 +58,24 @@ impl ItemReads {
         Some(ItemReads { reader, jobs: self.jobs.split_off(kept), result_bytes, ..*self })
     }
 
+    fn link_lookups(&self) -> Vec<LinkLookup> {
+        let mut lookups = Vec::new();
+        for (item, &(prefix, ref job)) in self.jobs.iter().enumerate() {
+            if let Some(ids) = job.few_lookups() {
+                lookups.extend(ids.map(|id2| LinkLookup { item, prefix, list: job.key, id2 }));
+            }
+        }
+        lookups
+    }
+
     /// A slow job is shed once its follower must have given up on it.
     pub(super) fn run(self, elapsed: &dyn Fn() -> Millis) -> Result<ItemResults> {
         let is_late = || elapsed() >= SLOW_QUERY_EXPIRY;
         let (mut results, mut given_up) = (Vec::with_capacity(self.jobs.len()), Vec::new());
         let has_room = || self.result_bytes.load(Relaxed) <= MAX_RESULT_BYTES;
         let keys = self.jobs.iter().map(|(prefix, job)| (*prefix, job.key));
-        let items =
-            if has_room() { unless_damaged(self.reader.items_within(keys, self.max_bytes))? } else { None };
+        let read = || self.reader.items_within(keys, &self.link_lookups(), self.max_bytes);
+        let items = if has_room() { unless_damaged(read())? } else { None };
         for ((_, job), item) in self.jobs.iter().zip(items.into_iter().flatten()) {
             let patience = if job.is_slow() { Patience::Until(&is_late) } else { Patience::Brief };
             let outcome =

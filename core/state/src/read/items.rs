@@ -13,6 +13,7 @@ use liana_model::object::Object;
 use liana_model::query::Query;
 use liana_model::{Id, Key, Millis, expiry};
 
+use super::known_rows::{KnownRows, LinkLookup, read_links};
 use crate::AppliedState;
 use crate::list_rows::{LinkTime, cached_state, state_range};
 
@@ -28,6 +29,7 @@ pub struct StoredItem<'a> {
     prefix: CopyPrefix,
     key: Key,
     head: Bytes,
+    known_rows: KnownRows,
     /// Set in [`StoredItem::within`], with whether a scan has given up.
     patience: Option<(Patience<'a>, &'a Cell<bool>)>,
 }
@@ -76,18 +78,22 @@ impl Reader {
         &self,
         wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
     ) -> Result<Vec<StoredItem<'_>>> {
-        self.items_within(wanted, usize::MAX)
+        self.items_within(wanted, &[], usize::MAX)
     }
 
-    /// Like [`Reader::items`], but returns only the first items if their rows take more than `max_bytes`.
+    /// Like [`Reader::items`], but returns only the first items if their rows take more than `max_bytes`. It also reads
+    /// the rows that the lookups will need.
     pub fn items_within(
         &self,
         wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
+        lookups: &[LinkLookup],
         max_bytes: usize,
     ) -> Result<Vec<StoredItem<'_>>> {
-        let keys: Vec<_> = wanted.clone().map(|(prefix, key)| prefix.item(key)).collect();
-        let heads = self.read_heads(&keys, max_bytes)?.into_iter().map(Option::unwrap_or_default);
-        let item = |((prefix, key), row): (_, Bytes)| {
+        let heads = wanted.clone().map(|(prefix, key)| prefix.item(key));
+        let keys: Vec<_> = heads.chain(lookups.iter().map(LinkLookup::time_key)).collect();
+        let mut heads = self.read_heads(&keys, max_bytes)?;
+        let times = heads.split_off(heads.len().min(keys.len() - lookups.len()));
+        let item = |((prefix, key), row): (_, Bytes)| -> Result<_> {
             let head = match lacking_deadline(key, &row) {
                 Some((object, deadline)) => {
                     let format = AppliedState::load(&*self.view, prefix)?.format;
@@ -95,9 +101,14 @@ impl Reader {
                 }
                 None => cached_state(key, row),
             };
-            Ok(StoredItem { reader: self, prefix, key, head, patience: None })
+            Ok(StoredItem { reader: self, prefix, key, head, known_rows: KnownRows::default(), patience: None })
         };
-        wanted.zip(heads).map(item).collect()
+        let mut items = Vec::with_capacity(heads.len());
+        for head in wanted.zip(heads.into_iter().map(Option::unwrap_or_default)) {
+            items.push(item(head)?);
+        }
+        read_links(&*self.view, lookups, times, |at, key, row| items[at].known_rows.insert(key, row))?;
+        Ok(items)
     }
 
     /// The time and data of the link whose inverse the assignment sets, if the link exists.
@@ -303,8 +314,8 @@ impl StoredItem<'_> {
 
     fn find_by_ids(&self, ids: &[Id], found: &mut LinkBuffer, max_bytes: usize) -> Result<()> {
         let keys: Vec<_> = ids.iter().map(|&id2| self.prefix.link_time(self.key, id2)).collect();
-        let mut positions = Vec::new();
-        for (&id2, time) in ids.iter().zip(self.reader.view.get_many(Space::Graph, &keys)?) {
+        let (view, mut positions) = (&*self.reader.view, Vec::new());
+        for (&id2, time) in ids.iter().zip(self.known_rows.get_many(view, &keys, usize::MAX)?) {
             if let Some(time) = time {
                 positions.push(LinkPosition { time: decode::<LinkTime>(&time)?.time, id2 });
             }
@@ -316,7 +327,7 @@ impl StoredItem<'_> {
         let mut taken = 0;
         while taken < keys.len() && found.bytes.len() <= max_bytes {
             let room = max_bytes - found.bytes.len();
-            for data in self.reader.view.get_many_within(Space::Graph, &keys[taken..], room)? {
+            for data in self.known_rows.get_many(view, &keys[taken..], room)? {
                 found.push(Link { position: positions[taken], data: &data.unwrap_or_default() });
                 taken += 1;
                 if found.bytes.len() > max_bytes {

@@ -6,10 +6,12 @@
 mod expiry;
 mod feed;
 mod items;
+mod known_rows;
 mod purges;
 mod scan;
 mod type_scan;
 
 pub use self::feed::FeedView;
 pub use self::items::{Patience, Reader, StoredItem, states_from_memory};
+pub use self::known_rows::LinkLookup;
 pub use self::scan::ShardView;

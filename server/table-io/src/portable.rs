@@ -25,7 +25,15 @@ impl Getter {
     pub fn get_from_memory(&self, _: &DB, _: &ColumnFamily, _: &[impl AsRef<[u8]>], _: VisitValue) {}
 
     /// Visits no row.
-    pub fn scan(&self, _: &DB, _: &ColumnFamily, _: &Snapshot, _: Range<&[u8]>, _: u64, _: VisitRow) -> Scanned {
+    pub fn scan(
+        &self,
+        _: &DB,
+        _: &ColumnFamily,
+        _: &Snapshot,
+        _: Range<&[u8]>,
+        _: u64,
+        _: VisitRow,
+    ) -> Scanned {
         Scanned::Undecided
     }
 

@@ -254,6 +254,35 @@ fn a_page_of_the_feed_does_not_queue_behind_a_read_at_a_deep_offset() {
 }
 
 #[test]
+fn a_few_lookups_in_long_lists_share_one_batch_with_a_fill() {
+    let mut cluster = Cluster::one_region();
+    let lists = Vec::from_iter(cluster.ids_on(0).take(2).map(|id| Key::list(id, LIKES.id)));
+    (0..400).for_each(|id2| _ = cluster.write(add_link(lists[id2 as usize % 2].id, LIKES, id2)));
+    cluster.wait(1000);
+    cluster.open_stream(FOLLOWER);
+    let post = cluster.an_id();
+    cluster.lanes.clear();
+
+    // The first read makes the others wait for the next batch.
+    cluster.hold_reads();
+    cluster.fetch(FOLLOWER, Key::object(post));
+    for (request, key) in (0..).zip(lists) {
+        let queries = vec![Query::by_ids([6, 7, 8, 900]), Query::Count, Query::by_ids([9])];
+        cluster.send(FOLLOWER, LEADER, Message::Query { request, key, queries, max_bytes: 10_000 });
+    }
+    cluster.fetch(FOLLOWER, Key::list(post, LIKES.id));
+    cluster.finish_held_reads();
+
+    let ids = |state: &Bytes| Vec::from_iter(List::decode(state).links.map(|link| link.position.id2));
+    let answers = cluster.take_events(FOLLOWER).into_iter().filter_map(|event| match event {
+        StreamEvent::Answer { states, .. } => Some(Vec::from_iter(states.iter().map(ids))),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(answers), [[vec![8, 6], vec![], vec![]], [vec![7], vec![], vec![9]]]);
+    assert_eq!(cluster.lanes, [Lane::Quick; 2]);
+}
+
+#[test]
 fn a_short_walk_that_meets_many_deleted_links_is_repeated_in_the_slow_lane() {
     let mut cluster = Cluster::one_region();
     let key = Key::list(cluster.an_id(), LIKES.id);

@@ -101,7 +101,14 @@ impl Reader {
                 }
                 None => cached_state(key, row),
             };
-            Ok(StoredItem { reader: self, prefix, key, head, known_rows: KnownRows::default(), patience: None })
+            Ok(StoredItem {
+                reader: self,
+                prefix,
+                key,
+                head,
+                known_rows: KnownRows::default(),
+                patience: None,
+            })
         };
         let mut items = Vec::with_capacity(heads.len());
         for head in wanted.zip(heads.into_iter().map(Option::unwrap_or_default)) {

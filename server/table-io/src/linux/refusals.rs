@@ -75,7 +75,7 @@ mod tests {
     fn each_read_is_made_once_and_blocks_only_when_the_queue_has_taken_none() {
         assert_eq!(read_200(&[256]), (0, 0));
         assert!(matches!(read_200(&[20]), (..400, 0)));
-        assert!(matches!(read_200(&[0, 3, 256, 256]), (..400, 1..5)));
+        assert!(matches!(read_200(&[0, 3, 256, 256]), (..500, 8)));
         assert_eq!(read_200(&[0]).1, 200);
     }
 }

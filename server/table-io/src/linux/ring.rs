@@ -81,7 +81,13 @@ impl Ring {
             self.reads.len() < MAX_READS && size <= MAX_READ_BYTES && buffer_offset + size <= BUFFER_BYTES;
         if has_room {
             let table = table.clone();
- self.reads.push(QueuedRead { table, sectors, buffer_offset, may_be_refused: false, bytes_read: 0 });
+            self.reads.push(QueuedRead {
+                table,
+                sectors,
+                buffer_offset,
+                may_be_refused: false,
+                bytes_read: 0,
+            });
         }
         has_room
     }

@@ -96,7 +96,8 @@ impl Read for RocksSnapshot {
         if is_reversed || space != Space::Graph {
             return self.walk(space, range, walk, visit);
         }
-        match self.inner.borrow_owner().scan_with_getter(self.inner.borrow_dependent(), range.clone(), visit) {
+        match self.inner.borrow_owner().scan_with_getter(self.inner.borrow_dependent(), range.clone(), visit)
+        {
             Some(start) => self.walk(space, &start[..]..range.end, walk, visit),
             None => Ok(true),
         }

@@ -74,7 +74,8 @@ impl BlockIndex {
             }
             (leaf.extent, self.descend(leaf, key).extent)
         });
-        let mut blocks = Blocks { rest: &self.nodes[leaf.offset as usize..], taken: 0, offset: 0, end: last.end() };
+        let mut blocks =
+            Blocks { rest: &self.nodes[leaf.offset as usize..], taken: 0, offset: 0, end: last.end() };
         blocks.offset = take_varint(&mut { blocks.rest }).expect(WELL_FORMED);
         while blocks.offset < first.offset {
             blocks.next();

@@ -67,7 +67,8 @@ pub fn find_candidates<'a>(
     for path in &mut paths {
         // The rows and tombstones of a table's last key may continue in the next table.
         if keys[path.get].0 != path.table.listing.largest {
-            path.summary = path.table.summary_or_load(&mut may_load).inspect(|it| it.filter.partitions.prefetch());
+            path.summary =
+                path.table.summary_or_load(&mut may_load).inspect(|it| it.filter.partitions.prefetch());
         }
     }
     for path in &mut paths {
@@ -75,7 +76,8 @@ pub fn find_candidates<'a>(
         path.partition = partition.inspect(|it| prefetch(*it));
     }
     for path in &mut paths {
-        let probe = path.summary.zip(path.partition).map(|(it, part)| it.filter.probe(part, keys[path.get].1));
+        let probe =
+            path.summary.zip(path.partition).map(|(it, part)| it.filter.probe(part, keys[path.get].1));
         path.probe = probe.inspect(|probe| prefetch(probe.line));
     }
 

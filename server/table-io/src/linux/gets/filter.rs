@@ -39,7 +39,8 @@ impl FilterBuilder {
     pub fn push(&mut self, last_key: SortKey, contents: &[u8]) -> Option<()> {
         let (lines @ [_, ..], &[0xff, 0, probes @ 1..=30, 0, 0]) = contents.as_chunks() else { return None };
         let start = self.lines.len().try_into().ok()?;
-        let line = |bytes: &[u8; 64]| Line(std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at])));
+        let line =
+            |bytes: &[u8; 64]| Line(std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at])));
         self.lines.extend(lines.iter().map(line));
         self.partitions.push(Partition { last_key, lines: start..self.lines.len().try_into().ok()?, probes });
         Some(())

@@ -1,32 +1,18 @@
 //! Asks the processor for memory that will be needed soon, so that many waits for it overlap.
 #![allow(unsafe_code)]
 
+use prefetch_index::prefetch_index;
+
 const CACHE_LINE: usize = 64;
-/// The processor finds the rest of a larger value by itself, or it is searched and mostly not read.
+/// A larger value is searched, and so is mostly not read.
 const MAX_BYTES: usize = 8 * CACHE_LINE;
 
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let skew = start.addr() % CACHE_LINE;
-    let mut offset = 0;
-    while offset < (skew + size_of_val(value)).min(MAX_BYTES) {
-        prefetch_line(start.wrapping_add(offset));
-        offset += CACHE_LINE;
+    // SAFETY: the slice is empty, and a reference is never null.
+    let start = unsafe { std::slice::from_raw_parts(std::ptr::from_ref(value).cast::<u8>(), 0) };
+    let span = start.as_ptr().addr() % CACHE_LINE + size_of_val(value);
+    for line in 0..span.min(MAX_BYTES).div_ceil(CACHE_LINE) {
+        prefetch_index(start, line * CACHE_LINE);
     }
-}
-
-#[inline]
-fn prefetch_line(address: *const u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch has no effect that a program can see, whatever the address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(target_arch = "aarch64")]
-    // SAFETY: as above.
-    unsafe {
-        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
-    }
-    _ = address;
 }

@@ -75,7 +75,8 @@ impl<'a> Scan<'a> {
             }
         }
         TableRows::seek_all(&mut tables, range.start)?;
-        let sources = memtables.into_iter().map(Source::Memtable).chain(tables.into_iter().map(Source::Table));
+        let sources =
+            memtables.into_iter().map(Source::Memtable).chain(tables.into_iter().map(Source::Table));
         Some(Scan { sources: sources.collect(), snapshot, horizon, end: keys.end })
     }
 

@@ -79,7 +79,8 @@ impl<'a> TableRows<'a> {
         self.entries.clear();
         self.entries.reserve(bytes.len());
         for block in blocks {
-            let contents = unpacker.unpack(bytes.split_off(..block.length as usize)?, block.offset, self.salt)?;
+            let contents =
+                unpacker.unpack(bytes.split_off(..block.length as usize)?, block.offset, self.salt)?;
             self.entries.extend_from_slice(Block::parse(contents)?.entries);
         }
         self.value = Some(0..0);
@@ -89,7 +90,8 @@ impl<'a> TableRows<'a> {
 
 fn read_next_blocks(tables: &mut [TableRows]) -> Option<()> {
     let mut left = tables.len();
-    let reads = tables.iter_mut().map(|table| table.next_read().map(|(read, blocks)| (read, (table, blocks))));
+    let reads =
+        tables.iter_mut().map(|table| table.next_read().map(|(read, blocks)| (read, (table, blocks))));
     let mut unpacker = Unpacker::new(MAX_READ_BYTES);
     read_each(reads.flatten(), |(table, blocks), bytes| {
         table.take_blocks(&blocks, bytes, &mut unpacker).inspect(|()| left -= 1).is_some()

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use rand::prelude::*;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, DBCompressionType, Options, ReadOptions, SstFileWriter,
+    BlockBasedIndexType, BlockBasedOptions, DBCompressionType, IteratorMode, Options, ReadOptions,
+    SstFileWriter,
 };
 use tempfile::TempDir;
 
@@ -20,6 +21,8 @@ use crate::linux::table::Table;
 use crate::linux::tests::PAGE_CACHE_SETTING;
 
 const KEYS: u32 = 6_000;
+
+type Row = (Box<[u8]>, Box<[u8]>);
 
 struct Store {
     db: DB,
@@ -129,6 +132,32 @@ impl Store {
         self.checked_lookups(snapshot, (0..random.random_range(1..40)).map(|_| uneven(random)))
     }
 
+    /// Asks for at most `most` rows, and returns them with how the scan ended.
+    fn scan(&self, snapshot: &Snapshot, numbers: Range<u32>, most: usize) -> (Vec<Row>, Scanned) {
+        let (family, mut rows) = (self.db.cf_handle("default").unwrap(), Vec::new());
+        let range = &key(numbers.start)[..]..&key(numbers.end)[..];
+        let scanned = self.getter.scan(&self.db, family, snapshot, range, 1_000, &mut |key, value| {
+            rows.push((key.into(), value.into()));
+            rows.len() < most
+        });
+        (rows, scanned)
+    }
+
+    /// Returns how many rows the scan has visited.
+    fn compare_scan(&self, snapshot: &Snapshot, random: &mut StdRng) -> usize {
+        let start = uneven(random).saturating_sub(random.random_range(0..3));
+        let numbers = start..start + *[1, 3, 20, 300].choose(random).unwrap();
+        let most = *[1, 10, usize::MAX].choose(random).unwrap();
+        let (rows, scanned) = self.scan(snapshot, numbers.clone(), most);
+        let mut options = ReadOptions::default();
+        options.set_iterate_range(key(numbers.start)..key(numbers.end));
+        let right = Vec::from_iter(snapshot.iterator_opt(IteratorMode::Start, options).map(Result::unwrap));
+        assert!(right.starts_with(&rows), "{numbers:?}");
+        assert_eq!(scanned == Scanned::Stopped, rows.len() == most, "{numbers:?}");
+        assert!(scanned != Scanned::Ended || rows.len() == right.len(), "{numbers:?}");
+        rows.len()
+    }
+
     fn change(&self, random: &mut StdRng) {
         let first = uneven(random);
         let end = first + *[2, 20, 400].choose(random).unwrap();
@@ -222,7 +251,7 @@ fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
         let store = Store::new(seed % 2 == 0);
         let (is_done, is_new_round) = (AtomicBool::new(false), AtomicBool::new(false));
         // An old snapshot leaves far more undecided, because of the range tombstones that are newer.
-        let mut decided_in_old = 0;
+        let (mut decided_in_old, mut scanned_rows) = (0, 0);
         let counts = <[AtomicUsize; 3]>::default();
         let count = |lookups: Vec<Lookup>| {
             for answer in lookups.into_iter().map(Lookup::decided) {
@@ -234,6 +263,7 @@ fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
                 let mut random = StdRng::seed_from_u64(!seed);
                 while !is_done.load(Relaxed) {
                     let lookups = store.compare_some(Some(&store.db.snapshot()), &mut random);
+                    store.compare_scan(&store.db.snapshot(), &mut random);
                     // A state in which the writer waits for a slow disk must not outweigh the others.
                     if is_new_round.swap(false, Relaxed) {
                         count(lookups);
@@ -249,12 +279,18 @@ fn answers_match_rocksdbs_during_writes_flushes_compactions_and_ingestions() {
                 count(store.compare_some(None, &mut random));
                 let old = store.compare_some(snapshots.choose(&mut random), &mut random);
                 decided_in_old += old.into_iter().filter_map(Lookup::decided).count();
+                // Another generator leaves the writes as they are.
+                let mut other = StdRng::seed_from_u64(random.clone().next_u64());
+                for snapshot in snapshots.iter().chain([&store.db.snapshot()]) {
+                    scanned_rows += store.compare_scan(snapshot, &mut other);
+                }
                 if random.random_ratio(1, 30) {
                     *snapshots.choose_mut(&mut random).unwrap() = store.db.snapshot();
                 }
             }
         });
         let [found, absent, undecided] = counts.map(AtomicUsize::into_inner);
+        assert!(scanned_rows > 1_000, "seed {seed}: {scanned_rows}");
         assert!(decided_in_old > 4_000, "seed {seed}: {decided_in_old}");
         assert!(found.min(absent) > 2 * undecided, "seed {seed}: {found}, {absent}, {undecided}");
     }
@@ -291,6 +327,68 @@ fn no_damaged_byte_changes_an_answer() {
         }
         // Only the footer's checksum and padding go unread.
         assert_eq!(noticed, bytes.len() - 28);
+    }
+}
+
+#[test]
+fn a_scan_merges_memtables_and_tables_at_any_snapshot() {
+    let (store, _) = Store::with_one_table(true, 2_000);
+    store.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut snapshots = vec![store.db.snapshot()];
+    for round in 0..20 {
+        for _ in 0..200 {
+            match (key(uneven(&mut random)), random.random_ratio(1, 4)) {
+                (key, true) => store.db.delete(key).unwrap(),
+                (key, false) => store.db.put(key, [round; 30]).unwrap(),
+            }
+        }
+        snapshots.push(store.db.snapshot());
+        if round % 3 == 0 {
+            store.db.flush().unwrap();
+        }
+    }
+    for snapshot in &snapshots {
+        (0..200).for_each(|_| _ = store.compare_scan(snapshot, &mut random));
+        assert_eq!(store.scan(snapshot, 1..1_900, usize::MAX).1, Scanned::Ended);
+    }
+}
+
+#[test]
+fn a_scan_leaves_range_tombstones_long_runs_of_deletions_and_a_tables_last_key_to_rocksdb() {
+    let (store, _) = Store::with_one_table(true, 2_000);
+    (1_000..1_800).for_each(|number| store.db.delete(key(number)).unwrap());
+    store.db.delete_range_cf(store.db.cf_handle("default").unwrap(), key(500), key(600)).unwrap();
+    store.db.put(key(5_000), []).unwrap();
+    for _ in ["in the memtable", "in a table"] {
+        let scan = |numbers| {
+            let (rows, scanned) = store.scan(&store.db.snapshot(), numbers, usize::MAX);
+            (rows.len(), scanned)
+        };
+        // Each scan loads one summary.
+        scan(600..700);
+        assert_eq!([400..500, 600..700].map(scan), [(50, Scanned::Ended); 2]);
+        assert_eq!([400..501, 599..700].map(scan), [(0, Scanned::Undecided); 2]);
+        assert_eq!([900..1_850, 1_900..2_100].map(scan), [(50, Scanned::Undecided); 2]);
+        store.db.flush().unwrap();
+    }
+}
+
+#[test]
+fn no_damaged_byte_changes_a_scan() {
+    let (store, table) = Store::with_one_table(true, 100);
+    let scan = || store.scan(&store.db.snapshot(), 0..100, usize::MAX);
+    let right = scan();
+    assert_eq!((right.0.len(), right.1), (50, Scanned::Ended));
+    let file = fs::File::options().write(true).open(&table).unwrap();
+    for (offset, &byte) in (0..).zip(&fs::read(&table).unwrap()) {
+        file.write_all_at(&[!byte], offset).unwrap();
+        let found = scan();
+        assert!(
+            found == right || (found.1 == Scanned::Undecided && right.0.starts_with(&found.0)),
+            "{offset}"
+        );
+        file.write_all_at(&[byte], offset).unwrap();
     }
 }
 
@@ -332,7 +430,10 @@ fn the_block_index_agrees_with_a_binary_search() {
             while cursor.height > 0 {
                 cursor = index.descend(cursor, &key);
             }
-            assert_eq!(cursor.extent, block(keys.partition_point(|it| *it < key).min(count - 1)));
+            let place = |key: &[u8]| keys.partition_point(|it| **it < *key).min(count - 1);
+            assert_eq!(cursor.extent, block(place(&key)));
+            let end = [&key[..key.len().saturating_sub(1)], &[255]].concat();
+            assert!(index.blocks(&(&key[..]..&end[..])).eq((place(&key)..=place(&end)).map(block)));
         }
     }
 }

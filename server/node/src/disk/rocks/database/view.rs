@@ -148,11 +148,13 @@ impl StoreView {
         }
         let Instance { db, getter, .. } = &*self.instance;
         let (family, mut last_key) = (self.instance.family(Space::Graph), None);
-        let scanned = getter.scan(db, family, snapshot, range.clone(), MAX_SKIPPED_KEYS, &mut |key, value| {
-            last_key = Some(RawKey::from_slice(key));
-            visit(key, value)
-        });
-        (scanned == Scanned::Undecided).then(|| last_key.map_or_else(|| range.start.into(), |key| just_after(&key)))
+        let scanned =
+            getter.scan(db, family, snapshot, range.clone(), MAX_SKIPPED_KEYS, &mut |key, value| {
+                last_key = Some(RawKey::from_slice(key));
+                visit(key, value)
+            });
+        (scanned == Scanned::Undecided)
+            .then(|| last_key.map_or_else(|| range.start.into(), |key| just_after(&key)))
     }
 
     /// The same as [`StoreView::scan`], in any way. From a range's end, it fails if any part is unreadable. Returns false if it has given up.

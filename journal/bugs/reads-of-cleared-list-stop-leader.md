@@ -15,8 +15,8 @@ To treat every list that is being purged as slow would have missed the lists tha
 
 **Test.** `a_short_walk_that_meets_many_deleted_links_is_repeated_in_the_slow_lane`, `a_brief_scan_gives_up_at_a_long_run_of_deleted_rows_and_only_there`, and `reads/reads_of_a_list_being_cleared_stop_the_leader.py`.
 
-**Cost.** Walks of such a list share the one slow thread with deep offsets, so a flood of them is shed. The limit is on each run, so a read of 2,000 links, each behind 1,000 tombstones, still counts as quick until the compaction that it sets off.
-A lone read across 1,100 deleted links also waits behind deep offsets: 277 ms beside sixteen crawlers, where it took 1 ms. `reads/short_read_waits_behind_deep_reads.py` shows that. A higher limit would only move the threshold, and make each attempt in the quick lane dearer.
+**Cost.** Walks of such lists share one thread, so a flood of them is shed. The limit is on each run, so a read of 2,000 links, each behind 1,000 tombstones, still counts as quick until the compaction that it sets off.
+A lone read across 1,100 deleted links also waited behind deep offsets, until such reads got [a thread of their own](short-read-behind-deep-reads.md).
 
 **What remains.** The script held once, and then showed its defect in four runs of four on a busy machine: for the last two seconds of the flood, the follower refused other commands as too busy. Nothing failed after that.
 By reading, the slow lane's late answers raise [the mean wait of misses](../../core/follower/src/overload/miss_wait.rs), by which the follower sheds everyone. They should count only against the connections that asked.

@@ -1,5 +1,5 @@
-"""A short read of a list that has lost 1,100 links in a row now waits behind other clients' deep reads of
-another list. 1d5d46e6 holds.
+"""A short read of a list that has lost 1,100 links in a row waited behind other clients' deep reads of
+another list.
 
 One client reads ten links at a time from an inbox, across 1,100 deleted ones. Sixteen others page deep
 into a list of 400,000 links. With REVERSE=1, one `READ` of 1,000 reverse offsets takes their place.

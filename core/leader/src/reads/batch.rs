@@ -51,6 +51,10 @@ impl ItemReads {
         self.jobs.first().is_some_and(|(_, job)| job.is_slow())
     }
 
+    pub(super) fn is_long_walk(&self) -> bool {
+        self.jobs.first().is_some_and(|(_, job)| job.is_long_walk())
+    }
+
     /// Moves the last jobs to a batch of the smallest size, if this batch is larger than that.
     pub(super) fn split_off(&mut self) -> Option<ItemReads> {
         let kept = self.jobs.len().checked_sub(BatchSize::MIN).filter(|&kept| kept > 0)?;

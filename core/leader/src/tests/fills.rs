@@ -303,14 +303,36 @@ fn a_short_walk_that_meets_many_deleted_links_is_repeated_in_the_slow_lane() {
     let query = |query| Message::Query { request: 1, key, queries: vec![query], max_bytes: 10_000 };
     let oldest = query(Query::FromEnd { offset: 0, limit: 10 });
 
-    assert_eq!(read(&mut cluster, oldest.clone()), (10, vec![Lane::Quick, Lane::LongWalks]));
-    assert_eq!(read(&mut cluster, oldest), (10, vec![Lane::LongWalks]));
+    assert_eq!(read(&mut cluster, oldest.clone()), (10, vec![Lane::Quick, Lane::AmongTombstones]));
+    assert_eq!(read(&mut cluster, oldest), (10, vec![Lane::AmongTombstones]));
     assert_eq!(read(&mut cluster, query(Query::by_ids([7]))), (1, vec![Lane::Quick]));
     cluster.wait(2000);
     assert_eq!(
         read(&mut cluster, Message::Fetch { key, depth: 150 }),
-        (150, vec![Lane::Quick, Lane::LongWalks])
+        (150, vec![Lane::Quick, Lane::AmongTombstones])
     );
+}
+
+#[test]
+fn a_short_walk_among_deleted_links_starts_while_long_walks_fill_their_queue() {
+    let mut cluster = Cluster::one_region();
+    let key = Key::list(cluster.an_id(), LIKES.id);
+    (0..200).for_each(|id2| _ = cluster.write(add_link(key.id, LIKES, id2)));
+    cluster.wait(1000);
+    cluster.open_stream(FOLLOWER);
+    cluster.disk(LEADER).imitate_tombstones();
+    let ask = |cluster: &mut Cluster, request, offset| {
+        let queries = vec![Query::FromEnd { offset, limit: 10 }];
+        cluster.send(FOLLOWER, LEADER, Message::Query { request, key, queries, max_bytes: 10_000 });
+    };
+    ask(&mut cluster, 0, 0);
+
+    cluster.lanes.clear();
+    cluster.hold_reads();
+    (1..300).for_each(|request| ask(&mut cluster, request, 1_000_000));
+    assert_eq!(std::mem::take(&mut cluster.lanes), [Lane::LongWalks; 4]);
+    ask(&mut cluster, 300, 0);
+    assert_eq!(cluster.lanes, [Lane::AmongTombstones]);
 }
 
 #[test]

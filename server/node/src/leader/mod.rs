@@ -30,7 +30,7 @@
 //! | `worker` | one for each worker; none if there is only one worker, which the network thread runs | [`worker`] |
 //! | `write` | one for each worker | [`crate::disk::WriteQueue`] |
 //! | `sync`, `confirm` | one each | [`sync_threads`] |
-//! | `read`, `slow-read`, `feed-read`, `page-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads; a few for the feed; one for purges and scans; a few for snapshots | [`disk_threads`] |
+//! | `read`, `slow-read`, `feed-read`, `page-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads, and one for reads among deleted links; a few for the feed; one for purges and scans; a few for snapshots | [`disk_threads`] |
 //! | `maintenance`, `scrub` | one each | [`disk_threads`], [`crate::disk::Scrub`] |
 //! | `orders` | one, for an operator's orders | [`orders`] |
 //! | `backup-read` | two | [`backup_pages`] |

@@ -200,6 +200,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [A thousand nodes](a-thousand-nodes.md): why packets limit a large region, and how losing a region brought the largest cluster down.
 - [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.
 - [A benchmark in a real fleet's shape](fleet-benchmark.md): independent clients, five regions' writes, and proxies that see 28 followers.
+- [The whole main job in one benchmark](the-whole-job.md): where a render's CPU goes with real clients, deep stores and two copies together.
 - [Reading long lists](long-lists.md): from the end, since a time, and repeated lookups by id.
 - [A page in one request](plans.md): how a follower suspends a plan, what a plan costs, and where it should run.
 - [A cheaper load generator](cheaper-generator.md): why it, and no server, limited the highest rate.

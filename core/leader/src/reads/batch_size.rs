@@ -21,7 +21,7 @@ impl Default for BatchSize {
 impl BatchSize {
     pub const MIN: usize = 32;
     /// Two such batches fit in a disk's queue, so the disk has work while one of them is being finished.
-    const MAX: usize = 96;
+    pub const MAX: usize = 96;
 
     pub fn jobs(&self) -> usize {
         (TARGET_BYTES / self.bytes_per_job.max(1)).clamp(Self::MIN, Self::MAX)

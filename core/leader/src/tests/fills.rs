@@ -42,6 +42,32 @@ fn a_write_that_commits_during_the_read_is_in_the_fill() {
 }
 
 #[test]
+fn batches_of_one_length_are_joined_and_each_fill_has_its_own_item() {
+    let mut cluster = Cluster::one_region();
+    let posts: Vec<_> = cluster.ids_on(0).take(4).collect();
+    posts.iter().for_each(|&post| _ = cluster.write(put(post, &post.to_string())));
+    cluster.open_stream(FOLLOWER);
+
+    cluster.hold_reads();
+    for some in [&posts[..1], &posts[1..3], &posts[3..]] {
+        some.iter().for_each(|&post| cluster.fetch(FOLLOWER, Key::object(post)));
+        cluster.wait(1);
+    }
+    cluster.send(FOLLOWER, LEADER, Message::Fetch { key: Key::list(posts[0], LIKES.id), depth: 500 });
+    cluster.wait(1);
+    assert_eq!(cluster.finish_held_reads_jointly(), [4, 1]);
+
+    let object = |event| match event {
+        StreamEvent::Fill { key, state, .. } if key.is_object() => {
+            Some((key.id, Object::decode(&state).unwrap().data.to_vec()))
+        }
+        _ => None,
+    };
+    let objects = Vec::from_iter(cluster.take_events(FOLLOWER).into_iter().filter_map(object));
+    assert_eq!(objects, Vec::from_iter(posts.iter().map(|&post| (post, post.to_string().into_bytes()))));
+}
+
+#[test]
 fn links_that_are_added_during_the_read_are_in_the_fill_exactly_once() {
     let mut cluster = Cluster::one_region();
     let post = cluster.an_id();

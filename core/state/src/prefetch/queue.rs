@@ -382,6 +382,28 @@ impl PrefetchRead {
         self.requests.len()
     }
 
+    /// Whether the batch may [run together](PrefetchRead::run_together) with others.
+    pub fn may_join(&self) -> bool {
+        self.page.is_none()
+    }
+
+    /// Runs the batches as one, and returns the results of each. If one has a limit, all get as much for each lookup.
+    pub fn run_together(mut reads: Vec<PrefetchRead>, snapshot: Arc<dyn Read>) -> Result<Vec<PrefetchResults>> {
+        let lengths: Vec<_> = reads.iter().map(PrefetchRead::lookups).collect();
+        let limited = reads.iter().filter(|read| read.max_bytes < usize::MAX);
+        let each = limited.map(|read| read.max_bytes / read.lookups()).min();
+        let requests: Vec<_> = reads.iter_mut().flat_map(|read| std::mem::take(&mut read.requests)).collect();
+        let max_bytes = each.map_or(usize::MAX, |each| each * requests.len());
+        let all = PrefetchRead { number: 0, snapshot, requests, page: None, weight: 0, max_bytes }.run()?;
+        let (mut rows, mut unread) = (all.rows.into_iter(), all.unread.into_iter());
+        let take_part = |(read, length): (PrefetchRead, usize)| {
+            let rows: Vec<_> = rows.by_ref().take(length).collect();
+            let unread = unread.by_ref().take(length - rows.len()).collect();
+            PrefetchResults { number: read.number, rows, unread, weight: read.weight }
+        };
+        Ok(reads.into_iter().zip(lengths).map(take_part).collect())
+    }
+
     /// Reads from the engine, and may block. Damage is no error here: the rows are just left unread.
     pub fn run(mut self) -> Result<PrefetchResults> {
         let get_many = |keys: &[RawKey], bytes| self.snapshot.get_many_within(Space::Graph, keys, bytes);
@@ -503,6 +525,33 @@ mod tests {
         let rounds = objects_in_each_round(1 << 20);
         assert_eq!(rounds.iter().max(), Some(&(128 / 4)));
         assert!(rounds.len() <= 34, "{rounds:?}");
+    }
+
+    #[test]
+    fn batches_that_run_together_get_their_own_rows_and_take_back_what_had_no_room() {
+        let engine = Arc::new(liana_engine::MemoryEngine::default());
+        let (mut batch, mut cache) = (WriteBatch::new(engine.clone()), RowCache::default());
+        let mut queues = [0, 1, 2].map(|_| PrefetchQueue::new(32 << 20, 0, 3));
+        for entry in 0..15 {
+            let shard = entry as ShardId % 3;
+            let key = CopyPrefix { shard, copy: 0 }.item(liana_model::Key::object(entry));
+            batch.put(Space::Graph, key.clone(), Bytes::from(vec![entry as u8; 150 << 10]));
+            let wanted = WantedRows::Object(ReservedRow { handle: cache.reserve(&key).0, key });
+            queues[usize::from(shard)].push(Request { shard, entry, wanted });
+        }
+        batch.write().unwrap();
+        let reads = queues.iter_mut().flat_map(|queue| queue.start(&*engine)).collect();
+        let results = PrefetchRead::run_together(reads, engine.snapshot()).unwrap();
+        assert_eq!(Vec::from_iter(results.iter().map(|it| it.rows.len())), [5, 2, 0]);
+        for ((shard, queue), results) in (0..).zip(&mut queues).zip(results) {
+            let mut fetched = queue.finish(results);
+            for read in queue.start(&*engine) {
+                fetched.extend(queue.finish(read.run().unwrap()));
+            }
+            assert!(fetched.iter().all(|it| it.rows[0].1.as_ref().unwrap()[0] == it.entry as u8));
+            assert!(fetched.iter().map(|it| it.entry).eq((shard..15).step_by(3)));
+            assert_eq!(queue.in_flight, 0);
+        }
     }
 
     #[test]

@@ -1,30 +1,17 @@
 //! The queues through which the network thread and the disk threads reach a worker.
 //!
-//! Putting work in a mailbox does not wake the worker. The sender then either wakes it, or [runs its iteration
-//! itself](super::worker_set).
+//! Putting work in a mailbox does not run the worker. The sender must then [offer](super::worker_set::WorkerSet::offer) it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
-use crossbeam_utils::sync::Unparker;
 use liana_leader::{Input, ReadResults};
-use mio::Waker;
 
 /// While more input than this waits for any worker, the network thread stops reading its sockets.
 const MAX_INPUT_BYTES: usize = 4 << 20;
-/// Handling this much input takes about as long as waking a thread does.
-pub const SMALL_INPUT_BYTES: usize = 4 << 10;
 /// While this many read results wait for a worker, a disk-read thread that has another result blocks.
 const MAX_READ_RESULTS: usize = 16;
-
-/// How to wake the thread that normally runs the worker.
-pub enum Wake {
-    /// The worker runs on the network thread.
-    Poll(Arc<Waker>),
-    /// The worker has a thread of its own.
-    Thread(Unparker),
-}
 
 /// The sending end of a worker's queues.
 pub struct Mailbox {
@@ -32,7 +19,6 @@ pub struct Mailbox {
     inputs: Sender<(Vec<Input>, usize)>,
     reads: Sender<ReadResults>,
     shared: Arc<Shared>,
-    wake: Wake,
 }
 
 /// The worker's end of its queues. After it has been dropped, anything that is sent is discarded.
@@ -52,26 +38,18 @@ struct Shared {
 }
 
 impl Mailbox {
-    pub fn new(wake: Wake) -> (Mailbox, Inbox) {
+    pub fn new() -> (Mailbox, Inbox) {
         let (inputs, received) = unbounded();
         let (reads, results) = bounded(MAX_READ_RESULTS);
         let shared = Arc::<Shared>::default();
         (
-            Mailbox { inputs, reads, shared: shared.clone(), wake },
+            Mailbox { inputs, reads, shared: shared.clone() },
             Inbox { inputs: received, reads: results, shared },
         )
     }
 
     pub fn is_full(&self) -> bool {
         self.shared.input_bytes.load(Ordering::Relaxed) > MAX_INPUT_BYTES
-    }
-
-    /// Returns whether the next iteration will be short. An iteration with a tick is not, because it visits every
-    /// replica.
-    pub fn has_only_small_work(&self) -> bool {
-        self.shared.input_bytes.load(Ordering::Relaxed) <= SMALL_INPUT_BYTES
-            && self.reads.len() <= 1
-            && !self.shared.tick_is_due.load(Ordering::Relaxed)
     }
 
     /// Queues inputs, and a tick if one is due. Returns the size of the inputs in bytes.
@@ -94,13 +72,6 @@ impl Mailbox {
 
     pub fn put_synced(&self, sync: u64) {
         self.shared.synced.fetch_max(sync, Ordering::Release);
-    }
-
-    pub fn wake(&self) {
-        match &self.wake {
-            Wake::Poll(waker) => _ = waker.wake(),
-            Wake::Thread(unparker) => unparker.unpark(),
-        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! syncs.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use liana_leader::{Dispatcher, Fenced};
 use liana_model::cluster::Role;
@@ -16,14 +16,18 @@ use liana_store::engine;
 use mio::Events;
 
 use super::generation::GenerationWatch;
-use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
+use super::mailbox::Mailbox;
+use super::run_queue::SHARE;
 use super::shared::{Failure, LeaderNode};
-use super::worker_set::WorkerSet;
+use super::worker_set::{GUEST_ROOM, WorkerSet};
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::disk::ProofFile;
 use crate::mutex::lock;
 use crate::net::Mesh;
 use crate::vitals;
+
+/// Once the network thread is half busy, it runs only the rounds that take no longer than waking a runner would.
+const BUSY_ROOM: usize = 4 << 10;
 
 /// A leader's connections, and the dispatcher that routes their messages to and from the workers.
 pub struct Network<'a> {
@@ -38,6 +42,34 @@ pub struct Network<'a> {
     ticker: Ticker,
     /// The latest time at which the network thread wakes from its current sleep.
     wakes_at: Millis,
+    rest: Rest,
+}
+
+/// Tells whether a thread has lately slept for longer than it has worked.
+struct Rest {
+    since: Instant,
+    credit: Duration,
+}
+
+impl Rest {
+    const MAX_CREDIT: Duration = Duration::from_millis(4);
+
+    fn note_awake(&mut self) {
+        self.credit = Self::MAX_CREDIT.min(self.credit + self.lap());
+    }
+
+    fn note_sleeping(&mut self) {
+        self.credit = self.credit.saturating_sub(self.lap());
+    }
+
+    fn is_rested(&self) -> bool {
+        self.credit > Self::MAX_CREDIT / 2
+    }
+
+    fn lap(&mut self) -> Duration {
+        let now = Instant::now();
+        now - std::mem::replace(&mut self.since, now)
+    }
 }
 
 impl<'a> Network<'a> {
@@ -61,6 +93,7 @@ impl<'a> Network<'a> {
             last_forbidden: None,
             ticker: Ticker::new(TICK),
             wakes_at: 0,
+            rest: Rest { since: Instant::now(), credit: Duration::ZERO },
         }
     }
 
@@ -74,6 +107,7 @@ impl<'a> Network<'a> {
 
     /// Handles the result of one poll, and returns how long the thread may sleep.
     pub fn run_iteration(&mut self, events: &Events, workers: &WorkerSet) -> Result<Duration, Failure> {
+        self.rest.note_awake();
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.handle_event(event));
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
@@ -101,42 +135,35 @@ impl<'a> Network<'a> {
         if self.dispatcher.mux.exchange(now.steady, clock::uncorrected) {
             clock::set_bounds(self.dispatcher.mux.clock_bounds());
         }
-        let worker_timeout = self.deliver_inputs(is_tick, workers)?;
+        self.deliver_inputs(is_tick, workers, now)?;
         self.send(workers, now);
         let network_timeout = if may_read || self.dispatcher.mux.has_inputs() {
             self.time_until_next_send()
         } else {
             DEFERRED_WORK_DELAY
         };
-        let timeout = network_timeout.min(worker_timeout).min(self.ticker.timeout(false));
-        self.wakes_at = clock::after(timeout);
-        Ok(timeout)
+        let (ended, timeout) = (clock::now().steady, network_timeout.min(self.ticker.timeout(false)));
+        self.wakes_at = self.node.run_queue.set_alarm(ended, ended + timeout.as_millis() as Millis);
+        self.rest.note_sleeping();
+        Ok(Duration::from_millis(self.wakes_at.saturating_sub(ended)))
     }
 
-    /// Puts the inputs and any tick in the workers' mailboxes, and runs or wakes those workers. If this thread owns a
-    /// worker, it returns that worker's timeout.
-    fn deliver_inputs(&mut self, is_tick: bool, workers: &WorkerSet) -> engine::Result<Duration> {
-        let mut with_inputs = Vec::new();
-        let mut bytes = 0;
+    /// Puts the inputs and any tick in the workers' mailboxes, and has those workers run, and those whose timers are due.
+    fn deliver_inputs(&mut self, is_tick: bool, workers: &WorkerSet, now: Now) -> engine::Result<()> {
+        let mut work = Vec::from_iter(self.node.run_queue.take_timers(now.steady).into_iter().map(|it| (it, 0)));
         for (worker, mailbox) in self.node.mailboxes.iter().enumerate() {
-            let inputs = self.dispatcher.mux.take_inputs(worker);
-            if is_tick || !inputs.is_empty() {
-                bytes += mailbox.put_inputs(inputs, is_tick);
-                with_inputs.push(worker);
+            if is_tick || !self.dispatcher.mux.inputs(worker).is_empty() {
+                let bytes = mailbox.put_inputs(self.dispatcher.mux.take_inputs(worker), is_tick);
+                // A tick visits every replica.
+                work.push((worker, if is_tick { SHARE } else { bytes }));
             }
         }
-        // If the node has only one worker, this thread runs it, which saves two wake-ups for each batch.
-        if self.node.mailboxes.len() == 1 {
-            return workers.run_as_owner(0);
-        }
-        for worker in with_inputs {
-            if bytes <= SMALL_INPUT_BYTES {
-                workers.run_or_wake(worker)?;
-            } else {
-                self.node.mailboxes[worker].wake();
-            }
-        }
-        Ok(Duration::MAX)
+        let room = match self.node.run_queue.has_runners() {
+            false => SHARE,
+            true if self.rest.is_rested() => GUEST_ROOM,
+            true => BUSY_ROOM,
+        };
+        workers.offer(work, room)
     }
 
     fn dispatch(&mut self) {

@@ -1,10 +1,8 @@
-//! Joins the [workers](super::worker_set) to the [network](super::network), so that any thread can run an iteration and
+//! Joins the [workers](super::worker_set) to the [network](super::network), so that any thread can run a round and
 //! then send its output.
 //!
-//! A worker's *owner* is the thread that normally runs it. If every step woke the next thread, a single write would
-//! wake the network thread, the worker's owner, the sync thread, the owner again and the network thread again. Instead,
-//! the thread that has run an iteration also sends the output, unless the network thread is awake. A single write then
-//! wakes only the network thread and the sync thread. A single cache miss wakes only the network thread and one of the
+//! The thread that has run a round also sends the output, unless the network thread is awake. A single write then
+//! wakes only the network thread and the sync threads. A single cache miss wakes only the network thread and one of the
 //! threads that read the disk.
 //!
 //! Outputs are sent under the network's lock, in the order in which they were queued. Only the network thread ever waits
@@ -13,14 +11,14 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use crossbeam_utils::sync::Parker;
 use liana_store::engine;
 use mio::{Events, Poll};
 use parking_lot::Mutex;
 
 use super::network::Network;
+use super::run_queue::SHARE;
 use super::shared::{Failure, LeaderNode};
-use super::worker_set::WorkerSet;
+use super::worker_set::{GUEST_ROOM, WorkerSet};
 
 pub struct Scheduler<'a> {
     pub node: &'a LeaderNode<'a>,
@@ -49,19 +47,18 @@ impl<'a> Scheduler<'a> {
         Ok(())
     }
 
-    /// The event loop of a worker's own thread.
-    pub fn run_owner(&self, worker: usize, parker: &Parker) -> engine::Result<()> {
-        while self.node.is_running() {
-            let timeout = self.workers.run_as_owner(worker)?;
+    /// The event loop of a [runner](super::run_queue).
+    pub fn run_runner(&self) -> engine::Result<()> {
+        for () in self.node.run_queue.rounds() {
+            self.workers.run_round(SHARE)?;
             self.send_outputs();
-            parker.park_timeout(timeout);
         }
         Ok(())
     }
 
-    /// Runs or wakes a worker for which a disk thread has left a result, and sends any output.
-    pub fn run_and_send(&self, worker: usize) -> engine::Result<()> {
-        self.workers.run_or_wake(worker)?;
+    /// Has the workers run for which a disk thread has left this much work, on this thread if that is worth while.
+    pub fn offer(&self, work: impl IntoIterator<Item = (usize, usize)>) -> engine::Result<()> {
+        self.workers.offer(work, GUEST_ROOM)?;
         self.send_outputs();
         Ok(())
     }

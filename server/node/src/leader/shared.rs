@@ -4,7 +4,6 @@ use std::io;
 use std::sync::{Arc, Barrier, OnceLock};
 use std::thread::Scope;
 
-use crossbeam_utils::sync::Parker;
 use liana_leader::{Fenced, Leader, Settings};
 use liana_model::cluster::Topology;
 use liana_model::token_keys::TokenKeys;
@@ -13,7 +12,8 @@ use liana_store::{LargeEntryQueue, LockBudget, NodeReadWaits, WorkerAssignment};
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
-use super::mailbox::{Inbox, Mailbox, Wake};
+use super::mailbox::{Inbox, Mailbox};
+use super::run_queue::{RunQueue, SHARE};
 use crate::context::NodeContext;
 use crate::disk::{RocksEngine, WriteQueue};
 
@@ -47,6 +47,7 @@ pub struct LeaderNode<'a> {
     pub assignment: WorkerAssignment,
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
+    pub run_queue: RunQueue,
     /// The network thread learns these from peers, and the supervisor saves them.
     pub token_keys: Arc<TokenKeys>,
     network_waker: Arc<Waker>,
@@ -56,9 +57,6 @@ pub struct LeaderNode<'a> {
     pub outcome: OnceLock<Result<(), Failure>>,
 }
 
-/// A worker's inbox, and the parker on which the worker's thread sleeps, if the worker has a thread of its own.
-pub type WorkerInbox = (Inbox, Option<Parker>);
-
 impl<'a> LeaderNode<'a> {
     /// Opens each worker's replicas, and creates its write queue and its mailbox.
     pub fn open(
@@ -67,7 +65,7 @@ impl<'a> LeaderNode<'a> {
         assignment: &WorkerAssignment,
         settings: Settings,
         poll: &Poll,
-    ) -> Result<(Self, Vec<WorkerInbox>), Failure> {
+    ) -> Result<(Self, Vec<Inbox>), Failure> {
         let network_waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
         let mut leaders = Vec::new();
         let mut write_queues = Vec::new();
@@ -83,14 +81,11 @@ impl<'a> LeaderNode<'a> {
             leader.share_read_waits(read_waits.clone(), leaders.len());
             leaders.push(Mutex::new(leader));
             write_queues.push(queue);
-            let parker = (assignment.workers() > 1).then(Parker::new);
-            let (mailbox, inbox) = Mailbox::new(match &parker {
-                Some(parker) => Wake::Thread(parker.unparker().clone()),
-                None => Wake::Poll(network_waker.clone()),
-            });
+            let (mailbox, inbox) = Mailbox::new();
             mailboxes.push(mailbox);
-            inboxes.push((inbox, parker));
+            inboxes.push(inbox);
         }
+        let waker = network_waker.clone();
         let node = LeaderNode {
             context,
             rocks,
@@ -98,6 +93,7 @@ impl<'a> LeaderNode<'a> {
             assignment: assignment.clone(),
             write_queues,
             mailboxes,
+            run_queue: RunQueue::new(assignment.workers(), move || _ = waker.wake()),
             token_keys: Arc::default(),
             network_waker,
             cache_bytes: settings.cache_bytes,
@@ -135,7 +131,7 @@ impl<'a> LeaderNode<'a> {
     /// write and send whatever `act` has changed.
     pub fn with_all_workers<T>(&self, act: impl FnOnce(&mut [&mut Leader]) -> T) -> T {
         let mut guards: Vec<_> = self.leaders.iter().map(Mutex::lock).collect();
-        self.mailboxes.iter().for_each(Mailbox::wake);
+        self.run_queue.offer((0..guards.len()).map(|worker| (worker, SHARE)), 0);
         act(&mut guards.iter_mut().map(|guard| &mut **guard).collect::<Vec<_>>())
     }
 
@@ -153,7 +149,7 @@ impl<'a> LeaderNode<'a> {
     /// Tells all threads to end. Only the first call's result is kept.
     pub fn end(&self, result: Result<(), Failure>) {
         if self.outcome.set(result).is_ok() {
-            self.mailboxes.iter().for_each(Mailbox::wake);
+            self.run_queue.close();
             self.wake_network();
         }
     }

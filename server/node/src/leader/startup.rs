@@ -11,10 +11,11 @@ use mio::Poll;
 use super::backup_pages;
 use super::disk_queues::DiskSenders;
 use super::generation::GenerationWatch;
+use super::mailbox::Inbox;
 use super::network::Network;
 use super::orders::OrderHandler;
 use super::scheduler::Scheduler;
-use super::shared::{Failure, LeaderNode, WorkerInbox};
+use super::shared::{Failure, LeaderNode};
 use super::supervisor::Supervisor;
 use super::worker::Worker;
 use super::worker_set::WorkerSet;
@@ -100,19 +101,18 @@ fn run_threads<'a>(
     node: &'a LeaderNode,
     folder: &'a DataFolder,
     (key_files, evidence): (TokenKeyFiles, EvidenceFile),
-    inboxes: Vec<WorkerInbox>,
+    inboxes: Vec<Inbox>,
     network: Network<'a>,
     poll: Poll,
     read_only: bool,
 ) {
     let (disk, disk_queues) = DiskSenders::new();
-    let (inboxes, parkers): (Vec<_>, Vec<_>) = inboxes.into_iter().unzip();
     let workers = (0..).zip(inboxes).map(|(number, inbox)| Worker::new(node, number, inbox, disk.clone()));
-    let scheduler = &Scheduler::new(node, WorkerSet::new(node, workers), network);
+    let scheduler = &Scheduler::new(node, WorkerSet::new(node, workers, disk.clone()), network);
     std::thread::scope(|scope| {
         disk_queues.start_threads(scope, scheduler, reader_count(node.leaders.len(), folder));
-        for (worker, parker) in parkers.into_iter().flatten().enumerate() {
-            node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
+        for _ in node.leaders.iter().filter(|_| node.run_queue.has_runners()) {
+            node.spawn(scope, "worker", move || Ok(scheduler.run_runner()?));
         }
         node.spawn(scope, "network", move || scheduler.run_network(poll));
         let orders = OrderHandler::new(node, folder, disk.clone());

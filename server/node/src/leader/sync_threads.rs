@@ -102,12 +102,12 @@ pub fn confirm_syncs(scheduler: &Scheduler, unconfirmed: Receiver<Unconfirmed>) 
                 SyncRequest::Everything { done } => _ = done.send(()),
             }
         }
-        // Run one of the workers on this thread, which saves a wake-up, unless that would delay a sync that is
-        // waiting.
-        let run_here = if unconfirmed.is_empty() { workers.pop_first() } else { None };
-        workers.into_iter().for_each(|worker| node.mailboxes[worker].wake());
-        if let Some(worker) = run_here {
-            scheduler.run_and_send(worker)?;
+        let work = workers.into_iter().map(|worker| (worker, 0));
+        // A round on this thread would delay a sync that is waiting.
+        if unconfirmed.is_empty() {
+            scheduler.offer(work)?;
+        } else {
+            node.run_queue.offer(work, 0);
         }
     }
     Ok(())

@@ -1,47 +1,42 @@
-//! Runs the iterations of a leader's workers, on whichever thread has work for them.
-//!
-//! Each worker has an *owner*, the thread that runs it under load. But waking a sleeping thread takes longer than a
-//! short iteration does. So a thread that has a small amount of work for an idle worker runs that iteration itself.
+//! Runs the rounds of a leader's workers, on whichever thread the [run queue](super::run_queue) chooses.
 //!
 //! An iteration takes its work from the mailbox, and queues its output, under the worker's lock. The order of inputs and
-//! outputs is therefore the same whichever thread runs it. Only the owner ever waits for that lock. Any other thread that
-//! finds the lock taken wakes the owner instead.
+//! outputs is therefore the same whichever thread runs it.
 
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use liana_leader::{Leader, Output};
-use liana_model::Millis;
+use liana_leader::Output;
 use liana_store::engine::Result;
 use parking_lot::Mutex;
 
+use super::disk_queues::DiskSenders;
+use super::gathered_reads::GatheredReads;
+use super::run_queue::SHARE;
 use super::shared::LeaderNode;
-use super::worker::Worker;
+use super::worker::{Pause, Worker};
 use crate::clock;
+
+/// A guest has a job of its own, so it takes no worker whose iteration may be long.
+pub const GUEST_ROOM: usize = SHARE - 1;
 
 /// All of a leader's workers, and the queue of their outputs.
 pub struct WorkerSet<'a> {
     node: &'a LeaderNode<'a>,
     /// A slot is emptied when its worker fails or the node stops, so that no thread runs that worker again.
-    slots: Vec<Mutex<Option<Slot<'a>>>>,
+    slots: Vec<Mutex<Option<Worker<'a>>>>,
+    reads: GatheredReads,
     /// The queue needs no bound, because the network thread empties it in every iteration and never blocks for long.
     output_sender: Sender<Output>,
     outputs: Receiver<Output>,
 }
 
-struct Slot<'a> {
-    worker: Worker<'a>,
-    /// The latest time at which the owner wakes from its current sleep.
-    owner_wakes_at: Millis,
-}
-
 impl<'a> WorkerSet<'a> {
-    pub fn new(node: &'a LeaderNode, workers: impl Iterator<Item = Worker<'a>>) -> Self {
-        let slots: Vec<_> =
-            workers.map(|worker| Mutex::new(Some(Slot { worker, owner_wakes_at: 0 }))).collect();
+    pub fn new(node: &'a LeaderNode, workers: impl Iterator<Item = Worker<'a>>, disk: DiskSenders) -> Self {
+        let slots: Vec<_> = workers.map(|worker| Mutex::new(Some(worker))).collect();
         assert_eq!(slots.len(), node.mailboxes.len(), "each worker has one mailbox");
         let (output_sender, outputs) = unbounded();
-        WorkerSet { node, slots, output_sender, outputs }
+        WorkerSet { node, slots, reads: GatheredReads::new(disk), output_sender, outputs }
     }
 
     pub fn has_outputs(&self) -> bool {
@@ -53,32 +48,25 @@ impl<'a> WorkerSet<'a> {
         self.outputs.try_iter().take(self.outputs.len())
     }
 
-    /// Runs one iteration on the worker's owner, and returns how long the owner may sleep.
-    pub fn run_as_owner(&self, worker: usize) -> Result<Duration> {
-        let slot = &mut *self.slots[worker].lock();
-        self.run(slot, &mut self.node.leaders[worker].lock())?;
-        // The worker has failed. The thread that met the failure is about to stop the node, which wakes every owner.
-        let Some(slot) = slot else { return Ok(Duration::MAX) };
-        slot.owner_wakes_at = clock::after(slot.worker.timeout);
-        Ok(slot.worker.timeout)
+    /// Tells the run queue of each worker's new work, and runs a round as a guest if the queue asks for that. The caller must
+    /// see that the output is sent.
+    pub fn offer(&self, work: impl IntoIterator<Item = (usize, usize)>, room: usize) -> Result<()> {
+        if self.node.run_queue.offer(work, room) {
+            self.run_round(room)?;
+            self.node.run_queue.leave();
+        }
+        Ok(())
     }
 
-    /// Runs an iteration on this thread if the worker is idle and its mailbox holds little work, and otherwise wakes the
-    /// owner. The caller must see that the output is sent.
-    pub fn run_or_wake(&self, worker: usize) -> Result<()> {
-        let mailbox = &self.node.mailboxes[worker];
-        if mailbox.has_only_small_work()
-            && let Some(mut slot) = self.slots[worker].try_lock()
-            && slot.as_ref().is_some_and(|slot| !slot.worker.is_busy())
-            && let Some(mut leader) = self.node.leaders[worker].try_lock()
-        {
-            self.run(&mut slot, &mut leader)?;
-            // The owner may sleep on, unless the worker now needs an iteration before that sleep ends.
-            if slot.as_ref().is_some_and(|slot| clock::after(slot.worker.timeout) >= slot.owner_wakes_at) {
-                return Ok(());
-            }
+    /// Runs workers in turn until their work has filled `room`. Only a thread with room for a whole share waits for a worker
+    /// that has been paused.
+    pub fn run_round(&self, mut room: usize) -> Result<()> {
+        let may_wait = room >= SHARE;
+        while let Some(number) = self.node.run_queue.take(&mut room) {
+            let Pause { longest, is_busy } = self.run(number, may_wait)?;
+            self.node.run_queue.finish(number, (!longest.is_zero()).then(|| clock::after(longest)), is_busy);
         }
-        mailbox.wake();
+        self.reads.submit(self.node);
         Ok(())
     }
 
@@ -87,14 +75,20 @@ impl<'a> WorkerSet<'a> {
         for slot in &self.slots {
             *slot.lock() = None;
         }
+        self.reads.stop();
     }
 
-    fn run(&self, slot: &mut Option<Slot>, leader: &mut Leader) -> Result<()> {
-        let Some(Slot { worker, .. }) = slot else { return Ok(()) };
-        let output = worker.run_iteration(leader).inspect_err(|_| *slot = None)?;
+    fn run(&self, number: usize, may_wait: bool) -> Result<Pause> {
+        let slot = &mut *self.slots[number].lock();
+        let Some(worker) = slot else { return Ok(Pause { longest: Duration::MAX, is_busy: false }) };
+        let leader = &self.node.leaders[number];
+        let Some(mut leader) = (if may_wait { Some(leader.lock()) } else { leader.try_lock() }) else {
+            return Ok(Pause { longest: Duration::ZERO, is_busy: true });
+        };
+        let (output, pause) = worker.run_iteration(&mut leader, &self.reads).inspect_err(|_| *slot = None)?;
         if !output.is_empty() {
             _ = self.output_sender.send(output);
         }
-        Ok(())
+        Ok(pause)
     }
 }

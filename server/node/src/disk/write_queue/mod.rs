@@ -56,6 +56,8 @@ struct State {
     /// The first error. Nothing is written after it, because a batch must never be saved without all earlier batches.
     failure: Option<DiskError>,
     is_closed: bool,
+    /// How many changes to the engine have been begun.
+    writes: u64,
     direct_writes: DirectWrites,
 }
 
@@ -78,6 +80,13 @@ impl WriteQueue {
     pub fn is_backed_up(&self) -> bool {
         let state = self.shared.state();
         state.tasks.len() >= BACKED_UP_TASKS || state.bytes >= BACKED_UP_BYTES
+    }
+
+    /// A number that changes before any row does, or `None` while the engine lacks some batch. Only the worker can tell that
+    /// no direct write is in progress.
+    pub fn finished_writes(&self) -> Option<u64> {
+        let state = self.shared.state();
+        (state.tasks.is_empty() && state.failure.is_none()).then_some(state.writes)
     }
 
     /// Blocks until the engine has every batch that has been written so far.
@@ -179,6 +188,7 @@ impl Engine for WriteQueue {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
         let mut state = self.shared.wait_for_state(|state| state.tasks.len() < MAX_TASKS);
         state.check()?;
+        state.writes += 1;
         if state.tasks.is_empty() && state.direct_writes.admit(&batch, Instant::now) {
             drop(state);
             if self.shared.engine.try_write(&batch)? {
@@ -199,6 +209,7 @@ impl Engine for WriteQueue {
     /// Reads could not find its values in the queue, so the worker writes it.
     fn write_spilled(&self, batch: Batch, spill: &Spill) -> Result<()> {
         self.catch_up()?;
+        self.shared.state().writes += 1;
         let written = self.shared.engine.write_spilled(batch, spill);
         written.inspect_err(|error| self.shared.state().failure = Some(error.clone()))
     }
@@ -236,6 +247,7 @@ impl Engine for WriteQueue {
         };
         let mut state = self.shared.wait_for_state(|state| state.tasks.len() < MAX_TASKS);
         state.check()?;
+        state.writes += 1;
         state.tasks.push_back(Task::Ingest(file));
         self.shared.changed.notify_all();
         Ok(())
@@ -276,6 +288,7 @@ impl Engine for WriteQueue {
 
     fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
         self.catch_up()?;
+        self.shared.state().writes += 1;
         self.shared.engine.accept_loss(space, range)
     }
 }

@@ -7,7 +7,7 @@
 //! node's clock, so all of a node's series keep step, and one wait does not come on top of another:
 //!
 //! ```text
-//!   ... sync ....... entries, packets ....... sync ....... entries, packets ...
+//!   ... read, sync ... read, entries, packets ......... read, sync ... read, entries, packets ...
 //! ```
 
 use liana_model::cluster::{Role, Survive, Topology};
@@ -18,8 +18,8 @@ const GAPS_PER_ROUND_TRIP: Millis = 4;
 const MAX_GAP: Millis = 20;
 /// This many events may follow the first without a gap, so that a single write never waits.
 const BURST: Millis = 3;
-/// A worker with a thread of its own makes its entries this long before the packets leave.
-const WORKER_LEAD: Millis = 2;
+/// How long the workers are allowed for their part of a beat, before the packets leave or the sync begins without it.
+const WORKER_TIME: Millis = 2;
 /// What a sync is allowed beyond twice its first step, for the clock's resolution and three threads' wake-ups.
 const SYNC_MARGIN: Millis = 3;
 
@@ -49,13 +49,23 @@ impl Pacer {
         Pacer { gap, lead: gap / 2, full_at: 0 }
     }
 
-    /// Paces the entries of one of a leader's `workers`, if every commit has to cross regions.
-    pub fn for_entries(topology: &Topology, me: NodeId, workers: usize) -> Pacer {
-        Pacer { gap: commit_gap(topology, me), lead: if workers > 1 { WORKER_LEAD } else { 0 }, full_at: 0 }
+    /// Paces a worker's entries, if every commit has to cross regions.
+    pub fn for_entries(topology: &Topology, me: NodeId) -> Pacer {
+        Pacer { gap: commit_gap(topology, me), ..Pacer::default() }
     }
 
-    pub fn has_gap(&self) -> bool {
-        self.gap > 0
+    pub fn gap(&self) -> Millis {
+        self.gap
+    }
+
+    pub fn lead(&self) -> Millis {
+        self.lead
+    }
+
+    /// Like [`Pacer::wait`], but while the workers are still making this beat's entries, the packet waits a little for them.
+    pub fn wait_for_packet(&self, now: Millis, expects_more: bool) -> Millis {
+        let wait = self.wait(now);
+        if wait == 0 && expects_more { self.wait(now.saturating_sub(WORKER_TIME)) } else { wait }
     }
 
     /// Returns how long the next event must be delayed.
@@ -73,6 +83,32 @@ impl Pacer {
     pub fn note(&mut self, now: Millis) {
         let beat = round_down(now + self.lead, self.gap);
         self.full_at = self.full_at.clamp(beat, beat + BURST * self.gap) + self.gap;
+    }
+}
+
+/// The two times in each gap at which a leader reads its busy peers. They come just before the sync and the entries, for which most
+/// of what arrives would have to wait anyway.
+#[derive(Clone, Copy, Default)]
+pub struct ReadBeats {
+    gap: Millis,
+    /// The [lead](Pacer::lead) of the syncs.
+    pub sync_lead: Millis,
+}
+
+impl ReadBeats {
+    pub fn new(topology: &Topology, me: NodeId) -> ReadBeats {
+        ReadBeats { gap: commit_gap(topology, me), sync_lead: 0 }
+    }
+
+    /// It is 0 if there are no beats, because a commit need not cross regions.
+    pub fn gap(self) -> Millis {
+        self.gap
+    }
+
+    /// The first beat after `now`.
+    pub fn after(self, now: Millis) -> Millis {
+        let next = |lead| round_down(now + lead, self.gap) + self.gap - lead;
+        next(0).min(next(self.sync_lead + WORKER_TIME))
     }
 }
 
@@ -120,7 +156,23 @@ mod tests {
     fn busy_series_keep_step_whenever_they_began() {
         let paced = |lead, start| send(Pacer { gap: 20, lead, full_at: 0 }, start..90).split_off(4);
         assert_eq!([paced(0, 0), paced(0, 13)], [[20, 40, 60, 80]; 2]);
-        assert_eq!(paced(WORKER_LEAD, 7), [18, 38, 58, 78]);
+        assert_eq!(paced(2, 7), [18, 38, 58, 78]);
+    }
+
+    #[test]
+    fn a_packet_whose_beat_has_come_waits_briefly_for_the_workers_and_a_quiet_connections_does_not() {
+        let mut pacer = Pacer { gap: 20, ..Pacer::default() };
+        assert_eq!(pacer.wait_for_packet(100, true), 0);
+        (0..=BURST).for_each(|_| pacer.note(105));
+        let waits = |expects_more| [119, 120, 121, 122].map(|now| pacer.wait_for_packet(now, expects_more));
+        assert_eq!([waits(false), waits(true)], [[1, 0, 0, 0], [1, 2, 1, 0]]);
+    }
+
+    #[test]
+    fn peers_are_read_before_each_sync_and_with_each_entry() {
+        let beats = ReadBeats { gap: 20, sync_lead: 5 };
+        let times = std::iter::successors(Some(0), |&now| Some(beats.after(now)));
+        assert_eq!(Vec::from_iter(times.take(5)), [0, 13, 20, 33, 40]);
     }
 
     #[test]

@@ -75,7 +75,9 @@ impl ItemReads {
     /// Whether the two may [run together](ItemReads::run_together). A batch that is short of memory keeps its own limits.
     pub(super) fn may_join(&self, other: &ItemReads) -> bool {
         let is_free = |it: &ItemReads| {
-            !it.is_slow() && it.max_bytes == usize::MAX && it.result_bytes.load(Relaxed) <= MAX_RESULT_BYTES / 2
+            !it.is_slow()
+                && it.max_bytes == usize::MAX
+                && it.result_bytes.load(Relaxed) <= MAX_RESULT_BYTES / 2
         };
         is_free(self) && is_free(other) && self.jobs[0].1.length() == other.jobs[0].1.length()
     }
@@ -93,11 +95,18 @@ impl ItemReads {
         let (mut jobs, mut states, mut first) = (all.jobs.into_iter(), all.states.into_iter(), 0);
         let take_part = |(batch, length): (&ItemReads, usize)| {
             let states: Vec<_> = states.by_ref().take(length).collect();
-            let given_up = all.given_up.iter().filter_map(|at| at.checked_sub(first).filter(|&at| at < length));
+            let given_up =
+                all.given_up.iter().filter_map(|at| at.checked_sub(first).filter(|&at| at < length));
             let (given_up, bytes) = (given_up.collect(), states.iter().map(size_of_states).sum());
             batch.result_bytes.fetch_add(bytes, Relaxed);
             first += length;
-            ItemResults { jobs: jobs.by_ref().take(length).collect(), states, given_up, bytes, started_at: batch.started_at }
+            ItemResults {
+                jobs: jobs.by_ref().take(length).collect(),
+                states,
+                given_up,
+                bytes,
+                started_at: batch.started_at,
+            }
         };
         let results = batches.iter().zip(lengths).map(take_part).collect();
         batches[0].result_bytes.fetch_sub(all.bytes, Relaxed);

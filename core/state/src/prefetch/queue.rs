@@ -388,7 +388,10 @@ impl PrefetchRead {
     }
 
     /// Runs the batches as one, and returns the results of each. If one has a limit, all get as much for each lookup.
-    pub fn run_together(mut reads: Vec<PrefetchRead>, snapshot: Arc<dyn Read>) -> Result<Vec<PrefetchResults>> {
+    pub fn run_together(
+        mut reads: Vec<PrefetchRead>,
+        snapshot: Arc<dyn Read>,
+    ) -> Result<Vec<PrefetchResults>> {
         let lengths: Vec<_> = reads.iter().map(PrefetchRead::lookups).collect();
         let limited = reads.iter().filter(|read| read.max_bytes < usize::MAX);
         let each = limited.map(|read| read.max_bytes / read.lookups()).min();

@@ -23,7 +23,8 @@ use super::worker_set::{GUEST_ROOM, WorkerSet};
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::disk::ProofFile;
 use crate::mutex::lock;
-use crate::net::Mesh;
+use crate::net::{Beat, Mesh};
+use crate::pacing::ReadBeats;
 use crate::vitals;
 
 /// Once the network thread is half busy, it runs only the rounds that take no longer than waking a runner would.
@@ -34,6 +35,8 @@ pub struct Network<'a> {
     node: &'a LeaderNode<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
+    beat: Beat,
+    read_beats: ReadBeats,
     proof: Option<&'a mut ProofFile>,
     generation: Option<GenerationWatch>,
     keys: Option<KeyWatch>,
@@ -76,7 +79,7 @@ impl<'a> Network<'a> {
     pub fn new(
         node: &'a LeaderNode,
         mut dispatcher: Dispatcher,
-        mut mesh: Mesh,
+        (mut mesh, beat): (Mesh, Beat),
         proof: Option<&'a mut ProofFile>,
         generation: Option<GenerationWatch>,
     ) -> Self {
@@ -87,6 +90,8 @@ impl<'a> Network<'a> {
             node,
             dispatcher,
             mesh,
+            beat,
+            read_beats: ReadBeats::default(),
             proof,
             generation,
             keys,
@@ -110,6 +115,8 @@ impl<'a> Network<'a> {
         self.rest.note_awake();
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.handle_event(event));
+        self.read_beats.sync_lead = self.node.sync_lead.load(Relaxed);
+        self.mesh.keep_beat(&mut self.beat, self.read_beats, now.steady);
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
         if may_read {
@@ -126,6 +133,7 @@ impl<'a> Network<'a> {
             self.dispatcher
                 .note_awaited_are_opening(self.node.context.metrics.awaited_are_opening.load(Relaxed));
             self.dispatcher.tick();
+            self.read_beats = ReadBeats::new(self.dispatcher.mux.topology(), self.node.context.me);
             self.report();
         }
         self.dispatch();
@@ -143,14 +151,16 @@ impl<'a> Network<'a> {
             DEFERRED_WORK_DELAY
         };
         let (ended, timeout) = (clock::now().steady, network_timeout.min(self.ticker.timeout(false)));
-        self.wakes_at = self.node.run_queue.set_alarm(ended, ended + timeout.as_millis() as Millis);
+        let latest = (ended + timeout.as_millis() as Millis).min(self.beat.next().unwrap_or(Millis::MAX));
+        self.wakes_at = self.node.run_queue.set_alarm(ended, latest);
         self.rest.note_sleeping();
         Ok(Duration::from_millis(self.wakes_at.saturating_sub(ended)))
     }
 
     /// Puts the inputs and any tick in the workers' mailboxes, and has those workers run, and those whose timers are due.
     fn deliver_inputs(&mut self, is_tick: bool, workers: &WorkerSet, now: Now) -> engine::Result<()> {
-        let mut work = Vec::from_iter(self.node.run_queue.take_timers(now.steady).into_iter().map(|it| (it, 0)));
+        let mut work =
+            Vec::from_iter(self.node.run_queue.take_timers(now.steady).into_iter().map(|it| (it, 0)));
         for (worker, mailbox) in self.node.mailboxes.iter().enumerate() {
             if is_tick || !self.dispatcher.mux.inputs(worker).is_empty() {
                 let bytes = mailbox.put_inputs(self.dispatcher.mux.take_inputs(worker), is_tick);
@@ -187,6 +197,9 @@ impl<'a> Network<'a> {
     }
 
     fn send(&mut self, workers: &WorkerSet, now: Now) {
+        // This is asked first, because a worker's output is queued before its iteration ends.
+        self.mesh.expects_more = self.beat.next().is_some_and(|next| next <= now.steady)
+            || self.node.run_queue.has_work(now.steady);
         workers.take_outputs().for_each(|output| self.dispatcher.collect(output));
         if let Some(proof) = &mut self.proof {
             // To go on would leave a proof that an old disk could satisfy.

@@ -66,7 +66,8 @@ struct Entry {
 impl RunQueue {
     /// Every worker begins in the queue.
     pub fn new(workers: usize, wake_network: impl Fn() + Send + Sync + 'static) -> RunQueue {
-        let entry = Entry { waiting: SHARE, running: 0, least: SHARE, since: Instant::now(), timer: Millis::MAX };
+        let entry =
+            Entry { waiting: SHARE, running: 0, least: SHARE, since: Instant::now(), timer: Millis::MAX };
         let state = State {
             workers: vec![entry; workers],
             queue: (0..workers).collect(),
@@ -125,6 +126,11 @@ impl RunQueue {
         let mut state = self.state.lock();
         state.awake -= 1;
         self.wake_for_queue(&mut state, Instant::now());
+    }
+
+    /// Whether some worker has work, or a timer that is due.
+    pub fn has_work(&self, now: Millis) -> bool {
+        self.state.lock().workers.iter().any(|entry| entry.waiting + entry.running > 0 || entry.timer <= now)
     }
 
     /// The network thread calls this when it wakes. Returns the workers whose timers are due.
@@ -237,7 +243,8 @@ mod tests {
 
     /// Idle workers, and as many sleeping runners, which never really run.
     fn idle(workers: usize) -> State {
-        let entry = Entry { waiting: 0, running: 0, least: ITERATION, since: Instant::now(), timer: Millis::MAX };
+        let entry =
+            Entry { waiting: 0, running: 0, least: ITERATION, since: Instant::now(), timer: Millis::MAX };
         State {
             workers: vec![entry; workers],
             queue: VecDeque::new(),

@@ -38,6 +38,9 @@ pub struct Connection {
     pub read_through: Option<Millis>,
     pub sent_at: Millis,
     pub pacer: Pacer,
+    /// How many packets it has been sent since it was last [placed](super::beat).
+    pub packets_sent: u64,
+    pub is_on_beat: bool,
     /// Present from when the connection is accepted until it is established.
     pub arrival: Option<Arrival>,
     /// The trusted certificate that has replaced the peer's certificate from the handshake.
@@ -66,6 +69,8 @@ impl Connection {
             read_through: None,
             sent_at: now.steady,
             pacer: Pacer::default(),
+            packets_sent: 0,
+            is_on_beat: false,
             arrival: None,
             certificate: None,
             newer_certificate: None,
@@ -137,6 +142,7 @@ impl Connection {
         if sent > 0 {
             self.sent_at = now.steady;
             self.pacer.note(now.steady);
+            self.packets_sent += 1;
             outgoing.consume(peer, sent);
         }
         Ok(())

@@ -151,8 +151,8 @@ impl<'a> Network<'a> {
             DEFERRED_WORK_DELAY
         };
         let (ended, timeout) = (clock::now().steady, network_timeout.min(self.ticker.timeout(false)));
-        let latest = (ended + timeout.as_millis() as Millis).min(self.beat.next().unwrap_or(Millis::MAX));
-        self.wakes_at = self.node.run_queue.set_alarm(ended, latest);
+        let latest = ended + timeout.as_millis() as Millis;
+        self.wakes_at = self.node.run_queue.set_alarm(ended, latest, self.beat.next());
         self.rest.note_sleeping();
         Ok(Duration::from_millis(self.wakes_at.saturating_sub(ended)))
     }

@@ -3,19 +3,17 @@
 //! An iteration takes its work from the mailbox, and queues its output, under the worker's lock. The order of inputs and
 //! outputs is therefore the same whichever thread runs it.
 
-use std::time::Duration;
-
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use liana_leader::Output;
+use liana_model::Millis;
 use liana_store::engine::Result;
 use parking_lot::Mutex;
 
 use super::disk_queues::DiskSenders;
 use super::gathered_reads::GatheredReads;
-use super::run_queue::SHARE;
+use super::run_queue::{Pause, SHARE, Urgency};
 use super::shared::LeaderNode;
-use super::worker::{Pause, Worker};
-use crate::clock;
+use super::worker::Worker;
 
 /// A guest has a job of its own, so it takes no worker whose iteration may be long.
 pub const GUEST_ROOM: usize = SHARE - 1;
@@ -63,10 +61,9 @@ impl<'a> WorkerSet<'a> {
     pub fn run_round(&self, mut room: usize) -> Result<()> {
         let may_wait = room >= SHARE;
         while let Some(number) = self.node.run_queue.take(&mut room) {
-            let Pause { longest, is_busy } = self.run(number, may_wait)?;
-            self.node.run_queue.finish(number, (!longest.is_zero()).then(|| clock::after(longest)), is_busy);
+            self.node.run_queue.finish(number, self.run(number, may_wait)?);
         }
-        self.reads.submit(self.node);
+        self.reads.submit(self.node, self.node.run_queue.has_work(0));
         Ok(())
     }
 
@@ -80,10 +77,12 @@ impl<'a> WorkerSet<'a> {
 
     fn run(&self, number: usize, may_wait: bool) -> Result<Pause> {
         let slot = &mut *self.slots[number].lock();
-        let Some(worker) = slot else { return Ok(Pause { longest: Duration::MAX, is_busy: false }) };
+        let Some(worker) = slot else {
+            return Ok(Pause { until: Some(Millis::MAX), urgency: Urgency::Prompt });
+        };
         let leader = &self.node.leaders[number];
         let Some(mut leader) = (if may_wait { Some(leader.lock()) } else { leader.try_lock() }) else {
-            return Ok(Pause { longest: Duration::ZERO, is_busy: true });
+            return Ok(Pause { until: None, urgency: Urgency::Busy });
         };
         let (output, pause) = worker.run_iteration(&mut leader, &self.reads).inspect_err(|_| *slot = None)?;
         if !output.is_empty() {

@@ -45,6 +45,7 @@ pub fn authorize_follower(
 fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
     use Message::*;
     match message {
+        HasSlack(_) => Ok(()),
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
         SeenInEarlierEra { .. } | Attendance { .. } | Vitals(_) | ContactRequest { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),

@@ -8,7 +8,7 @@
 //! | Choosing a source | `HeartbeatRequest`, `ContactRequest` | `CatalogWord`, `Heartbeat`, `LastReported`, `Contacts`, `AwaitsUnheardNode` |
 //! | Which followers work | `Attendance`, `Vitals` | `Followers`, `FollowersOf` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription`, `OpenLedger` | `Stream` |
-//! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery` | `Stream`, `HedgeAnswer` |
+//! | Misses | `Fetch`, `Query`, `Hedge`, `ClosedQuery`, `HasSlack` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra`, `FollowerAnswer` | `Seals`, `FurthestSeen`, `FollowerQuestion` |
 //! | Scans | `Scan`, `ScanType` | `Scanned`, `TypeScanned` |
@@ -416,6 +416,9 @@ pub enum Message {
         /// The voter's shard.
         shard: ShardId,
     },
+    /// A follower says whether nearly all of its requests come from clients that can wait, so that the leader need not wake
+    /// for each packet. A new connection assumes that they do not. The driver handles this message, and the logic never sees it.
+    HasSlack(bool),
 }
 
 impl From<SurveyAnswer> for Message {
@@ -474,7 +477,7 @@ impl Message {
                 Relayed::Outcome { outcome, .. } => outcome.format().max(Format::EXACT),
                 Relayed::DeliveryWatch(_) => Format::EXACT,
             },
-            Message::AwaitsUnheardNode { .. } => Format::BOUNDED,
+            Message::HasSlack(_) | Message::AwaitsUnheardNode { .. } => Format::BOUNDED,
             _ => Format::EXACT,
         }
     }

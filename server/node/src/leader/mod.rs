@@ -12,7 +12,7 @@
 //!                     └───────────▲─┬───────────┘
 //!                         outputs │ │ inputs, to each worker's mailbox
 //! ┌────────────┐      ┌───────────┴─▼───────────┐
-//! │ supervisor │─────►│ workers, one thread each│◄───────────────┬────────────────┐
+//! │ supervisor │─────►│ workers, on runners     │◄───────────────┬────────────────┐
 //! └────────────┘ locks└───┬───────────┬───────┬─┘       "synced" │   read results │
 //!  reports and            │ batches   │ syncs │ reads            │                │
 //!  shutdown               │           │       └──────────────────│──────┐         │
@@ -27,7 +27,7 @@
 //! | Thread | How many | Module |
 //! |---|---|---|
 //! | `network` | one | [`network`] |
-//! | `worker` | one for each worker; none if there is only one worker, which the network thread runs | [`worker`] |
+//! | `worker` | the *runners*, as many as there are workers, of which few are awake; none if there is only one worker, which the network thread runs | [`run_queue`] |
 //! | `write` | one for each worker | [`crate::disk::WriteQueue`] |
 //! | `sync`, `confirm` | one each | [`sync_threads`] |
 //! | `read`, `slow-read`, `feed-read`, `page-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads, and one for reads among deleted links; a few for the feed; one for purges and scans; a few for snapshots | [`disk_threads`] |
@@ -45,8 +45,8 @@
 //! outputs the entry for the other replicas. The sync thread reports back through the mailbox. Once a majority has
 //! synced the entry, a later iteration applies it, and outputs the reply and the changes.
 //!
-//! The diagram shows a leader under load. Under a light load, the thread that has the work runs the worker's
-//! iteration itself and sends its output, which saves most wake-ups ([`worker_set`], [`scheduler`]).
+//! The diagram shows a leader under load. Under a light load, the thread that has the work runs the workers itself, and
+//! sends their output, which saves most wake-ups ([`run_queue`], [`scheduler`]). Their small reads are joined ([`gathered_reads`]).
 //!
 //! # When the disk fails
 //!

@@ -23,7 +23,7 @@ use super::worker_set::{GUEST_ROOM, WorkerSet};
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::disk::ProofFile;
 use crate::mutex::lock;
-use crate::net::{Beat, Mesh};
+use crate::net::{Beats, Mesh};
 use crate::pacing::ReadBeats;
 use crate::vitals;
 
@@ -35,7 +35,7 @@ pub struct Network<'a> {
     node: &'a LeaderNode<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
-    beat: Beat,
+    beats: Beats,
     read_beats: ReadBeats,
     proof: Option<&'a mut ProofFile>,
     generation: Option<GenerationWatch>,
@@ -79,7 +79,7 @@ impl<'a> Network<'a> {
     pub fn new(
         node: &'a LeaderNode,
         mut dispatcher: Dispatcher,
-        (mut mesh, beat): (Mesh, Beat),
+        (mut mesh, beats): (Mesh, Beats),
         proof: Option<&'a mut ProofFile>,
         generation: Option<GenerationWatch>,
     ) -> Self {
@@ -90,7 +90,7 @@ impl<'a> Network<'a> {
             node,
             dispatcher,
             mesh,
-            beat,
+            beats,
             read_beats: ReadBeats::default(),
             proof,
             generation,
@@ -116,7 +116,7 @@ impl<'a> Network<'a> {
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.handle_event(event));
         self.read_beats.sync_lead = self.node.sync_lead.load(Relaxed);
-        self.mesh.keep_beat(&mut self.beat, self.read_beats, now.steady);
+        self.mesh.keep_beats(&mut self.beats, self.read_beats, now.steady);
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
         if may_read {
@@ -151,8 +151,12 @@ impl<'a> Network<'a> {
             DEFERRED_WORK_DELAY
         };
         let (ended, timeout) = (clock::now().steady, network_timeout.min(self.ticker.timeout(false)));
-        let latest = ended + timeout.as_millis() as Millis;
-        self.wakes_at = self.node.run_queue.set_alarm(ended, latest, self.beat.next());
+        let latest = self
+            .beats
+            .next(Role::Follower)
+            .into_iter()
+            .fold(ended + timeout.as_millis() as Millis, Millis::min);
+        self.wakes_at = self.node.run_queue.set_alarm(ended, latest, self.beats.next(Role::Leader));
         self.rest.note_sleeping();
         Ok(Duration::from_millis(self.wakes_at.saturating_sub(ended)))
     }
@@ -198,7 +202,7 @@ impl<'a> Network<'a> {
 
     fn send(&mut self, workers: &WorkerSet, now: Now) {
         // This is asked first, because a worker's output is queued before its iteration ends.
-        self.mesh.expects_more = self.beat.next().is_some_and(|next| next <= now.steady)
+        self.mesh.expects_more = self.beats.next(Role::Leader).is_some_and(|next| next <= now.steady)
             || self.node.run_queue.has_work(now.steady);
         workers.take_outputs().for_each(|output| self.dispatcher.collect(output));
         if let Some(proof) = &mut self.proof {

@@ -14,6 +14,7 @@
 
 mod hold;
 mod period;
+mod share;
 mod slack;
 
 use std::io;
@@ -26,6 +27,7 @@ use slab::Slab;
 
 pub use self::hold::Hold;
 use self::period::PeriodChooser;
+pub use self::share::BeatShare;
 pub use self::slack::Slack;
 use super::client::Client;
 use super::scheduler::EVENTS_PER_POLL;

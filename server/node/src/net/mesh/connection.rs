@@ -38,9 +38,12 @@ pub struct Connection {
     pub read_through: Option<Millis>,
     pub sent_at: Millis,
     pub pacer: Pacer,
-    /// How many packets it has been sent since it was last [placed](super::beat).
+    /// How many packets have passed each way since it was last [placed](super::beat).
     pub packets_sent: u64,
+    pub packets_received: u64,
     pub is_on_beat: bool,
+    /// What the follower has last said in a [`Message::HasSlack`].
+    pub has_slack: bool,
     /// Present from when the connection is accepted until it is established.
     pub arrival: Option<Arrival>,
     /// The trusted certificate that has replaced the peer's certificate from the handshake.
@@ -70,7 +73,9 @@ impl Connection {
             sent_at: now.steady,
             pacer: Pacer::default(),
             packets_sent: 0,
+            packets_received: 0,
             is_on_beat: false,
+            has_slack: false,
             arrival: None,
             certificate: None,
             newer_certificate: None,
@@ -114,6 +119,7 @@ impl Connection {
             }
             match message {
                 Message::Certificate(proof) => self.proof = Some(proof),
+                Message::HasSlack(has_slack) => self.has_slack = has_slack,
                 message => events.push((peer, ConnectionEvent::Message(message))),
             }
         }

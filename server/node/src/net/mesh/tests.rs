@@ -1,4 +1,4 @@
-//! Tests of a follower's mesh, on a real socket.
+//! Tests of a mesh, on real sockets.
 
 use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
@@ -21,6 +21,19 @@ struct Link {
     leader: UnixStream,
 }
 
+/// Gives the mesh an established connection, and returns its other end.
+fn connect(mesh: &mut Mesh, peer: NodeId) -> UnixStream {
+    // A socket pair delivers what is written at once.
+    let (near, far) = UnixStream::pair().unwrap();
+    near.set_nonblocking(true).unwrap();
+    let (stream, token) = (TcpStream::from(OwnedFd::from(near)), LISTENER_TOKEN + 1 + mesh.connections.len());
+    let socket = Socket::register(stream, None, &mesh.registry, Token(token)).unwrap();
+    let connection = Connection::new(socket, Some(peer), String::new(), Now::default());
+    let key = mesh.connections.insert(Connection { is_established: true, ..connection });
+    mesh.by_peer.insert(peer, key);
+    far
+}
+
 impl Link {
     fn new() -> Link {
         let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
@@ -28,14 +41,7 @@ impl Link {
         let (me, leader_id) = (node(Role::Follower), node(Role::Leader));
         let poll = Poll::new().unwrap();
         let mut mesh = Mesh::new(&NodeContext::for_test(topology, me), poll.registry(), &[]).unwrap();
-        // A socket pair delivers what is written at once.
-        let (near, leader) = UnixStream::pair().unwrap();
-        near.set_nonblocking(true).unwrap();
-        let stream = TcpStream::from(OwnedFd::from(near));
-        let socket = Socket::register(stream, None, poll.registry(), Token(LISTENER_TOKEN + 1)).unwrap();
-        let connection = Connection::new(socket, Some(leader_id), String::new(), Now::default());
-        let key = mesh.connections.insert(Connection { is_established: true, ..connection });
-        mesh.by_peer.insert(leader_id, key);
+        let leader = connect(&mut mesh, leader_id);
         // A few hundred bytes are then a backlog of several iterations.
         mesh.read_buffer.truncate(16);
         Link { mesh, poll, outgoing: Connections::new(2), leader }
@@ -104,6 +110,57 @@ fn a_message_that_the_peer_could_not_decode_closes_the_connection_unsent() {
     let mut received = Vec::new();
     link.leader.read_to_end(&mut received).unwrap();
     assert_eq!(received, fill);
+}
+
+#[test]
+fn a_leader_is_woken_by_every_follower_but_those_that_have_slack_and_together_fill_its_beats() {
+    let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 4, Survive::Nothing)).unwrap());
+    let (mut poll, mut beats) = (Poll::new().unwrap(), Beats::new().unwrap());
+    let mut mesh = Mesh::new(&NodeContext::for_test(topology, 0), poll.registry(), &[]).unwrap();
+    let mut followers = [1, 2, 3, 4].map(|follower| connect(&mut mesh, follower));
+    let mut steady = 0;
+    // For a second, each follower sends a packet at this interval. Returns how many of the last packets woke the leader.
+    let mut woken_by = |interval: usize, has_slack: [bool; 4]| {
+        let mut events = Events::with_capacity(8);
+        for _ in (0..1000).step_by(interval) {
+            steady += interval as Millis;
+            for (follower, has_slack) in followers.iter_mut().zip(has_slack) {
+                let mut bytes = Vec::new();
+                [Message::HasSlack(has_slack), Message::Ping]
+                    .iter()
+                    .for_each(|it| peer::encode(it, &mut bytes));
+                follower.write_all(&bytes).unwrap();
+            }
+            mesh.keep_beats(&mut beats, Default::default(), steady);
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| _ = mesh.handle_event(event));
+            mesh.receive(Now { steady, ..Now::default() });
+            mesh.ready.clear();
+            assert_eq!(mesh.events.drain(..).count(), 4, "no message waits for more than a beat");
+        }
+        events.iter().count()
+    };
+    assert_eq!(woken_by(2, [false; 4]), 4);
+    assert_eq!(woken_by(10, [true; 4]), 4);
+    assert_eq!(woken_by(2, [true; 4]), 0);
+    assert_eq!(woken_by(2, [true, true, true, false]), 1);
+    assert_eq!(woken_by(2, [true, true, false, false]), 4);
+}
+
+#[test]
+fn a_follower_declares_its_slack_once_and_only_to_a_leader_that_knows_the_message() {
+    for (format, expected) in [(Format::EXACT, vec![]), (Format::BOUNDED, vec![true, false])] {
+        let mut link = Link::new();
+        link.mesh.connections[0].format = format;
+        let leader = link.mesh.connections[0].peer.unwrap();
+        link.outgoing.set_connected(leader, true);
+        [false, true, true, false].into_iter().for_each(|it| link.mesh.declare_slack(it, &mut link.outgoing));
+        let mut sent = link.outgoing.pending(leader);
+        assert!(
+            std::iter::from_fn(|| peer::decode(&mut sent).unwrap())
+                .eq(expected.into_iter().map(Message::HasSlack))
+        );
+    }
 }
 
 /// Returns a port whose queue has room for one connection, and whose process never accepts any.

@@ -10,9 +10,12 @@
 #
 # Note the faults' times for `liana verify check --faults`. The observer's history is FOLDER/history.jsonl, and is
 # complete when this script has ended there. RESULTS/status.txt shows the repair.
+#
+#   LENGTH     another number of seconds
+#   KILLS      words of the form SECOND:NODE, instead of those faults. Each node is killed then, and stays down
 . "$(dirname "$0")/common.sh"
 folder=$1 start=$2 rate=$3
-length=150
+length=${LENGTH:-150}
 
 observe() {
     sleep_until $((start - 5))
@@ -24,6 +27,11 @@ observe() {
         "$LIANA" status --connect "$nearby_follower" || true
     done >>"$RESULTS/status.txt" 2>&1
 }
+
+for word in ${KILLS:-}; do
+    [ "${word#*:}" = "$node" ] || continue
+    (sleep_until $((start + ${word%:*})) && echo "$EPOCHREALTIME" >"$RESULTS/killed" && kill -KILL "$(cat "$RESULTS/pids/node")") &
+done
 
 # The region that is cut off serves stale reads meanwhile, and `liana verify` judges how soon they end.
 "$here/offer.sh" faults $((start - 6)) 3 "$length" "$rate" --stale-limit 30 &

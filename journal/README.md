@@ -194,6 +194,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Cells on real machines](cells-on-real-machines.md): the rate for each core up to 250 nodes, and faults at 250 and 1,000.
 - [On real machines, with nodes of one core](small-nodes-at-scale.md): the figures of those runs.
 - [Where the time goes](where-the-time-goes.md): one region and five on real machines, beside the hardware's limit.
+- [On real machines, with noisy hosts](noisy-hosts-at-scale.md): the figures of those two runs.
 - [Large leaders on real machines](large-leaders.md): why they are dear, whether the highest rate fell, and what gives way in five regions.
 - [Cells](cells.md): how a follower of a large region gets by with ten connections, and stays a witness of every shard that it has read.
 - [Recorded slots, and seats for autoscaling](slots-and-seats.md): why a change moves few slots, and how followers come and go with no operator.

@@ -64,7 +64,7 @@ So the machines mostly waited. Of a mean round's 10.6 ms, 1.9 were a ping's time
 
 ### The answer to the first question
 
-**It does not pass**, so we did not repeat 25 and 250 nodes. [The figures](../docs/scale.md#one-region-on-noisy-hosts) have every trial.
+**It does not pass**, so we did not repeat 25 and 250 nodes. [The figures](noisy-hosts-at-scale.md#one-region-on-noisy-hosts) have every trial.
 
 - **Real noise is not the noise that we imitate.** Servers that lost 25% to 41% of their time overslept by only 1.4 to 3.2 ms, and our starved ones by up to 28. The controller relieved a few of them for a minute each. But d8c3579b was as punctual, so nothing shows that this helped.
 - **The imitation was harsher here than on one machine.** It leaves a node 7% of a core. These leaders needed 20%, where the benchmark's need 12%.
@@ -75,7 +75,7 @@ So the machines mostly waited. Of a mean round's 10.6 ms, 1.9 were a ping's time
 ## Five regions, on 2,008 cores
 
 This is 834ecf04 with the proxy of b457d7a1, which leaves room for the round trip in its slack. **It is the largest cluster that we could rent, and an eighth of Threadleaf's.** The renders are those of the last trial before the faults:
-367,000 a second for 25 s, through one proxy on each of 105 hosts. [The figures](../docs/scale.md#five-regions-on-2008-cores) have the other trials. These hosts were far busier than the first run's.
+367,000 a second for 25 s, through one proxy on each of 105 hosts. [The figures](noisy-hosts-at-scale.md#five-regions-on-2008-cores) have the other trials. These hosts were far busier than the first run's.
 
 | Phase | The limit | It took | Half had finished | 90% had | The last | Why the last were last |
 |---|---|---|---|---|---|---|

@@ -12,7 +12,8 @@
 # complete when this script has ended there. RESULTS/status.txt shows the repair.
 #
 #   LENGTH     another number of seconds
-#   KILLS      words of the form SECOND:NODE, instead of those faults. Each node is killed then, and stays down
+#   KILLS      words of the form SECOND:NODE, instead of those faults. Each node is killed then, and restarted 20 s before the end.
+#              Its RESULTS/faults.txt has the times
 . "$(dirname "$0")/common.sh"
 folder=$1 start=$2 rate=$3
 length=${LENGTH:-150}
@@ -28,9 +29,19 @@ observe() {
     done >>"$RESULTS/status.txt" 2>&1
 }
 
+kill_and_restart() {
+    sleep_until $((start + $1))
+    local killed=$EPOCHREALTIME
+    kill -KILL "$(cat "$RESULTS/pids/node")"
+    rm "$RESULTS/pids/node"
+    # `liana verify` ends by reading every item back at every follower.
+    sleep_until $((start + length - 20))
+    "$here/serve.sh" "$folder"
+    echo "$killed $EPOCHREALTIME kill $node" >"$RESULTS/faults.txt"
+}
+
 for word in ${KILLS:-}; do
-    [ "${word#*:}" = "$node" ] || continue
-    (sleep_until $((start + ${word%:*})) && echo "$EPOCHREALTIME" >"$RESULTS/killed" && kill -KILL "$(cat "$RESULTS/pids/node")") &
+    [ "${word#*:}" != "$node" ] || kill_and_restart "${word%:*}" &
 done
 
 # The region that is cut off serves stale reads meanwhile, and `liana verify` judges how soon they end.

@@ -10,9 +10,9 @@ use crate::frames::{Frame, Frames, HUGE_PAGE};
 use crate::index::Bucket;
 
 const OFFSET_BITS: u32 = 18;
-const SEGMENT_BITS: u32 = 22;
+const SEGMENT_BITS: u32 = 21;
 /// A small cache has about this many segments, so that evicting one frees only a little of it.
-const TARGET_SEGMENTS: usize = 256;
+const TARGET_SEGMENTS: usize = 512;
 const MIN_SEGMENT_BYTES: usize = 128;
 /// A smaller cache does without huge pages, because the unused part of its last one would be too large a share.
 const HUGE_PAGES_FROM_BYTES: usize = 4 * HUGE_PAGE;
@@ -25,14 +25,21 @@ const PREFETCH_BYTES: usize = 2048;
 /// The classes are for entries that take, with their buckets, under 32 bytes, under 64 bytes, and so on. The last takes
 /// every entry of 2 KiB or more, because from there on the cost of a miss grows with its size too.
 const SIZE_CLASSES: usize = 8;
-/// There is one more queue, for the entries with [`Retention::Brief`].
-const QUEUES: usize = SIZE_CLASSES + 1;
+/// Entries of the smaller classes take so little memory that probation would cost more hits than it gains.
+const FIRST_CLASS_ON_PROBATION: usize = 3;
+/// An entry that is not fully retained is kept as long as one of this many classes higher. See `journal/probation.md`.
+const SHORTER_BY_CLASSES: usize = 3;
+/// An entry's queue is that of its class, or a higher one if it is to be kept for less long. Each keeps its entries half as long as
+/// the one before.
+const QUEUES: usize = SIZE_CLASSES + SHORTER_BY_CLASSES;
 
 /// How long the cache keeps an entry that nobody reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retention {
     /// As long as the other entries of its size.
     Full,
+    /// An eighth as long as those, unless it is small. If it is read in that time, it gets full retention.
+    Probation,
     /// An eighth as long as the largest entries. If it is read in that time, it gets full retention.
     Brief,
 }
@@ -134,9 +141,11 @@ impl Arena {
 
     pub fn append(&mut self, entry: Entry, retention: Retention) -> Location {
         let size = entry.size();
+        let class = (((size + size_of::<Bucket>()) / 16).ilog2() as usize).min(SIZE_CLASSES - 1);
         let queue = match retention {
-            Retention::Full => (((size + size_of::<Bucket>()) / 16).ilog2() as usize).min(SIZE_CLASSES - 1),
-            Retention::Brief => SIZE_CLASSES,
+            Retention::Probation if class >= FIRST_CLASS_ON_PROBATION => class + SHORTER_BY_CLASSES,
+            Retention::Full | Retention::Probation => class,
+            Retention::Brief => QUEUES - 1,
         };
         self.clock += size as u64;
         let fits = |&open: &u32| self.segments[open as usize].len() + size <= self.segment_size;
@@ -201,13 +210,11 @@ impl Arena {
         }
     }
 
-    /// Takes the oldest segment of the queue in which age times entry size is greatest, and returns its
+    /// Takes the oldest segment of the queue that has kept it for longest, relative to its retention, and returns its
     /// start. Nothing more is appended to it, and it can be read until it is released.
     pub fn take_victim(&mut self) -> Option<Location> {
-        let weight = |queue: usize| if queue == SIZE_CLASSES { queue + 2 } else { queue };
-        let weighted_age = |queue: usize| {
-            Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << weight(queue))
-        };
+        let weighted_age =
+            |queue: usize| Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << queue);
         let victim = (0..QUEUES).max_by_key(|&queue| weighted_age(queue))?;
         let queue = &mut self.queues[victim];
         let (number, _) = queue.segments.pop_front()?;

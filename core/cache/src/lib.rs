@@ -11,18 +11,19 @@
 //! segment at a time. So nothing fragments. A large cache cuts its segments from huge pages, and the unused part of one
 //! such page is all that the limit does not count.
 //!
-//! **Eviction** is FIFO with reinsertion. Each entry counts up to three reads. When its segment is evicted, an entry
+//! **Eviction** is FIFO with reinsertion. Each entry counts up to seven reads. When its segment is evicted, an entry
 //! that has any reads counted loses one and is appended again, and the other entries are dropped. So a scan over cold
 //! items cannot flush the popular ones.
 //!
 //! A miss costs about the same whatever it fetches, but an empty list takes a fortieth of the memory of an average
-//! object. So each size class has its own queue, and an entry of half the size is kept twice as long.
+//! object. So each size class has its own queue, and an entry of half the size is kept twice as long. Most fills
+//! are never read again, so a new entry is first on [probation](Retention::Probation), which leaves the memory to those that are.
 //!
 //! **Consistency** is the caller's job. The caller [applies](Cache::apply) each committed change in order. If it may
 //! have missed some, it [invalidates](Cache::invalidate_shard) the whole shard, which takes constant time because every
 //! entry carries a generation number.
 //!
-//! **A hit** takes `&self`, and writes nothing once the entry has its three reads. So threads that read one hot entry
+//! **A hit** takes `&self`, and writes nothing once the entry has its seven reads. So threads that read one hot entry
 //! do not contend.
 
 mod arena;
@@ -90,9 +91,9 @@ impl Cache {
         self.index.first_bucket(self.index.hash(key)).prefetch();
     }
 
-    /// Caches the state with full retention, in place of any earlier state.
+    /// Caches the state, in place of any earlier state. A new key is on probation.
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
-        self.insert_for(Retention::Full, shard, key, state);
+        self.insert_for(Retention::Probation, shard, key, state);
     }
 
     /// Caches the state, in place of any earlier state. `retention` matters only if the key is new.

@@ -28,6 +28,19 @@ fn a_scan_over_everything_leaves_the_entries_that_are_still_being_read() {
 }
 
 #[test]
+fn entries_that_are_never_read_again_leave_most_of_the_memory_to_those_that_have_been() {
+    let (mut cache, state) = (Cache::new(1 << 20, 1, 0), [0; 700]);
+    for id in 0..1000 {
+        cache.insert(0, Key::object(id), &state);
+        cache.get(0, Key::object(id));
+    }
+    // These would fill the cache twice over.
+    (1000..4000).for_each(|id| cache.insert(0, Key::object(id), &state));
+    assert!((0..1000).all(|id| cache.peek(0, Key::object(id)).is_some()));
+    assert!(cache.peek(0, Key::object(3900)).is_some(), "a new entry has time to be read");
+}
+
+#[test]
 fn a_small_entry_outlives_the_large_ones_that_came_with_it() {
     let mut cache = Cache::new(1 << 20, 1, 0);
     for id in 0..10_000 {
